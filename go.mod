@@ -1,0 +1,3 @@
+module github.com/verdict-project/verdict
+
+go 1.26

@@ -1,0 +1,64 @@
+// Package paxos is single-decree Paxos for one slot: the acceptor's Record and
+// the proposer's Round. It has no clock, chance, goroutine or I/O, and does not
+// know when a record is durable; package replica adds that.
+package paxos
+
+import (
+	"cmp"
+	"fmt"
+	"math/bits"
+)
+
+// MaxSeats is the size of the largest group.
+const MaxSeats = 5
+
+// Seat is a position in a group, from 0. Seats are the acceptors of Paxos;
+// machines and disks only hold them for a time.
+type Seat uint8
+
+// Seats is a set of seats.
+type Seats uint8
+
+// Has reports whether seat is in the set.
+func (s Seats) Has(seat Seat) bool { return s&(1<<seat) != 0 }
+
+// With returns the set with seat added.
+func (s Seats) With(seat Seat) Seats { return s | 1<<seat }
+
+// Without returns the set with seat removed.
+func (s Seats) Without(seat Seat) Seats { return s &^ (1 << seat) }
+
+// Len returns the number of seats in the set.
+func (s Seats) Len() int { return bits.OnesCount8(uint8(s)) }
+
+// Majority returns the size of a quorum in a group of the given size.
+func Majority(size int) int { return size/2 + 1 }
+
+// Ballot names one attempt to decide a slot. The zero Ballot is below all
+// others and means "none".
+type Ballot struct {
+	Round uint64
+	Seat  Seat
+	// Boot is the random id of the process that made the ballot. A process
+	// that lost its memory, or its disk too, cannot make the same one again.
+	Boot uint64
+}
+
+// Less reports whether b is ordered before other.
+func (b Ballot) Less(other Ballot) bool {
+	return cmp.Or(
+		cmp.Compare(b.Round, other.Round),
+		cmp.Compare(b.Seat, other.Seat),
+		cmp.Compare(b.Boot, other.Boot),
+	) < 0
+}
+
+// IsZero reports whether b means "none".
+func (b Ballot) IsZero() bool { return b == Ballot{} }
+
+func (b Ballot) String() string {
+	if b.IsZero() {
+		return "none"
+	}
+	return fmt.Sprintf("%d.%d.%x", b.Round, b.Seat, b.Boot)
+}

@@ -1,0 +1,110 @@
+// Package wire holds the primitives of Verdict's binary formats: varints,
+// fixed words and length-prefixed strings.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+)
+
+// ErrMalformed reports bytes that no encoder of this version wrote.
+var ErrMalformed = errors.New("malformed encoding")
+
+// AppendUint appends v as a varint.
+func AppendUint(b []byte, v uint64) []byte { return binary.AppendUvarint(b, v) }
+
+// AppendWord appends v as eight bytes, which is shorter for random numbers.
+func AppendWord(b []byte, v uint64) []byte { return binary.LittleEndian.AppendUint64(b, v) }
+
+// AppendString appends s behind its length.
+func AppendString(b []byte, s string) []byte { return append(AppendUint(b, uint64(len(s))), s...) }
+
+// AppendBool appends v as one byte.
+func AppendBool(b []byte, v bool) []byte {
+	if v {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+// Reader decodes what the Append functions wrote. After its first failure
+// every method returns zero, so a decoder checks once, with Finish.
+type Reader struct {
+	rest   []byte
+	failed bool
+}
+
+// NewReader reads from b. Nothing that it returns refers to b.
+func NewReader(b []byte) Reader { return Reader{rest: b} }
+
+// Fail marks the input as malformed.
+func (r *Reader) Fail() { r.rest, r.failed = nil, true }
+
+// Len returns the number of bytes left.
+func (r *Reader) Len() int { return len(r.rest) }
+
+// Finish reports whether the input was well formed and read to its end.
+func (r *Reader) Finish() error {
+	if r.failed || len(r.rest) > 0 {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// Uint reads a varint.
+func (r *Reader) Uint() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.Fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+// UpTo reads a varint that may not exceed limit.
+func (r *Reader) UpTo(limit uint64) uint64 {
+	v := r.Uint()
+	if v > limit {
+		r.Fail()
+		return 0
+	}
+	return v
+}
+
+// Uint32 reads a varint that fits 32 bits.
+func (r *Reader) Uint32() uint32 { return uint32(r.UpTo(math.MaxUint32)) }
+
+// Bool reads what AppendBool wrote.
+func (r *Reader) Bool() bool { return r.UpTo(1) == 1 }
+
+// Count reads the length of a list. Each element takes at least a byte, so a
+// hostile length cannot make the caller allocate more than the input's worth.
+func (r *Reader) Count() int {
+	n := r.Uint()
+	if n > uint64(len(r.rest)) {
+		r.Fail()
+		return 0
+	}
+	return int(n)
+}
+
+// Word reads what AppendWord wrote.
+func (r *Reader) Word() uint64 {
+	if len(r.rest) < 8 {
+		r.Fail()
+		return 0
+	}
+	v := binary.LittleEndian.Uint64(r.rest)
+	r.rest = r.rest[8:]
+	return v
+}
+
+// Text reads what AppendString wrote.
+func (r *Reader) Text() string {
+	n := r.Count()
+	s := string(r.rest[:n])
+	r.rest = r.rest[n:]
+	return s
+}
