@@ -1,0 +1,76 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+// Exit codes mean the same in every subcommand. A RunE that returns a plain
+// error exits with exitError; for another code it returns exit or usagef.
+const (
+	exitOK      = 0
+	exitError   = 1
+	exitUsage   = 2 // a wrong command line
+	exitNo      = 3 // a definite no: lost, undecided, violated
+	exitUnknown = 4 // no answer: unavailable, outcome unknown, budget spent
+)
+
+type exitStatus struct {
+	code int
+	err  error
+}
+
+func (e *exitStatus) Error() string { return fmt.Sprintf("exit %d: %v", e.code, e.err) }
+func (e *exitStatus) Unwrap() error { return e.err }
+
+// exit ends the process with the given code, after printing err if it is not nil.
+func exit(code int, err error) error { return &exitStatus{code, err} }
+
+// usagef reports a wrong command line.
+func usagef(format string, args ...any) error {
+	return exit(exitUsage, fmt.Errorf(format, args...))
+}
+
+// assignExitCodes makes every RunE at or below cmd name its exit code, so that
+// an error without one can only be cobra rejecting the command line.
+func assignExitCodes(cmd *cobra.Command) {
+	for _, sub := range cmd.Commands() {
+		assignExitCodes(sub)
+	}
+	if !cmd.Runnable() && cmd.HasParent() {
+		// Cobra would answer a mistyped subcommand with help and exit 0.
+		cmd.Args = cobra.NoArgs
+		cmd.RunE = func(cmd *cobra.Command, _ []string) error { return cmd.Help() }
+	}
+	run := cmd.RunE
+	if run == nil {
+		return
+	}
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		err := run(cmd, args)
+		if _, named := errors.AsType[*exitStatus](err); err == nil || named {
+			return err
+		}
+		return exit(exitError, err)
+	}
+}
+
+// explain gives the exit code for how cmd ended, and what to print about it.
+func explain(cmd *cobra.Command, err error) (code int, message string) {
+	if err == nil {
+		return exitOK, ""
+	}
+	code = exitUsage
+	if status, named := errors.AsType[*exitStatus](err); named {
+		code, err = status.code, status.err
+	}
+	if err != nil {
+		message = fmt.Sprintf("%s: %v\n", cmd.CommandPath(), err)
+	}
+	if code == exitUsage {
+		message += fmt.Sprintf("Run '%s --help' for usage.\n", cmd.CommandPath())
+	}
+	return code, message
+}
