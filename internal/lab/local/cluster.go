@@ -1,0 +1,193 @@
+// Package local runs a cluster of real node processes on loopback, and does to
+// them what life does to machines: it kills, freezes and restarts them, and
+// empties, rolls back and damages their disks.
+package local
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+)
+
+// Config describes a local cluster. Only Binary and Dir are required.
+type Config struct {
+	Binary string // the verdict binary that the nodes run
+	Dir    string // holds the cluster file, and each node's data and log
+	Nodes  int    // default 5
+	Groups int    // default: that of `verdict init`
+
+	// FirstPort puts node i on FirstPort+2i, as a cluster that outlives this
+	// process needs. By default the nodes get free ports.
+	FirstPort int
+}
+
+// Cluster is a set of nodes on this machine.
+type Cluster struct {
+	Nodes []*Node
+	File  string // the cluster file
+}
+
+// New lays a cluster out in cfg.Dir and starts nothing. It keeps a cluster file
+// and data that it finds there.
+func New(cfg Config) (*Cluster, error) {
+	c, err := Layout(cfg.Dir, cmp.Or(cfg.Nodes, 5), cfg.FirstPort)
+	if err != nil {
+		return nil, err
+	}
+	c.File = filepath.Join(cfg.Dir, "cluster.yaml")
+	for _, n := range c.Nodes {
+		n.Command = []string{cfg.Binary, "serve", "--cluster", c.File, "--node", n.Name, "--data", n.Data}
+	}
+	if _, err = os.Stat(c.File); errors.Is(err, fs.ErrNotExist) {
+		err = c.writeFile(cfg)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Layout gives each of count nodes a name, ports and paths, but no Command, so
+// that another system can be run, and failed, by the same code as Verdict.
+func Layout(dir string, count, firstPort int) (*Cluster, error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	c := &Cluster{}
+	for i := range count {
+		name := "n" + strconv.Itoa(i)
+		n := &Node{Name: name, Data: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log")}
+		port := firstPort + 2*i
+		if firstPort == 0 {
+			ports, err := Reserve(2)
+			if err != nil {
+				c.Close()
+				return nil, err
+			}
+			n.ports, port = ports, ports.First
+		}
+		n.Addr, n.PeerAddr = loopback(port), loopback(port+1)
+		c.Nodes = append(c.Nodes, n)
+	}
+	return c, nil
+}
+
+// writeFile asks the binary for the cluster file, since another version of
+// Verdict may write another file than this one would.
+func (c *Cluster) writeFile(cfg Config) error {
+	args := []string{"init"}
+	if cfg.Groups > 0 {
+		args = append(args, "--groups", strconv.Itoa(cfg.Groups))
+	}
+	for _, n := range c.Nodes {
+		args = append(args, n.Name+"="+n.Addr)
+	}
+	var stderr bytes.Buffer
+	cmd := exec.Command(cfg.Binary, args...)
+	cmd.Stderr = &stderr
+	file, err := cmd.Output()
+	if err != nil {
+		return fmt.Errorf("%s init: %w: %s", cfg.Binary, err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return os.WriteFile(c.File, file, 0o644)
+}
+
+// Endpoints returns the addresses at which clients reach the nodes.
+func (c *Cluster) Endpoints() []string {
+	addrs := make([]string, len(c.Nodes))
+	for i, n := range c.Nodes {
+		addrs[i] = n.Addr
+	}
+	return addrs
+}
+
+// Start starts every node that is not running, and waits until all are ready.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, n := range c.Nodes {
+		if err := n.Start(); err != nil {
+			return err
+		}
+	}
+	return c.WaitReady(ctx)
+}
+
+// WaitReady waits until every node is ready. It fails as soon as one has
+// exited, since the others may then wait for ever.
+func (c *Cluster) WaitReady(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var first sync.Once
+	var failure error
+	var wg sync.WaitGroup
+	for _, n := range c.Nodes {
+		wg.Go(func() {
+			if err := n.WaitReady(ctx); err != nil {
+				first.Do(func() { failure = err })
+				cancel(err)
+			}
+		})
+	}
+	wg.Wait()
+	return failure
+}
+
+// Stop asks every node to stop, and waits until all have.
+func (c *Cluster) Stop() error {
+	return each(c.Nodes, (*Node).Stop)
+}
+
+// Close kills what still runs and frees the ports. The files stay.
+func (c *Cluster) Close() {
+	_ = each(c.Nodes, (*Node).Kill) // Kill fails only for a process that is not ours
+	for _, n := range c.Nodes {
+		n.ports.Release()
+	}
+}
+
+// faults are what Apply can do to a node, by their names in a workload file.
+var faults = map[string]func(*Node) error{
+	"start":    (*Node).Start,
+	"stop":     (*Node).Stop,
+	"kill":     (*Node).Kill,
+	"pause":    (*Node).Pause,
+	"resume":   (*Node).Resume,
+	"wipe":     (*Node).Wipe,
+	"snapshot": (*Node).Snapshot,
+	"restore":  (*Node).Restore,
+	"corrupt":  (*Node).Corrupt,
+}
+
+// Apply does the named fault to the numbered nodes, all at once.
+func (c *Cluster) Apply(fault string, nodes ...int) error {
+	do, ok := faults[fault]
+	if !ok {
+		return fmt.Errorf("a local cluster cannot %q its nodes", fault)
+	}
+	chosen := make([]*Node, len(nodes))
+	for i, number := range nodes {
+		if number < 0 || number >= len(c.Nodes) {
+			return fmt.Errorf("cannot %s node %d: the nodes are 0 to %d", fault, number, len(c.Nodes)-1)
+		}
+		chosen[i] = c.Nodes[number]
+	}
+	return each(chosen, do)
+}
+
+func each(nodes []*Node, do func(*Node) error) error {
+	errs := make([]error, len(nodes))
+	var wg sync.WaitGroup
+	for i, n := range nodes {
+		wg.Go(func() { errs[i] = do(n) })
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,107 @@
+// Package localtest gives tests a local cluster of the verdict binary, built
+// from the source under test. A package that uses it has
+//
+//	func TestMain(m *testing.M) { localtest.Main(m) }
+package localtest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// readyPatience is generous because tests share their machine.
+const readyPatience = time.Minute
+
+// buildDir holds the binary while Main runs.
+var buildDir string
+
+// Main runs a package's tests, and removes the binary afterwards.
+func Main(m *testing.M) {
+	var err error
+	if buildDir, err = os.MkdirTemp("", "verdict-binary-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(buildDir)
+	m.Run()
+}
+
+var build = sync.OnceValues(func() (string, error) {
+	binary := filepath.Join(buildDir, "verdict")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/verdict-project/verdict/cmd/verdict")
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return binary, nil
+})
+
+// Binary returns the path of the verdict binary, which it builds once.
+func Binary(t testing.TB) string {
+	t.Helper()
+	if buildDir == "" {
+		t.Fatal("call localtest.Main from this package's TestMain")
+	}
+	binary, err := build()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// New lays out a cluster that ends with the test, and starts nothing. It fills
+// in cfg's Binary and Dir if they are empty. A failed test shows the nodes' logs.
+func New(t testing.TB, cfg local.Config) *local.Cluster {
+	t.Helper()
+	if cfg.Binary == "" {
+		cfg.Binary = Binary(t)
+	}
+	if cfg.Dir == "" {
+		cfg.Dir = t.TempDir()
+	}
+	c, err := local.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		c.Close()
+		if t.Failed() {
+			for _, n := range c.Nodes {
+				t.Log("node " + n.Name + n.LogTail())
+			}
+		}
+	})
+	return c
+}
+
+// Start is New, and then StartAll.
+func Start(t testing.TB, cfg local.Config) *local.Cluster {
+	t.Helper()
+	c := New(t, cfg)
+	StartAll(t, c)
+	return c
+}
+
+// StartAll starts the nodes that are down, and waits until all are ready.
+func StartAll(t testing.TB, c *local.Cluster) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), readyPatience)
+	defer cancel()
+	if err := c.Start(ctx); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Apply does a fault to some nodes, or fails the test.
+func Apply(t testing.TB, c *local.Cluster, fault string, nodes ...int) {
+	t.Helper()
+	if err := c.Apply(fault, nodes...); err != nil {
+		t.Fatal(err)
+	}
+}

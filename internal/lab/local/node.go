@@ -1,0 +1,224 @@
+package local
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"os/exec"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// stopPatience is how long a node may take to obey SIGTERM.
+const stopPatience = 15 * time.Second
+
+// Node is one node of a local cluster, across all its restarts. Its methods are
+// safe for concurrent use, and do nothing if the node is already as asked.
+type Node struct {
+	Name     string
+	Addr     string // where clients reach it
+	PeerAddr string // where other nodes reach it
+	Data     string // its data directory
+	Log      string // the file to which each of its processes appends its output
+
+	// Command and Env, which adds to this process's environment, are read at
+	// each Start, and may be changed before it.
+	Command []string
+	Env     []string
+
+	ports *Ports
+
+	mu      sync.Mutex
+	process *process // the latest one; nil before the first Start
+	paused  bool
+}
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+	err    error // how it ended; set before exited is closed
+}
+
+// Start starts the node's process and does not wait for it to be ready.
+func (n *Node) Start() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.running() {
+		return nil
+	}
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.Command[0], n.Command[1:]...)
+	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := spawn(cmd); err != nil {
+		return fmt.Errorf("start node %s: %w", n.Name, err)
+	}
+	p := &process{Process: cmd.Process, exited: make(chan struct{})}
+	go func() {
+		p.err = cmd.Wait()
+		close(p.exited)
+	}()
+	n.process, n.paused = p, false
+	return nil
+}
+
+// Stop sends SIGTERM and waits for the exit. It fails if that was not clean.
+func (n *Node) Stop() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.running() {
+		return nil
+	}
+	if err := errors.Join(n.signal(syscall.SIGTERM), n.signal(syscall.SIGCONT)); err != nil {
+		return err
+	}
+	overdue := time.AfterFunc(stopPatience, func() { _ = n.signal(syscall.SIGKILL) })
+	defer overdue.Stop()
+	<-n.process.exited
+	if n.process.err != nil {
+		return fmt.Errorf("node %s did not stop cleanly: %w%s", n.Name, n.process.err, n.LogTail())
+	}
+	return nil
+}
+
+// Kill sends SIGKILL and waits for the exit.
+func (n *Node) Kill() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.running() {
+		return nil
+	}
+	if err := n.signal(syscall.SIGKILL); err != nil {
+		return err
+	}
+	<-n.process.exited
+	return nil
+}
+
+// Pause freezes the node. Its connections stay open and say nothing.
+func (n *Node) Pause() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.paused = true
+	return n.signal(syscall.SIGSTOP)
+}
+
+// Resume wakes a paused node.
+func (n *Node) Resume() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.paused = false
+	return n.signal(syscall.SIGCONT)
+}
+
+func (n *Node) signal(s syscall.Signal) error {
+	if !n.running() {
+		return nil
+	}
+	if err := n.process.Signal(s); err != nil && !errors.Is(err, os.ErrProcessDone) {
+		return fmt.Errorf("signal node %s: %w", n.Name, err)
+	}
+	return nil
+}
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.running()
+}
+
+func (n *Node) running() bool {
+	if n.process == nil {
+		return false
+	}
+	select {
+	case <-n.process.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// PID returns the id of the node's process, or 0 if it has none.
+func (n *Node) PID() int {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !n.running() {
+		return 0
+	}
+	return n.process.Pid
+}
+
+// Exited is closed once the node's present process has ended, and at once if
+// it has none.
+func (n *Node) Exited() <-chan struct{} {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.process == nil {
+		none := make(chan struct{})
+		close(none)
+		return none
+	}
+	return n.process.exited
+}
+
+var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// Ready asks the node once whether it is ready, and returns why it is not.
+func (n *Node) Ready(ctx context.Context) error {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Addr+"/readyz", nil)
+	if err != nil {
+		return err
+	}
+	resp, err := prober.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1024))
+		return fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
+	}
+	return nil
+}
+
+// WaitReady waits until the node is ready, has exited, or ctx ends.
+func (n *Node) WaitReady(ctx context.Context) error {
+	exited := n.Exited()
+	var why error
+	for pause := 10 * time.Millisecond; ; pause = min(pause*5/4, time.Second) {
+		err := n.Ready(ctx)
+		if err == nil {
+			return nil
+		}
+		if why == nil || ctx.Err() == nil {
+			why = err
+		}
+		select {
+		case <-exited:
+			return fmt.Errorf("node %s is not running%s", n.Name, n.LogTail())
+		case <-ctx.Done():
+			return fmt.Errorf("node %s is not ready: %w%s", n.Name, why, n.LogTail())
+		case <-time.After(pause):
+		}
+	}
+}
+
+// LogTail returns the end of the node's log, worded to end an error message.
+func (n *Node) LogTail() string {
+	const lines = 30
+	log, _ := os.ReadFile(n.Log)
+	all := bytes.Split(bytes.TrimSpace(log), []byte("\n"))
+	tail := bytes.Join(all[max(0, len(all)-lines):], []byte("\n  "))
+	return fmt.Sprintf("; %s ends:\n  %s", n.Log, tail)
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package local
+
+import "os/exec"
+
+// spawn starts a child in this process's group, so that Ctrl-C reaches it. Only
+// Linux can end a child whose parent was killed.
+func spawn(cmd *exec.Cmd) error { return cmd.Start() }
