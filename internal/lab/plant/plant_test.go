@@ -1,0 +1,58 @@
+package plant_test
+
+import (
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/plant"
+)
+
+func TestEveryBugStillFitsTheSource(t *testing.T) {
+	bugs, err := plant.Bugs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, bug := range bugs {
+		if _, err := bug.Overlay(t.Context(), t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheCompilerSeesThePlantedLine(t *testing.T) {
+	bug, err := plant.Parse("typo", `A typo.
+--- internal/paxos/ballot.go
+-const   MaxSeats = 5
++const MaxSeats = plantedTypo
+`)
+	if err != nil {
+		t.Fatal(err)
+	}
+	overlay, err := bug.Overlay(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	output, _ := exec.Command("go", "build", "-overlay", overlay, "../../paxos").CombinedOutput()
+	if !strings.Contains(string(output), "undefined: plantedTypo") {
+		t.Errorf("the build did not trip over the planted line: %s", output)
+	}
+}
+
+func TestABugThatDoesNotFitFailsLoudly(t *testing.T) {
+	for _, c := range []struct{ name, text, want string }{
+		{"line gone", "x\n--- internal/paxos/ballot.go\n-no such line\n", "has 0 places like this"},
+		{"line ambiguous", "x\n--- internal/paxos/ballot.go\n-}\n", "places like this, not one"},
+		{"file gone", "x\n--- internal/paxos/gone.go\n-}\n", "the source has moved"},
+		{"no change", "x\n--- internal/paxos/ballot.go\n type Seat uint8\n", "change some"},
+		{"no diff", "only words\n", "want a description"},
+	} {
+		bug, err := plant.Parse("bug", c.text)
+		if err == nil {
+			_, err = bug.Overlay(t.Context(), t.TempDir())
+		}
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: got %v, want an error with %q", c.name, err, c.want)
+		}
+	}
+}
