@@ -1,0 +1,75 @@
+package snapshot_test
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/check/internal/snapshot"
+)
+
+type ring struct {
+	n    int
+	next *ring
+}
+
+type sample struct {
+	flag    bool
+	words   [2]uint16
+	name    string
+	list    []ring
+	table   map[string]*ring
+	loop    *ring
+	alias   *ring
+	dynamic any
+	logger  *int `check:"-"`
+}
+
+func newSample() *sample {
+	s := &sample{name: "a", list: []ring{{n: 1}}, loop: &ring{n: 2}, dynamic: &ring{n: 3}, logger: new(int)}
+	s.table = map[string]*ring{"x": {n: 4}, "y": {n: 5}, "z": s.loop}
+	s.loop.next, s.alias = s.loop, s.loop
+	return s
+}
+
+func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
+	changes := map[string]func(*sample){
+		"bool":           func(s *sample) { s.flag = true },
+		"array":          func(s *sample) { s.words[1]++ },
+		"string":         func(s *sample) { s.name = "b" },
+		"slice element":  func(s *sample) { s.list[0].n++ },
+		"slice length":   func(s *sample) { s.list = append(s.list, ring{}) },
+		"map value":      func(s *sample) { s.table["x"].n++ },
+		"map key":        func(s *sample) { delete(s.table, "y") },
+		"cycle":          func(s *sample) { s.loop.next.n++ },
+		"sharing":        func(s *sample) { s.alias = &ring{n: 2, next: s.loop} },
+		"interface":      func(s *sample) { s.dynamic.(*ring).n++ },
+		"interface type": func(s *sample) { s.dynamic = ring{n: 3} },
+	}
+	want := snapshot.Key(newSample())
+	for name, change := range changes {
+		original := newSample()
+		duplicate, ok := snapshot.Clone(original)
+		if !ok || snapshot.Key(duplicate) != want {
+			t.Fatalf("%s: the copy differs before any change", name)
+		}
+		change(duplicate)
+		if snapshot.Key(duplicate) == want || snapshot.Sum(duplicate) == snapshot.Sum(original) {
+			t.Errorf("%s: the key did not change", name)
+		}
+		if snapshot.Key(original) != want {
+			t.Errorf("%s: the original changed", name)
+		}
+	}
+}
+
+func TestKeyIgnoresWhatCarriesNoMeaning(t *testing.T) {
+	empty := &sample{list: make([]ring, 0, 8), table: map[string]*ring{}, logger: new(int)}
+	if snapshot.Key(empty) != snapshot.Key(&sample{}) {
+		t.Error("empty differs from nil, or a tagged field was compared")
+	}
+}
+
+func TestAClosureCannotBeCloned(t *testing.T) {
+	if _, ok := snapshot.Clone(&struct{ tick func() }{func() {}}); ok {
+		t.Error("Clone claims to have copied a func")
+	}
+}
