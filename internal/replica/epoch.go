@@ -47,3 +47,17 @@ func (e *Epoch) Size() int {
 	}
 	return n
 }
+
+// merge keeps the greater life of each seat, and returns the seats that changed.
+func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
+	if *e == *other {
+		return 0
+	}
+	for seat := range paxos.Seat(other.Size()) {
+		if e[seat].Holder == 0 || e[seat].Less(other[seat]) {
+			e[seat] = other[seat]
+			changed = changed.With(seat)
+		}
+	}
+	return changed
+}

@@ -1,0 +1,147 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/paxos"
+
+// The flush gate. Two rules make a crash harmless:
+//
+//   - A promise or vote is held back while its slot has an unflushed write. That
+//     includes a repeated one, and one addressed to this replica itself.
+//   - Nothing at all leaves while the epoch or the standing is unflushed.
+
+// stage is one batch of writes, with the messages that wait for it.
+type stage struct {
+	writes map[string]Write
+	// header is set if the header is part of the batch, and gate if every
+	// message must wait for that.
+	header, gate bool
+	held         []Message
+}
+
+// Urgency says how soon a replica wants a flush.
+type Urgency uint8
+
+const (
+	// Clean: there is nothing to write.
+	Clean Urgency = iota
+	// Lazy: what there is can be recomputed, and nothing waits for it.
+	Lazy
+	// Urgent: messages wait for the flush.
+	Urgent
+)
+
+// Urgency returns how soon BeginFlush should be called.
+func (r *Replica) Urgency() Urgency {
+	switch w := &r.waiting; {
+	case w.gate || len(w.held) > 0:
+		return Urgent
+	case w.header || len(w.writes) > 0:
+		return Lazy
+	}
+	return Clean
+}
+
+// BeginFlush returns all that is waiting to be written. The caller makes it
+// durable, and then calls EndFlush before it begins another.
+func (r *Replica) BeginFlush() Batch {
+	r.flushing, r.waiting = r.waiting, r.flushing
+	batch := Batch{Writes: make([]Write, 0, len(r.flushing.writes))}
+	for _, slot := range sortedSlots(r.flushing.writes) {
+		batch.Writes = append(batch.Writes, r.flushing.writes[slot])
+	}
+	if r.flushing.header {
+		header := r.header
+		batch.Header = &header
+	}
+	return batch
+}
+
+// EndFlush reports that the last Batch is durable, and releases what waited.
+func (r *Replica) EndFlush() {
+	held := r.flushing.held
+	r.flushing = stage{}
+	for i := range held {
+		r.release(&held[i])
+	}
+}
+
+// record returns the slot's newest record, flushed or not.
+func (r *Replica) record(slot string) (paxos.Record, bool) {
+	if w, ok := r.waiting.writes[slot]; ok {
+		return w.Now, true
+	}
+	if w, ok := r.flushing.writes[slot]; ok {
+		return w.Now, true
+	}
+	record, err := r.disk.Record(slot)
+	if err != nil {
+		r.effects.Err = err
+		return paxos.Record{}, false
+	}
+	return record, true
+}
+
+// write replaces was, the slot's newest record.
+func (r *Replica) write(slot string, was, now paxos.Record) {
+	if now == was {
+		return
+	}
+	if earlier, ok := r.waiting.writes[slot]; ok {
+		was = earlier.Was
+	}
+	if r.waiting.writes == nil {
+		r.waiting.writes = map[string]Write{}
+	}
+	r.waiting.writes[slot] = Write{Slot: slot, Was: was, Now: now}
+}
+
+// saveHeader stops all messages until the header, as it is now, is durable.
+func (r *Replica) saveHeader() { r.waiting.header, r.waiting.gate = true, true }
+
+// send lets m go as soon as the two rules allow.
+func (r *Replica) send(m *Message) {
+	if s := r.blocker(m); s != nil {
+		s.hold(m)
+		return
+	}
+	r.release(m)
+}
+
+// blocker returns the last flush that m must wait for, if any.
+func (r *Replica) blocker(m *Message) *stage {
+	switch {
+	case r.waiting.blocks(m):
+		return &r.waiting
+	case r.flushing.blocks(m):
+		return &r.flushing
+	}
+	return nil
+}
+
+func (s *stage) blocks(m *Message) bool {
+	if s.gate {
+		return true
+	}
+	if m.Kind != Promise && m.Kind != Accepted {
+		return false
+	}
+	_, unflushed := s.writes[m.Slot]
+	return unflushed
+}
+
+// hold keeps one copy of m, so that resends cannot pile up behind a slow disk.
+func (s *stage) hold(m *Message) {
+	for i := range s.held {
+		if s.held[i].Slot == m.Slot && s.held[i] == *m {
+			return
+		}
+	}
+	s.held = append(s.held, *m)
+}
+
+func (r *Replica) release(m *Message) {
+	if m.To == r.self {
+		r.Receive(m)
+		return
+	}
+	r.effects.Messages = append(r.effects.Messages, *m)
+}
