@@ -361,13 +361,10 @@ func (*GetClusterRequest) Descriptor() ([]byte, []int) {
 }
 
 type GetClusterResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Rises with every change of members, so the greater of two maps is the newer.
-	Version uint64  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Nodes   []*Node `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// A slot's name hashes to an index in this list, for ever.
-	Groups        []*Group `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The map in the form of a cluster file, as `verdict init` prints it: YAML with
+	// the cluster's id, the map's version, the nodes and each group's seats.
+	ClusterFile   []byte `protobuf:"bytes,1,opt,name=cluster_file,json=clusterFile,proto3" json:"cluster_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,136 +399,9 @@ func (*GetClusterResponse) Descriptor() ([]byte, []int) {
 	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *GetClusterResponse) GetClusterId() string {
+func (x *GetClusterResponse) GetClusterFile() []byte {
 	if x != nil {
-		return x.ClusterId
-	}
-	return ""
-}
-
-func (x *GetClusterResponse) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *GetClusterResponse) GetNodes() []*Node {
-	if x != nil {
-		return x.Nodes
-	}
-	return nil
-}
-
-func (x *GetClusterResponse) GetGroups() []*Group {
-	if x != nil {
-		return x.Groups
-	}
-	return nil
-}
-
-type Node struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// HOST:PORT, as the cluster advertises it.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Zone          string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Node) Reset() {
-	*x = Node{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Node) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Node) ProtoMessage() {}
-
-func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Node.ProtoReflect.Descriptor instead.
-func (*Node) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Node) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Node) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *Node) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-type Group struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each of the group's seats, its holder's index in the list of nodes.
-	Seats         []uint32 `protobuf:"varint,1,rep,packed,name=seats,proto3" json:"seats,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Group) Reset() {
-	*x = Group{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Group) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Group) ProtoMessage() {}
-
-func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Group.ProtoReflect.Descriptor instead.
-func (*Group) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *Group) GetSeats() []uint32 {
-	if x != nil {
-		return x.Seats
+		return x.ClusterFile
 	}
 	return nil
 }
@@ -561,19 +431,9 @@ const file_verdict_v1_verdict_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x16\n" +
 	"\x06direct\x18\x02 \x01(\bR\x06direct\"\x13\n" +
-	"\x11GetClusterRequest\"\xa0\x01\n" +
-	"\x12GetClusterResponse\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
-	"\x05nodes\x18\x03 \x03(\v2\x10.verdict.v1.NodeR\x05nodes\x12)\n" +
-	"\x06groups\x18\x04 \x03(\v2\x11.verdict.v1.GroupR\x06groups\"H\n" +
-	"\x04Node\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18\x03 \x01(\tR\x04zone\"\x1d\n" +
-	"\x05Group\x12\x14\n" +
-	"\x05seats\x18\x01 \x03(\rR\x05seats2\xe6\x01\n" +
+	"\x11GetClusterRequest\"7\n" +
+	"\x12GetClusterResponse\x12!\n" +
+	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile2\xe6\x01\n" +
 	"\x0eVerdictService\x12B\n" +
 	"\aPropose\x12\x1a.verdict.v1.ProposeRequest\x1a\x1b.verdict.v1.ProposeResponse\x12>\n" +
 	"\x04Read\x12\x17.verdict.v1.ReadRequest\x1a\x18.verdict.v1.ReadResponse\"\x03\x90\x02\x01\x12P\n" +
@@ -592,7 +452,7 @@ func file_verdict_v1_verdict_proto_rawDescGZIP() []byte {
 	return file_verdict_v1_verdict_proto_rawDescData
 }
 
-var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_verdict_v1_verdict_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: verdict.v1.ProposeRequest
 	(*ProposeResponse)(nil),     // 1: verdict.v1.ProposeResponse
@@ -601,27 +461,23 @@ var file_verdict_v1_verdict_proto_goTypes = []any{
 	(*Route)(nil),               // 4: verdict.v1.Route
 	(*GetClusterRequest)(nil),   // 5: verdict.v1.GetClusterRequest
 	(*GetClusterResponse)(nil),  // 6: verdict.v1.GetClusterResponse
-	(*Node)(nil),                // 7: verdict.v1.Node
-	(*Group)(nil),               // 8: verdict.v1.Group
-	(*durationpb.Duration)(nil), // 9: google.protobuf.Duration
+	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
 }
 var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	4, // 0: verdict.v1.ProposeRequest.route:type_name -> verdict.v1.Route
-	9, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
+	7, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
 	4, // 2: verdict.v1.ReadRequest.route:type_name -> verdict.v1.Route
-	7, // 3: verdict.v1.GetClusterResponse.nodes:type_name -> verdict.v1.Node
-	8, // 4: verdict.v1.GetClusterResponse.groups:type_name -> verdict.v1.Group
-	0, // 5: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
-	2, // 6: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
-	5, // 7: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
-	1, // 8: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
-	3, // 9: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
-	6, // 10: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	0, // 3: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
+	2, // 4: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
+	5, // 5: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
+	1, // 6: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
+	3, // 7: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
+	6, // 8: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
+	6, // [6:9] is the sub-list for method output_type
+	3, // [3:6] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_verdict_v1_verdict_proto_init() }
@@ -635,7 +491,7 @@ func file_verdict_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_verdict_v1_verdict_proto_rawDesc), len(file_verdict_v1_verdict_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
