@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+// DefaultTimeout limits a Propose or Read whose context has no deadline.
+const DefaultTimeout = 10 * time.Second
+
+// longPoll is how long Wait lets one node hold its request. It bounds the time
+// lost to a node that fails meanwhile without a sign.
+const longPoll = 5 * time.Second
+
+// Decision is a slot's decision, as one of its proposers sees it.
+type Decision struct {
+	Value []byte
+	// Won is true for exactly one proposal, even among several of the same value.
+	Won bool
+}
+
+// ProposeOption configures one proposal.
+type ProposeOption func(*request)
+
+// WithKey names the proposal, in up to 128 bytes. The winner's key and value win
+// again whenever they are proposed, so a worker that keeps its key across a
+// crash can learn that it had won. Rivals must not share a key. Without one, or
+// with an empty one, each call of Propose draws its own at random.
+func WithKey(key string) ProposeOption {
+	return func(r *request) { r.key = key }
+}
+
+// Propose offers a value of up to 64 KiB for a slot, and returns the slot's one
+// decision. A slot's name is 1 to 512 bytes of UTF-8 without control characters.
+//
+// It fails with [ErrInvalid], [ErrUnavailable] or an [UnknownOutcomeError].
+func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ...ProposeOption) (Decision, error) {
+	r := request{slot: slot, value: value, propose: true}
+	for _, opt := range opts {
+		opt(&r)
+	}
+	if r.key == "" {
+		r.key = rand.Text()
+	}
+	if err := r.check(); err != nil {
+		return Decision{}, because(ErrInvalid, err)
+	}
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	a, err := c.ask(ctx, r)
+	return Decision{Value: a.value, Won: a.won}, err
+}
+
+// Read returns a slot's decided value.
+//
+// It fails with [ErrUndecided], [ErrInvalid] or [ErrUnavailable].
+func (c *Client) Read(ctx context.Context, slot string) ([]byte, error) {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	return c.read(ctx, slot, 0)
+}
+
+// Wait returns a slot's decided value as soon as it has one, and waits through
+// outages for as long as the context lasts.
+//
+// When the context ends first, Wait fails with [ErrUndecided] if it saw the slot
+// undecided, and else with [ErrUnavailable]. Both wrap the context's error.
+func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
+	value, err := c.read(ctx, slot, 0)
+	for errors.Is(err, ErrUndecided) {
+		value, err = c.read(ctx, slot, longPoll)
+		if err != nil && ctx.Err() != nil {
+			return nil, because(ErrUndecided, ctx.Err())
+		}
+	}
+	return value, err
+}
+
+func (c *Client) read(ctx context.Context, slot string, wait time.Duration) ([]byte, error) {
+	r := request{slot: slot, wait: wait}
+	if err := r.check(); err != nil {
+		return nil, because(ErrInvalid, err)
+	}
+	a, err := c.ask(ctx, r)
+	if err == nil && !a.decided {
+		return nil, ErrUndecided
+	}
+	return a.value, err
+}
+
+func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
+	if _, limited := ctx.Deadline(); limited {
+		return ctx, func() {}
+	}
+	return context.WithTimeout(ctx, DefaultTimeout)
+}
+
+// request is a proposal or a read.
+type request struct {
+	slot    string
+	propose bool
+	key     string
+	value   []byte
+	wait    time.Duration
+}
+
+// answer is what a node says of a slot.
+type answer struct {
+	value   []byte
+	decided bool
+	won     bool
+}
+
+func (r request) check() error {
+	switch {
+	case len(r.value) > topology.MaxValue:
+		return fmt.Errorf("the value has %d bytes; use at most %d, or propose a reference to it", len(r.value), topology.MaxValue)
+	case len(r.key) > topology.MaxKey:
+		return fmt.Errorf("the key has %d bytes; use at most %d", len(r.key), topology.MaxKey)
+	}
+	return topology.CheckName(r.slot)
+}

@@ -1,0 +1,38 @@
+// Package client is the Go client of Verdict, a replicated service of named
+// write-once slots.
+//
+// Any number of callers may [Client.Propose] a value for a slot. Exactly one of
+// them wins, and all are told the same decision, for ever. Others can
+// [Client.Read] the decision, or [Client.Wait] for it.
+//
+//	c, err := client.New([]string{"10.0.0.1:7400", "10.0.0.2:7400"})
+//	...
+//	decision, err := c.Propose(ctx, "payment/1042", []byte("capture"))
+//	if err == nil && decision.Won {
+//		// Nobody else was told that they won.
+//	}
+//
+// # Errors
+//
+// A call that returns no decision says which of four things happened:
+//
+//   - [ErrInvalid]: the name, key or value is not allowed. Nothing has changed.
+//   - [ErrUndecided]: the slot has no decision yet. That is no licence to act,
+//     because a proposal in flight may still win.
+//   - [ErrUnavailable]: no answer could be had, and the call changed nothing.
+//   - [UnknownOutcomeError]: the proposal was sent, but no answer came. It may
+//     have won, or may yet. Propose the same value again [WithKey] to find out.
+//
+// The last two wrap their causes, such as [ErrOverloaded] and the context's error.
+//
+// # Failures
+//
+// Callers need no retry loop. A call tries the slot's replicas in turn, under one
+// key, until it has an answer or its context ends. Propose and Read give up after
+// [DefaultTimeout] if their context has no deadline.
+//
+// The client learns the cluster's map from any endpoint, and then goes straight
+// to the replica that is best placed to answer. That only saves a hop: where the
+// map is stale, or its addresses cannot be reached, as from behind a load
+// balancer, the endpoints answer for every slot.
+package client

@@ -1,0 +1,46 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+)
+
+// The errors that calls return, to be tested with [errors.Is].
+var (
+	// ErrInvalid rejects a slot's name, a key or a value. Nothing has changed.
+	ErrInvalid = errors.New("invalid input")
+
+	// ErrUndecided says that the slot has no decision. It is never said to a
+	// call that began after any client was told one.
+	ErrUndecided = errors.New("the slot is undecided")
+
+	// ErrUnavailable says that no answer could be had. From Propose, it also
+	// says that this call sent its proposal to no node.
+	ErrUnavailable = errors.New("the cluster is unavailable")
+
+	// ErrOverloaded comes with ErrUnavailable or an UnknownOutcomeError when the
+	// last node to reply was shedding load.
+	ErrOverloaded = errors.New("the node is overloaded")
+
+	// ErrClosed comes with ErrUnavailable or an UnknownOutcomeError once the
+	// client is closed.
+	ErrClosed = errors.New("the client is closed")
+)
+
+// UnknownOutcomeError says that a proposal was sent but not answered. It may
+// have won, and it may win at any later time. To find out, propose the same
+// value again with this key.
+type UnknownOutcomeError struct {
+	Slot string
+	Key  string
+	Err  error // why no answer came
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("the outcome is unknown: %v; propose the same value for %q again with the key %q", e.Err, e.Slot, e.Key)
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
+
+// because returns an error that is both kind and cause.
+func because(kind, cause error) error { return fmt.Errorf("%w: %w", kind, cause) }
