@@ -1,0 +1,172 @@
+// Package history records what clients sent and got back, and checks that
+// record against Verdict's promises. It knows nothing of how Verdict works.
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// AnyNode stands for the node of a request made through the Go client, which
+// picks nodes itself and retries until its deadline.
+const AnyNode = -1
+
+// Outcome is how a request ended.
+type Outcome uint8
+
+const (
+	// NoAnswer: the connection broke, or the caller gave up. A proposal that
+	// ends so stays open for ever: it may win at any later time.
+	NoAnswer Outcome = iota
+	// Refused: unavailable or overloaded. A proposal stays open here too.
+	Refused
+	// Won: the proposal is the one decided.
+	Won
+	// Decided: the caller was told a value, and has not won.
+	Decided
+	// Undecided: a read was told that there is no decision.
+	Undecided
+	// Garbled: the answer was none that the contract allows for this request.
+	Garbled
+)
+
+func (o Outcome) String() string {
+	return [...]string{"no answer", "refused", "won", "decided", "undecided", "garbled"}[o]
+}
+
+// Request is one request and its answer, as the caller saw them.
+type Request struct {
+	Node       int
+	Slot       string
+	Propose    bool
+	Key        string        // of a proposal; without one it is a proposal of its own
+	Value      []byte        // of a proposal
+	Wait       time.Duration // of a read
+	Start, End time.Time
+	Outcome    Outcome
+	Answer     []byte // the decided value, if one was told
+}
+
+// op is a Request boiled down, so that tens of millions fit in memory.
+type op struct {
+	start, end time.Duration
+	proposal   proposal // zero for a read
+	answer     digest
+	waitMillis int32
+	node       int16
+	outcome    Outcome
+}
+
+// proposal is what wins a slot. Retries share one.
+type proposal struct{ key, value digest }
+
+// digest stands for some bytes, and is never zero.
+type digest uint64
+
+func digestOf(b []byte) digest { return digest(xxhash.Sum64(b) | 1) }
+
+func (d digest) String() string { return fmt.Sprintf("#%06x", uint64(d)>>40) }
+
+func (o op) proposes() bool      { return o.proposal != proposal{} }
+func (o op) told() bool          { return o.outcome == Won || o.outcome == Decided }
+func (o op) answered() bool      { return o.told() || o.outcome == Undecided }
+func (o op) wait() time.Duration { return time.Duration(o.waitMillis) * time.Millisecond }
+
+func (o op) String() string {
+	who, what, answer := "the Go client", "read", o.outcome.String()
+	if o.node != AnyNode {
+		who = fmt.Sprint("node ", o.node)
+	}
+	if o.proposes() {
+		what = fmt.Sprintf("propose %v with key %v", o.proposal.value, o.proposal.key)
+	}
+	if o.told() {
+		answer += " " + o.answer.String()
+	}
+	return fmt.Sprintf("%9.4fs to %9.4fs  %-13s  %s: %s", o.start.Seconds(), o.end.Seconds(), who, what, answer)
+}
+
+// History is the record of one run. Add and Agrees are safe for concurrent
+// use. The other methods are for when nothing more is being added.
+type History struct {
+	origin time.Time
+
+	mu      sync.RWMutex
+	slots   map[string][]op
+	keyless digest // the last key made up; these are even, so unlike any other
+}
+
+// New returns an empty History, whose times count from origin.
+func New(origin time.Time) *History {
+	return &History{origin: origin, slots: map[string][]op{}}
+}
+
+// Add records a request that has ended.
+func (h *History) Add(r Request) {
+	o := op{
+		start: r.Start.Sub(h.origin), end: r.End.Sub(h.origin),
+		waitMillis: int32(r.Wait.Milliseconds()), node: int16(r.Node), outcome: r.Outcome,
+	}
+	if r.Propose {
+		o.proposal = proposal{digestOf([]byte(r.Key)), digestOf(r.Value)}
+	}
+	if o.told() {
+		o.answer = digestOf(r.Answer)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if r.Propose && r.Key == "" {
+		h.keyless += 1<<40 + 2 // the high bits are the ones printed
+		o.proposal.key = h.keyless
+	}
+	h.slots[r.Slot] = append(h.slots[r.Slot], o)
+}
+
+// Confirmed returns the slots of which some client was told a decision.
+func (h *History) Confirmed() []string {
+	var slots []string
+	for slot, ops := range h.slots {
+		if slices.ContainsFunc(ops, op.told) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// Agrees reports whether value is what the slot's clients were first told.
+func (h *History) Agrees(slot string, value []byte) bool {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	first, ok := firstTold(h.slots[slot])
+	return ok && first.answer == digestOf(value)
+}
+
+func firstTold(ops []op) (first op, ok bool) {
+	for _, o := range ops {
+		if o.told() && (!ok || o.end < first.end) {
+			first, ok = o, true
+		}
+	}
+	return first, ok
+}
+
+// story lists a slot's requests in the order of their starts.
+func story(ops []op) string {
+	const most = 24
+	ops = slices.SortedFunc(slices.Values(ops), func(a, b op) int { return cmp.Compare(a.start, b.start) })
+	var lines []string
+	for i, o := range ops {
+		if i < most/2 || i >= len(ops)-most/2 {
+			lines = append(lines, o.String())
+		} else if i == most/2 {
+			lines = append(lines, fmt.Sprintf("... and %d more", len(ops)-most))
+		}
+	}
+	return strings.Join(lines, "\n")
+}

@@ -1,0 +1,93 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Promise is something that Verdict says of itself, and that a run can refute.
+type Promise string
+
+// The promises that Check judges from the record of requests.
+const (
+	OneDecision  Promise = "every answer for a slot is the same value"
+	Proposed     Promise = "the decided value was proposed for that slot"
+	OneWinner    Promise = "exactly one proposal wins, and is told so for ever"
+	Linearizable Promise = "answers are linearizable, undecided included"
+	WellFormed   Promise = "every answer is one that the contract allows"
+	Progress     Promise = "a majority up for 5 s answers within 2 s"
+	Prompt       Promise = "a node answers or refuses within 2 s"
+	NoGuess      Promise = "a minority refuses rather than guesses"
+)
+
+// The promises that take more than the record, and that whoever runs the
+// cluster judges.
+const (
+	Durable  Promise = "every confirmed decision is read back from every node"
+	Recovers Promise = "a node catches up and votes again unaided"
+	StaysUp  Promise = "no node exits unless it is told to"
+)
+
+// Promises lists every Promise, in the order of a report.
+var Promises = []Promise{
+	OneDecision, Proposed, OneWinner, Linearizable, WellFormed, Durable,
+	Progress, Prompt, NoGuess, Recovers, StaysUp,
+}
+
+// Breach is one case of a broken promise.
+type Breach struct {
+	At   time.Duration `json:"at_ns"`
+	Slot string        `json:"slot,omitempty"`
+	What string        `json:"what"`
+}
+
+// Finding is what a run shows about one promise. A promise that was never
+// tested is not thereby kept, so a report gives both counts.
+type Finding struct {
+	Tested   int      `json:"tested"`
+	Broken   int      `json:"broken"`
+	Earliest []Breach `json:"earliest,omitempty"`
+}
+
+const breachesKept = 3
+
+// Findings holds a Finding for each promise. It is not safe for concurrent use.
+type Findings map[Promise]*Finding
+
+// NewFindings returns Findings in which nothing has been tested yet.
+func NewFindings() Findings {
+	f := Findings{}
+	for _, p := range Promises {
+		f[p] = &Finding{}
+	}
+	return f
+}
+
+// Kept counts one test that a promise passed.
+func (f Findings) Kept(p Promise) { f[p].Tested++ }
+
+// Broke counts one test that a promise failed.
+func (f Findings) Broke(p Promise, b Breach) {
+	f[p].add(&Finding{Tested: 1, Broken: 1, Earliest: []Breach{b}})
+}
+
+// Add folds other into f.
+func (f Findings) Add(other Findings) {
+	for p, finding := range other {
+		f[p].add(finding)
+	}
+}
+
+// Broken returns the promises that were broken.
+func (f Findings) Broken() []Promise {
+	return slices.DeleteFunc(slices.Clone(Promises), func(p Promise) bool { return f[p].Broken == 0 })
+}
+
+func (f *Finding) add(other *Finding) {
+	f.Tested += other.Tested
+	f.Broken += other.Broken
+	f.Earliest = append(f.Earliest, other.Earliest...)
+	slices.SortStableFunc(f.Earliest, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
+	f.Earliest = f.Earliest[:min(len(f.Earliest), breachesKept)]
+}
