@@ -17,9 +17,12 @@ import (
 	"sync"
 )
 
-// Config describes a local cluster. Only Binary and Dir are required.
+// Config describes a local cluster.
 type Config struct {
-	Binary string // the verdict binary that the nodes run
+	// Binary is the verdict binary that the nodes run. Without one the caller
+	// sets each node's Command, and so runs another system by the same code.
+	Binary string
+
 	Dir    string // holds the cluster file, and each node's data and log
 	Nodes  int    // default 5
 	Groups int    // default: that of `verdict init`
@@ -33,21 +36,16 @@ type Config struct {
 type Cluster struct {
 	Nodes []*Node
 	File  string // the cluster file
+	cfg   Config
 }
 
 // New lays a cluster out in cfg.Dir and starts nothing. It keeps a cluster file
 // and data that it finds there.
 func New(cfg Config) (*Cluster, error) {
-	c, err := Layout(cfg.Dir, cmp.Or(cfg.Nodes, 5), cfg.FirstPort)
-	if err != nil {
-		return nil, err
-	}
-	c.File = filepath.Join(cfg.Dir, "cluster.yaml")
-	for _, n := range c.Nodes {
-		n.Command = []string{cfg.Binary, "serve", "--cluster", c.File, "--node", n.Name, "--data", n.Data}
-	}
-	if _, err = os.Stat(c.File); errors.Is(err, fs.ErrNotExist) {
-		err = c.writeFile(cfg)
+	c := &Cluster{File: filepath.Join(cfg.Dir, "cluster.yaml"), cfg: cfg}
+	err := c.grow(cmp.Or(cfg.Nodes, 5))
+	if err == nil && cfg.Binary != "" {
+		err = c.writeFile()
 	}
 	if err != nil {
 		c.Close()
@@ -56,34 +54,42 @@ func New(cfg Config) (*Cluster, error) {
 	return c, nil
 }
 
-// Layout gives each of count nodes a name, ports and paths, but no Command, so
-// that another system can be run, and failed, by the same code as Verdict.
-func Layout(dir string, count, firstPort int) (*Cluster, error) {
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	c := &Cluster{}
-	for i := range count {
-		name := "n" + strconv.Itoa(i)
-		n := &Node{Name: name, Data: filepath.Join(dir, name), Log: filepath.Join(dir, name+".log")}
-		port := firstPort + 2*i
-		if firstPort == 0 {
-			ports, err := Reserve(2)
-			if err != nil {
-				c.Close()
-				return nil, err
-			}
-			n.ports, port = ports, ports.First
+func (c *Cluster) grow(size int) error {
+	for len(c.Nodes) < size {
+		if _, err := c.Add(); err != nil {
+			return err
 		}
-		n.Addr, n.PeerAddr = loopback(port), loopback(port+1)
-		c.Nodes = append(c.Nodes, n)
 	}
-	return c, nil
+	return os.MkdirAll(c.cfg.Dir, 0o755)
+}
+
+// Add lays out one more node. It does not make it a member of the cluster, and
+// must not run at the same time as any other method.
+func (c *Cluster) Add() (*Node, error) {
+	name := "n" + strconv.Itoa(len(c.Nodes))
+	path := filepath.Join(c.cfg.Dir, name)
+	n := &Node{Name: name, Data: path, MarkDir: path + ".mark", Log: path + ".log"}
+	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.MarkDir}
+	port := c.cfg.FirstPort + 2*len(c.Nodes)
+	if c.cfg.FirstPort == 0 {
+		var err error
+		if n.ports, err = Reserve(2); err != nil {
+			return nil, err
+		}
+		port = n.ports.First
+	}
+	n.Addr, n.PeerAddr = loopback(port), loopback(port+1)
+	c.Nodes = append(c.Nodes, n)
+	return n, nil
 }
 
 // writeFile asks the binary for the cluster file, since another version of
 // Verdict may write another file than this one would.
-func (c *Cluster) writeFile(cfg Config) error {
+func (c *Cluster) writeFile() error {
+	if _, err := os.Stat(c.File); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	cfg := c.cfg
 	args := []string{"init"}
 	if cfg.Groups > 0 {
 		args = append(args, "--groups", strconv.Itoa(cfg.Groups))

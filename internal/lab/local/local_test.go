@@ -24,12 +24,14 @@ func TestMain(m *testing.M) {
 		return
 	}
 	stop, _ := signal.NotifyContext(context.Background(), syscall.SIGTERM)
-	go func() { panic(http.ListenAndServe(addr, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))) }()
+	go func() {
+		panic(http.ListenAndServe(addr, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})))
+	}()
 	<-stop.Done()
 }
 
 func layout(t *testing.T, count int) *local.Cluster {
-	c, err := local.Layout(t.TempDir(), count, 0)
+	c, err := local.New(local.Config{Dir: t.TempDir(), Nodes: count})
 	if err != nil {
 		t.Fatal(err)
 	}

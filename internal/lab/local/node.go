@@ -24,6 +24,7 @@ type Node struct {
 	Addr     string // where clients reach it
 	PeerAddr string // where other nodes reach it
 	Data     string // its data directory
+	MarkDir  string // where it keeps the mark that vouches for Data; no fault here touches it
 	Log      string // the file to which each of its processes appends its output
 
 	// Command and Env, which adds to this process's environment, are read at

@@ -1,0 +1,208 @@
+package workload
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Kind is what a request is for.
+type Kind uint8
+
+// The kinds of request. All but Read are proposals.
+const (
+	Read  Kind = iota
+	First      // the first proposal on a new slot
+	Rival      // another proposal in the race for a new slot
+	Late       // a proposal on an earlier slot
+)
+
+// Request is one call that a client makes.
+type Request struct {
+	At    time.Duration // its planned start, from the start of the run
+	Kind  Kind
+	Slot  string
+	Key   string        // of a proposal
+	Value []byte        // of a proposal
+	Wait  time.Duration // how long a read may wait for a decision
+	Pick  uint32        // a random number, for choosing the node to ask
+}
+
+// Plan yields a workload's requests in the order of their planned starts. It
+// keeps nothing per slot, so it may be of any length, and it depends on nothing
+// but the workload and the prefix.
+type Plan struct {
+	workload *Workload
+	prefix   string
+	random   *rand.Rand
+
+	phases []phase       // those that have begun; the last is the present one
+	now    time.Duration // when the next arrival is due
+	slots  int           // how many have been proposed on
+	due    []Request     // planned but not yet yielded, earliest first
+}
+
+type phase struct {
+	Phase
+	end           time.Duration
+	firstSlot     int
+	racers, sizes lottery
+}
+
+// Plan starts the plan of a valid workload. Every slot's name gets the prefix,
+// so that a run can have slots that no earlier run has used.
+func (w *Workload) Plan(prefix string) *Plan {
+	p := &Plan{workload: w, prefix: prefix, random: rand.New(rand.NewPCG(w.Seed, 0))}
+	p.beginPhase()
+	p.advance()
+	return p
+}
+
+// Next returns the next request, or false at the end. The plan of a closed loop
+// does not end with time, and its planned starts mean nothing.
+func (p *Plan) Next() (Request, bool) {
+	for p.arriving() && (len(p.due) == 0 || p.now < p.due[0].At) {
+		p.arrive()
+		p.advance()
+	}
+	if len(p.due) == 0 {
+		return Request{}, false
+	}
+	r := p.due[0]
+	p.due = p.due[1:]
+	return r, true
+}
+
+func (p *Plan) phase() *phase { return &p.phases[len(p.phases)-1] }
+
+func (p *Plan) arriving() bool {
+	return p.now < p.phase().end && (p.workload.Slots == 0 || p.slots < p.workload.Slots)
+}
+
+func (p *Plan) beginPhase() {
+	next := p.workload.Phases[len(p.phases)]
+	if len(next.Names) == 0 {
+		next.Names = []string{"slot-{n}"}
+	}
+	p.phases = append(p.phases, phase{
+		Phase: next, end: p.now + seconds(next.Seconds), firstSlot: p.slots,
+		racers: next.Racers.lottery(1), sizes: next.ValueBytes.lottery(32),
+	})
+}
+
+// arrivalsPerSlot counts the new slot itself, and what comes with it.
+func (ph *phase) arrivalsPerSlot() float64 {
+	return 1 + ph.ReadsPerSlot + ph.ReproposalsPerSlot + ph.UndecidedReadsPerSlot
+}
+
+// advance moves now to the next arrival. New slots, reads and late proposals
+// are each a Poisson process, so together they are one.
+func (p *Plan) advance() {
+	for p.workload.Clients == 0 {
+		ph := p.phase()
+		gap := math.Inf(1)
+		if ph.Rate > 0 {
+			gap = p.random.ExpFloat64() / (ph.Rate * ph.arrivalsPerSlot())
+		}
+		if gap < (ph.end - p.now).Seconds() {
+			p.now += seconds(gap)
+			return
+		}
+		if p.now = ph.end; len(p.phases) == len(p.workload.Phases) {
+			return
+		}
+		p.beginPhase()
+	}
+}
+
+func (p *Plan) arrive() {
+	ph := p.phase()
+	switch ticket := p.random.Float64()*ph.arrivalsPerSlot() - 1; {
+	case ticket < 0 || p.slots == 0:
+		p.race()
+	case ticket < ph.ReadsPerSlot:
+		p.add(Request{At: p.now, Kind: Read, Slot: p.earlierSlot()})
+	case ticket < ph.ReadsPerSlot+ph.ReproposalsPerSlot:
+		p.add(Request{At: p.now, Kind: Late, Slot: p.earlierSlot(), Value: p.value()})
+	default:
+		p.add(Request{At: p.now, Kind: Read, Slot: p.futureSlot()})
+	}
+}
+
+// race plans every proposal of the race for a new slot.
+func (p *Plan) race() {
+	ph := p.phase()
+	first := Request{At: p.now, Kind: First, Slot: p.name(p.slots), Value: p.value()}
+	p.slots++
+	p.add(first)
+	sameValue := p.random.Float64() < ph.SameValueShare
+	for range ph.racers.draw(p.random) - 1 {
+		rival := first
+		rival.Kind = Rival
+		rival.At += seconds(p.random.Float64() * ph.RaceSpreadMs / 1000)
+		if !sameValue {
+			rival.Value = p.value()
+		}
+		p.add(rival)
+	}
+}
+
+func (p *Plan) add(r Request) {
+	r.Pick = p.random.Uint32()
+	if r.Kind != Read {
+		r.Key = hex16(p.random.Uint64())
+	}
+	after := sort.Search(len(p.due), func(i int) bool { return p.due[i].At > r.At })
+	p.due = slices.Insert(p.due, after, r)
+}
+
+// value draws random bytes, which no store can compress.
+func (p *Plan) value() []byte {
+	size := p.phase().sizes.draw(p.random)
+	value := make([]byte, 0, size+8)
+	for len(value) < size {
+		value = binary.LittleEndian.AppendUint64(value, p.random.Uint64())
+	}
+	return value[:size]
+}
+
+func (p *Plan) earlierSlot() string {
+	return p.name(p.slots - zipf(p.random, p.phase().Zipf, p.slots))
+}
+
+// futureSlot names one of the next hundred slots, or as often one that is never
+// proposed on.
+func (p *Plan) futureSlot() string {
+	if p.random.IntN(2) == 0 {
+		return p.name(p.slots + p.random.IntN(100))
+	}
+	return p.name(p.slots+p.random.IntN(1<<20)) + "/never"
+}
+
+// name works a slot's name out from its number.
+func (p *Plan) name(slot int) string {
+	born := len(p.phases) - 1
+	for p.phases[born].firstSlot > slot {
+		born--
+	}
+	templates := p.phases[born].Names
+	var random rand.PCG
+	random.Seed(uint64(slot), p.workload.Seed)
+	name := templates[random.Uint64()%uint64(len(templates))]
+	if strings.Contains(name, "{r}") {
+		name = strings.ReplaceAll(name, "{r}", hex16(random.Uint64()))
+	}
+	return p.prefix + strings.ReplaceAll(name, "{n}", strconv.Itoa(slot))
+}
+
+func hex16(n uint64) string {
+	var raw [8]byte
+	binary.BigEndian.PutUint64(raw[:], n)
+	return hex.EncodeToString(raw[:])
+}

@@ -1,0 +1,184 @@
+// Package workload reads workload files, whose format workloads/README.md
+// describes, and turns one into a plan of requests.
+package workload
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/workloads"
+)
+
+// Workload is some traffic, and the faults that strike during it.
+type Workload struct {
+	Name  string `json:"name"`
+	Why   string `json:"why"`
+	Seed  uint64 `json:"seed"`
+	Nodes int    `json:"nodes"`
+
+	// Clients makes the loop closed: that many callers take the requests of
+	// the first phase in order, each as soon as its last one is answered.
+	Clients int `json:"clients,omitempty"`
+	// Slots ends the plan early, after that many new slots.
+	Slots int `json:"slots,omitempty"`
+
+	Phases []Phase `json:"phases"`
+	Faults []Fault `json:"faults"`
+}
+
+// Phase is a stretch of steady traffic.
+type Phase struct {
+	Seconds               float64  `json:"seconds"`
+	Rate                  float64  `json:"rate"` // new slots a second
+	Racers                Shares   `json:"racers,omitempty"`
+	RaceSpreadMs          float64  `json:"race_spread_ms,omitempty"`
+	SameValueShare        float64  `json:"same_value_share,omitempty"`
+	ReadsPerSlot          float64  `json:"reads_per_slot,omitempty"`
+	Zipf                  float64  `json:"zipf,omitempty"`
+	ReproposalsPerSlot    float64  `json:"reproposals_per_slot,omitempty"`
+	UndecidedReadsPerSlot float64  `json:"undecided_reads_per_slot,omitempty"`
+	ValueBytes            Shares   `json:"value_bytes,omitempty"`
+	Names                 []string `json:"names,omitempty"`
+}
+
+// Shares says how often each of some numbers is drawn.
+type Shares map[int]float64
+
+// Open reads the workload file at path, or else the built-in one of that name.
+func Open(path string) (*Workload, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if text, err = workloads.Files.ReadFile(path + ".json"); err != nil {
+			return nil, fmt.Errorf("%s is neither a file nor a built-in workload (%s)", path, strings.Join(BuiltIn(), ", "))
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	w, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", path, err)
+	}
+	return w, nil
+}
+
+// BuiltIn names the workloads that ship inside the binary.
+func BuiltIn() []string {
+	names, _ := fs.Glob(workloads.Files, "*.json")
+	for i, name := range names {
+		names[i] = strings.TrimSuffix(name, ".json")
+	}
+	slices.Sort(names)
+	return names
+}
+
+// Parse reads and validates the text of a workload file.
+func Parse(text []byte) (*Workload, error) {
+	w := &Workload{Nodes: 5}
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(w); err != nil {
+		return nil, err
+	}
+	return w, w.Validate()
+}
+
+// Validate says what is wrong with a workload. The names of its faults are for
+// whoever applies them to judge.
+func (w *Workload) Validate() error {
+	switch {
+	case len(w.Phases) == 0:
+		return errors.New(`give at least one phase in "phases"`)
+	case w.Clients < 0 || w.Slots < 0:
+		return errors.New(`"clients" and "slots" cannot be negative`)
+	case w.Clients > 0 && len(w.Phases) > 1:
+		return errors.New("a closed loop has one phase")
+	}
+	for i, p := range w.Phases {
+		if err := p.validate(); err != nil {
+			return fmt.Errorf("phase %d: %w", i+1, err)
+		}
+	}
+	for i, f := range w.Faults {
+		switch {
+		case i > 0 && f.AtSeconds < w.Faults[i-1].AtSeconds:
+			return fmt.Errorf(`fault %d: list the faults in the order of their "at_s"`, i+1)
+		case i == 0 && f.Nodes.Role == Same:
+			return fmt.Errorf(`fault 1: "nodes" cannot be %q with no fault before it`, Same)
+		}
+	}
+	return nil
+}
+
+func (p Phase) validate() error {
+	if p.Seconds <= 0 {
+		return errors.New(`"seconds" must be more than 0`)
+	}
+	if min(p.Rate, p.RaceSpreadMs, p.SameValueShare, p.ReadsPerSlot, p.Zipf, p.ReproposalsPerSlot, p.UndecidedReadsPerSlot) < 0 {
+		return errors.New("no rate, share, spread or exponent can be negative")
+	}
+	for _, name := range p.Names {
+		if !strings.Contains(name, "{n}") && !strings.Contains(name, "{r}") {
+			return fmt.Errorf("put {n} or {r} in the name %q, or every slot gets the same one", name)
+		}
+	}
+	return errors.Join(p.Racers.validate("racers", 1), p.ValueBytes.validate("value_bytes", 0))
+}
+
+func (s Shares) validate(field string, least int) error {
+	total := 0.0
+	for number, share := range s {
+		if number < least || share < 0 {
+			return fmt.Errorf("%q needs numbers from %d and shares from 0, not %d: %g", field, least, number, share)
+		}
+		total += share
+	}
+	if len(s) > 0 && total == 0 {
+		return fmt.Errorf("%q needs a share above 0", field)
+	}
+	return nil
+}
+
+// Duration is how long the traffic lasts.
+func (w *Workload) Duration() time.Duration {
+	var total time.Duration
+	for _, p := range w.Phases {
+		total += seconds(p.Seconds)
+	}
+	return total
+}
+
+// Stretch scales the phases and the times of the faults to last for d in all.
+func (w *Workload) Stretch(d time.Duration) {
+	factor := float64(d) / float64(w.Duration())
+	for i := range w.Phases {
+		w.Phases[i].Seconds *= factor
+	}
+	for i := range w.Faults {
+		w.Faults[i].AtSeconds *= factor
+	}
+}
+
+// SetRate scales the rates of the phases so that the highest is rate.
+func (w *Workload) SetRate(rate float64) {
+	highest := 0.0
+	for _, p := range w.Phases {
+		highest = max(highest, p.Rate)
+	}
+	for i := range w.Phases {
+		share := 1.0
+		if highest > 0 {
+			share = w.Phases[i].Rate / highest
+		}
+		w.Phases[i].Rate = rate * share
+	}
+}
+
+func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
