@@ -1,0 +1,90 @@
+package trace
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/check"
+)
+
+// Result is what happened when a trace was replayed. Steps count from 1.
+type Result struct {
+	// Violation is the promise that broke, or nil if none did.
+	Violation *check.Violation
+	// Diverged is the first step that did not do what the trace says, or 0.
+	Diverged int
+	// Impossible is the first step that could not be taken at all, or 0.
+	// Replay leaves such steps out and carries on.
+	Impossible int
+
+	sys   *check.System
+	trace *Trace
+	run   execution
+}
+
+// Replay runs the trace on the handlers of sys, which may have changed since it
+// was written. It does so many times, and its error wraps
+// [check.ErrNondeterministic] unless the result is the same each time.
+func (t *Trace) Replay(sys *check.System) (Result, error) {
+	steps, err := t.resolve(sys)
+	if err != nil {
+		return Result{}, err
+	}
+	run, err := repeat(sys, steps)
+	if err != nil {
+		return Result{}, err
+	}
+	result := Result{Violation: run.violation, sys: sys, trace: t, run: run}
+	for i, done := range slices.Backward(run.steps) {
+		if done.skipped {
+			result.Impossible = i + 1
+		}
+		if want := t.Steps[i].State; done.skipped || want != "" && want != done.hash {
+			result.Diverged = i + 1
+		}
+	}
+	return result, nil
+}
+
+func (t *Trace) resolve(sys *check.System) ([]check.Step, error) {
+	steps := make([]check.Step, len(t.Steps))
+	for i, step := range t.Steps {
+		node, from := slices.Index(sys.Nodes, step.Node), slices.Index(sys.Nodes, step.From)
+		switch {
+		case node < 0 || step.From != "" && from < 0:
+			return nil, fmt.Errorf("step %d (%v) names a node that is not among %s", i+1, step, strings.Join(sys.Nodes, ", "))
+		case step.From == "":
+			steps[i] = check.Step{Node: node, Action: step.Input}
+		default:
+			steps[i] = check.Step{Node: node, From: from, Message: step.Input}
+		}
+	}
+	return steps, nil
+}
+
+// String tells the result in a few lines.
+func (r Result) String() string {
+	lines := []string{r.headline()}
+	if r.Violation != nil {
+		lines = append(lines, "  "+r.Violation.Error())
+	}
+	if r.Diverged != r.Impossible {
+		lines = append(lines, fmt.Sprintf("The code first behaves differently at step %d:\n  %v", r.Diverged, r.trace.Steps[r.Diverged-1]))
+	}
+	if r.Impossible != 0 {
+		lines = append(lines, fmt.Sprintf("Step %d can no longer happen:\n  %v", r.Impossible, r.trace.Steps[r.Impossible-1]))
+	}
+	return strings.Join(lines, "\n")
+}
+
+func (r Result) headline() string {
+	switch {
+	case r.Violation == nil:
+		return fmt.Sprintf("The violation is gone: these %d steps no longer break %q.", len(r.trace.Steps), r.trace.Property)
+	case oneLine(r.Violation.Property) != r.trace.Property:
+		return fmt.Sprintf("Another violation happened, at step %d; the trace is of %q.", len(r.run.steps), r.trace.Property)
+	default:
+		return fmt.Sprintf("The violation happened again, at step %d.", len(r.run.steps))
+	}
+}

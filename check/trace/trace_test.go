@@ -1,0 +1,152 @@
+package trace_test
+
+import (
+	"errors"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/trace"
+)
+
+func TestAViolationBecomesAShortStory(t *testing.T) {
+	got := regexp.MustCompile(`\b[0-9a-f]{8}\b`).ReplaceAllString(lockTrace(t).String(), "hash")
+	want := `trace, version 1
+system:  lock service
+broken:  exclusion
+because: two clients hold the lock
+
+  1. ann: ask  [hash]
+       | sends to server: lock </script>
+  2. server <- ann: lock </script>  [hash]
+       | sends to ann: granted
+  3. server: crash  [hash]
+  4. ann <- server: granted  [hash]
+       | holds the lock
+  5. bob: ask  [hash]
+       | sends to server: lock </script>
+  6. server <- bob: lock </script>  [hash]
+       | sends to bob: granted
+  7. bob <- server: granted  [hash]
+       | holds the lock
+end hash
+`
+	if got != want {
+		t.Errorf("got:\n%s\nwant:\n%s", got, want)
+	}
+}
+
+func TestReplayRepeatsTheViolation(t *testing.T) {
+	read, err := trace.Parse(strings.NewReader(lockTrace(t).String()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := read.Replay(lockService(false))
+	if want := "The violation happened again, at step 7.\n  exclusion: two clients hold the lock"; err != nil || result.String() != want {
+		t.Errorf("got %v, %v; want %s", result, err, want)
+	}
+}
+
+func TestReplayOnFixedCodeNamesWhereItDiverges(t *testing.T) {
+	result, err := lockTrace(t).Replay(lockService(true))
+	want := `The violation is gone: these 7 steps no longer break "exclusion".
+The code first behaves differently at step 3:
+  server: crash
+Step 7 can no longer happen:
+  bob <- server: granted`
+	if err != nil || result.Violation != nil || result.String() != want {
+		t.Errorf("got %v, %v; want %s", result, err, want)
+	}
+}
+
+func TestReplayOnAnotherSystemIsAnError(t *testing.T) {
+	other := lockService(false)
+	other.Nodes[2] = "eve"
+	if _, err := lockTrace(t).Replay(other); err == nil || !strings.Contains(err.Error(), "not among server, ann, eve") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// fickle sends to its two peers in the order of a map.
+type fickle struct{ client }
+
+func (f *fickle) Act(env *check.Env, _ string) {
+	for to := range map[int]bool{0: true, 2: true} {
+		env.Send(to, "lock </script>")
+	}
+}
+
+func TestNondeterministicHandlersAreReportedAsSuch(t *testing.T) {
+	sys := lockService(false)
+	steady := sys.NewNode
+	sys.NewNode = func(id int) check.Node {
+		if id == 1 {
+			return &fickle{}
+		}
+		return steady(id)
+	}
+	_, err := trace.New(sys, rambling())
+	if !errors.Is(err, check.ErrNondeterministic) || !strings.Contains(err.Error(), "(ann: ask)") {
+		t.Errorf("New: got %v", err)
+	}
+	if _, err := lockTrace(t).Replay(sys); !errors.Is(err, check.ErrNondeterministic) {
+		t.Errorf("Replay: got %v", err)
+	}
+}
+
+func TestAViolationThatDoesNotReplayIsNotReported(t *testing.T) {
+	if found, err := trace.New(lockService(true), rambling()); err == nil {
+		t.Errorf("got a trace:\n%v", found)
+	}
+}
+
+func TestDamageIsNeverMistakenForAFix(t *testing.T) {
+	text := lockTrace(t).String()
+	var damaged []string
+	for i := range len(text) {
+		damaged = append(damaged, text[:i], text[:i]+string(text[i]^1)+text[i+1:])
+	}
+	for _, text := range damaged {
+		read, err := trace.Parse(strings.NewReader(text))
+		if err != nil {
+			if !errors.Is(err, trace.ErrCorrupt) || !strings.Contains(err.Error(), "line ") {
+				t.Fatalf("unclear error %q for:\n%s", err, text)
+			}
+		} else if result, err := read.Replay(lockService(false)); err != nil || result.Violation == nil || result.Diverged != 0 {
+			t.Fatalf("got %v, %v for:\n%s", result, err, text)
+		}
+	}
+}
+
+func TestATraceCanBeWrittenByHand(t *testing.T) {
+	read, err := trace.Parse(strings.NewReader("trace, version 1\nsystem: x\nbroken: y\nbecause:\n1. ann: ask\n1. bob: ask\nend"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result, err := read.Replay(lockService(false)); err != nil || result.Diverged != 0 {
+		t.Errorf("got %v, %v", result, err)
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	text := lockTrace(f).String()
+	f.Add(text)
+	f.Add(text[:strings.LastIndex(text, " ")])
+	f.Fuzz(func(t *testing.T, text string) {
+		read, err := trace.Parse(strings.NewReader(text))
+		if err != nil {
+			if !errors.Is(err, trace.ErrCorrupt) {
+				t.Fatalf("unclear error: %v", err)
+			}
+			return
+		}
+		again, err := trace.Parse(strings.NewReader(read.String()))
+		if err != nil || again.String() != read.String() {
+			t.Fatalf("what was read does not survive being written: %v\n%v", err, read)
+		}
+		if result, err := read.Replay(lockService(false)); err == nil && result.String() == "" {
+			t.Fatal("a replay told nothing")
+		}
+	})
+}
