@@ -1,0 +1,59 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/verdict-project/verdict/internal/paxos"
+)
+
+// reserveBytes is left free for Pebble's own work: new logs, the flush of every
+// memtable and the compactions in progress. A small disk reserves a quarter.
+const reserveBytes = 256 << 20
+
+// checkRoom refuses a write of about size bytes before the disk would.
+func (s *Store) checkRoom(size int) error {
+	if err := s.usable(); err != nil {
+		return err
+	}
+	if s.fuse.waiting.Load() > 0 {
+		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
+	}
+	usage, err := s.dir.fs.GetDiskUsage(s.dir.path)
+	if err != nil {
+		return nil // not every file system can tell, and the fuse is still there
+	}
+	// A write goes to the log and later to a table.
+	if need := min(reserveBytes, usage.TotalBytes/4) + 2*uint64(size); usage.AvailBytes < need {
+		return fmt.Errorf("%w: %s has %d MiB free and needs %d MiB; make room, and writing resumes",
+			ErrFull, s.dir.path, usage.AvailBytes>>20, need>>20+1)
+	}
+	return nil
+}
+
+func sizeOf(updates []Update) (size int) {
+	for _, u := range updates {
+		for i := range u.Batch.Writes {
+			size += sizeOfRecord(u.Batch.Writes[i].Slot, u.Batch.Writes[i].Now)
+		}
+	}
+	return size
+}
+
+// sizeOfRecord is a little more than a record takes with its slot, ballots included.
+func sizeOfRecord(slot string, r paxos.Record) int {
+	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + 48
+}
+
+func outOfRoom(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// explainFull marks an error of Open that more room would cure.
+func explainFull(err error) error {
+	if outOfRoom(err) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
