@@ -1,0 +1,118 @@
+package load
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Policy is how a request gets its answer from several Targets. It is about
+// what a plain load balancer does, and knows nothing of the system behind it.
+//
+// A request goes to a random node. If that node's connection fails, or it is
+// silent for Patience, the request goes to another, under the same key, and so
+// on until Timeout. A refusal is not retried: like a timeout, it is a miss.
+// A node that was silent or unavailable gets only one request a second until it
+// answers one, unless all nodes are in that state.
+type Policy struct {
+	Patience time.Duration // default DefaultPatience; a lone Target gets all of Timeout
+	Timeout  time.Duration // from the request's planned start; default DefaultTimeout
+	Attempts int           // the most for one request; by default there is no limit
+}
+
+// The defaults of a Policy.
+const (
+	DefaultPatience = 250 * time.Millisecond
+	DefaultTimeout  = 5 * time.Second
+)
+
+const (
+	probeInterval = time.Second
+	roundPause    = 20 * time.Millisecond // after as many failures as there are nodes
+)
+
+// Attempt is one exchange with one Target, as the caller saw it.
+type Attempt struct {
+	Request              *workload.Request
+	Target               int // an index of Config.Targets
+	Planned, Sent, Ended time.Time
+	Answer               Answer
+}
+
+// caller applies a Policy.
+type caller struct {
+	Policy
+	targets []Target
+	record  func(Attempt)
+
+	origin  time.Time
+	shunned []atomic.Int64 // for each target, its next probe in ns from origin; 0 if it is well
+	retries atomic.Int64
+}
+
+func newCaller(cfg Config) *caller {
+	c := &caller{Policy: cfg.Policy, targets: cfg.Targets, record: cfg.Record, origin: time.Now()}
+	c.shunned = make([]atomic.Int64, len(c.targets))
+	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
+	c.Patience = cmp.Or(c.Patience, DefaultPatience)
+	if len(c.targets) == 1 {
+		c.Patience = c.Timeout
+	}
+	return c
+}
+
+// call returns the request's last answer.
+func (c *caller) call(r *workload.Request, planned time.Time) Answer {
+	deadline := planned.Add(c.Timeout + r.Wait)
+	next := int(r.Pick % uint32(len(c.targets)))
+	for tries := 1; ; tries++ {
+		a := c.attempt(r, next, planned, deadline)
+		if a.Answer.Outcome != Silent || tries == c.Attempts || !a.Ended.Before(deadline) {
+			return a.Answer
+		}
+		if tries%len(c.targets) == 0 {
+			time.Sleep(roundPause)
+		}
+		c.retries.Add(1)
+		next = a.Target + 1
+	}
+}
+
+func (c *caller) attempt(r *workload.Request, from int, planned, deadline time.Time) Attempt {
+	a := Attempt{Request: r, Planned: planned, Sent: time.Now()}
+	a.Target = c.choose(from, a.Sent)
+	// The run's context is left out, so that what is in flight at Ctrl-C is no miss.
+	ctx, cancel := context.WithTimeout(context.Background(), min(c.Patience+r.Wait, deadline.Sub(a.Sent)))
+	a.Answer = c.targets[a.Target].Ask(ctx, r)
+	a.Ended = time.Now()
+	cancel()
+
+	state := &c.shunned[a.Target]
+	if a.Answer.Outcome == Silent || a.Answer.Status == http.StatusServiceUnavailable {
+		state.Store(int64(a.Ended.Sub(c.origin) + probeInterval))
+	} else if state.Load() != 0 {
+		state.Store(0)
+	}
+	if c.record != nil {
+		c.record(a)
+	}
+	return a
+}
+
+// choose returns the first target, counting from the given one, that is well or
+// is due a probe.
+func (c *caller) choose(from int, now time.Time) int {
+	clock := int64(now.Sub(c.origin))
+	for step := range c.targets {
+		i := (from + step) % len(c.targets)
+		probe := c.shunned[i].Load()
+		if probe == 0 || probe <= clock && c.shunned[i].CompareAndSwap(probe, clock+int64(probeInterval)) {
+			return i
+		}
+	}
+	return from % len(c.targets)
+}

@@ -1,0 +1,167 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Report is what a run showed. Its JSON form is that of `verdict bench --json`.
+type Report struct {
+	Workload           string  `json:"workload"`
+	Prefix             string  `json:"prefix"`
+	Clients            int     `json:"clients,omitempty"` // of a closed loop
+	Seconds            float64 `json:"seconds"`
+	DecisionsPerSecond float64 `json:"decisions_per_second"`
+	Figures
+
+	Wrong   Problems `json:"wrong"`
+	Missed  Problems `json:"missed"`
+	Retries int      `json:"retries"` // attempts after a request's first
+
+	// BallotsPerSlot is for whoever can read the cluster's metrics to fill in.
+	BallotsPerSlot float64 `json:"ballots_per_slot,omitempty"`
+
+	Faults    []FaultReport `json:"faults,omitempty"`
+	ReadBack  *ReadBack     `json:"read_back,omitempty"`
+	Generator Generator     `json:"generator"`
+	Timeline  []Second      `json:"timeline"`
+}
+
+// Figures sums up some of a run's requests.
+type Figures struct {
+	Decisions    int    `json:"decisions"`
+	Proposals    Waits  `json:"proposals"`
+	Reads        Waits  `json:"reads"`
+	WorstSecond  Second `json:"worst_second"` // that of the highest p99
+	LongestStall Millis `json:"longest_stall_ms"`
+}
+
+// Waits is how long some requests took from their planned starts. A miss counts
+// as the whole timeout.
+type Waits struct {
+	Count  int    `json:"count"`
+	Missed int    `json:"missed"`
+	P50    Millis `json:"p50_ms"`
+	P90    Millis `json:"p90_ms"`
+	P99    Millis `json:"p99_ms"`
+	P999   Millis `json:"p99_9_ms"`
+	Max    Millis `json:"max_ms"`
+}
+
+// Second holds the proposals that were planned for one second of a run.
+type Second struct {
+	AtSeconds float64 `json:"at_s"`
+	Proposals Waits   `json:"proposals"`
+}
+
+// FaultReport covers the requests that were in flight at any time in a fault's
+// Aftermath, on the groups of the nodes that it struck.
+type FaultReport struct {
+	Fault workload.Fault `json:"fault"`
+	Figures
+}
+
+// ReadBack says how many of the decided slots still had their value at the end.
+type ReadBack struct {
+	Slots     int `json:"slots"`
+	Unchanged int `json:"unchanged"`
+}
+
+// Generator says how much of the figures may be the load generator's own doing.
+type Generator struct {
+	Lateness Waits   `json:"lateness"` // from planned start to real start; part of every wait
+	Cores    float64 `json:"cores"`    // how many its process kept busy
+}
+
+// Problems counts wrong answers or misses, and keeps the first few.
+type Problems struct {
+	Count int      `json:"count"`
+	First []string `json:"first,omitempty"`
+}
+
+func (p *Problems) add(err error) {
+	if p.Count++; len(p.First) < 3 {
+		p.First = append(p.First, err.Error())
+	}
+}
+
+// Millis is a time in milliseconds.
+type Millis float64
+
+func millis(d time.Duration) Millis { return Millis(d.Microseconds()) / 1000 }
+
+// String gives about three digits.
+func (m Millis) String() string {
+	switch {
+	case m < 10:
+		return fmt.Sprintf("%.2f", float64(m))
+	case m < 100:
+		return fmt.Sprintf("%.1f", float64(m))
+	}
+	return fmt.Sprintf("%.0f", float64(m))
+}
+
+// String is the report as a person reads it.
+func (r *Report) String() string {
+	var out strings.Builder
+	fmt.Fprintf(&out, "%s: %d decisions in %.1f s, %.0f a second", r.Workload, r.Decisions, r.Seconds, r.DecisionsPerSecond)
+	if r.Clients > 0 {
+		fmt.Fprintf(&out, ", from %d clients", r.Clients)
+	}
+	if r.BallotsPerSlot > 0 {
+		fmt.Fprintf(&out, ", %.2f ballots a slot", r.BallotsPerSlot)
+	}
+	out.WriteString("\n\n")
+	r.writeTable(&out)
+	if len(r.Faults) > 0 {
+		fmt.Fprintf(&out, "A fault's rows cover the next %v, on the groups of its nodes.\n", Aftermath)
+	}
+	fmt.Fprintf(&out, "\nThe load generator used %.1f cores", r.Generator.Cores)
+	if late := r.Generator.Lateness; r.Clients == 0 {
+		fmt.Fprintf(&out, ", and was itself late by %v ms at p50 and %v ms at p99", late.P50, late.P99)
+	}
+	fmt.Fprintf(&out, ". It retried %d times.\n", r.Retries)
+	if r.ReadBack != nil {
+		fmt.Fprintf(&out, "Read back unchanged: %d of %d slots.\n", r.ReadBack.Unchanged, r.ReadBack.Slots)
+	}
+	r.Missed.write(&out, "Refused or timed out")
+	r.Wrong.write(&out, "Wrong answers")
+	return out.String()
+}
+
+func (r *Report) writeTable(out io.Writer) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "waits in ms\t\tcount\tmissed\tp50\tp99\tp99.9\tmax\tworst second's p99\tlongest stall")
+	r.Figures.writeRows(table, "whole run")
+	for _, f := range r.Faults {
+		title := fmt.Sprintf("%.1f s: %s", f.Fault.AtSeconds, f.Fault.Do)
+		if nodes := f.Fault.Nodes.Numbers; len(nodes) > 0 {
+			title += fmt.Sprint(" ", nodes)
+		}
+		f.writeRows(table, title)
+	}
+	table.Flush()
+}
+
+func (f Figures) writeRows(table io.Writer, title string) {
+	cells := func(w Waits) string {
+		return fmt.Sprintf("%d\t%d\t%v\t%v\t%v\t%v", w.Count, w.Missed, w.P50, w.P99, w.P999, w.Max)
+	}
+	worst := f.WorstSecond
+	fmt.Fprintf(table, "%s\tproposals\t%s\t%v at %.0f s\t%v\n", title, cells(f.Proposals), worst.Proposals.P99, worst.AtSeconds, f.LongestStall)
+	if f.Reads.Count > 0 {
+		fmt.Fprintf(table, "\treads\t%s\t\t\n", cells(f.Reads))
+	}
+}
+
+func (p Problems) write(out io.Writer, title string) {
+	fmt.Fprintf(out, "%s: %d\n", title, p.Count)
+	for _, first := range p.First {
+		fmt.Fprintf(out, "  %s\n", first)
+	}
+}

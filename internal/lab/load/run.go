@@ -1,0 +1,292 @@
+// Package load drives a workload against a cluster, checks every answer, and
+// measures how long callers wait. It works on any system that can be made a
+// Target.
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Config describes a run. Workload and Targets are required, and so is Inject
+// if the workload has faults.
+type Config struct {
+	Workload *workload.Workload
+	Targets  []Target
+	Policy   Policy
+
+	// Prefix starts every slot's name. No earlier run on the cluster may have
+	// used it. By default it is drawn at random.
+	Prefix string
+	// ReadBack ends the run by reading every slot whose decision was told.
+	ReadBack bool
+
+	// Inject applies one fault, whose nodes are given by number.
+	Inject func(workload.Fault) error
+	// Leader finds the leader of a system that has one.
+	Leader func(context.Context) (int, error)
+	// Holds reports whether a node holds a replica of a slot. By default all do.
+	Holds func(node int, slot string) bool
+
+	// Record gets every attempt when it ends, from many goroutines at once.
+	Record func(Attempt)
+	// Progress is called a few times a second.
+	Progress func(Progress)
+}
+
+// Progress is how far a run has come.
+type Progress struct {
+	Elapsed                  time.Duration
+	Decisions, Missed, Wrong int
+}
+
+const (
+	// maxInFlight bounds an open loop's memory and sockets. A request beyond it
+	// is not sent, and is a miss.
+	maxInFlight = 50000
+	// longestSleep bounds how long an open loop takes to see its context end.
+	longestSleep = 100 * time.Millisecond
+	// warmConnections is how many requests are made at once before the clock
+	// starts: enough that the first races do not wait for connections.
+	warmConnections = 160
+	readBackClients = 256
+)
+
+var errTooManyInFlight = fmt.Errorf("not sent: %d requests were in flight", maxInFlight)
+
+type run struct {
+	Config
+	caller *caller
+	ledger *ledger
+	score  *score
+	start  time.Time
+}
+
+// Run drives the workload to its end, or to that of ctx, and then waits for the
+// requests in flight. A miss or a wrong answer is no error: the report has them.
+func Run(ctx context.Context, cfg Config) (*Report, error) {
+	if len(cfg.Workload.Faults) > 0 && cfg.Inject == nil {
+		return nil, errors.New("the workload has faults, and nothing was given to apply them")
+	}
+	if cfg.Prefix == "" {
+		cfg.Prefix = strings.ToLower(rand.Text()[:8]) + "/"
+	}
+	r := &run{Config: cfg, caller: newCaller(cfg), ledger: newLedger()}
+	if err := r.warmUp(); err != nil {
+		return nil, err
+	}
+	r.score = newScore(r.caller.Timeout)
+	busy := processTime()
+	r.start = time.Now()
+	if err := r.drive(ctx); err != nil {
+		return nil, err
+	}
+	elapsed := time.Since(r.start)
+	report := r.score.report(elapsed)
+	report.Workload, report.Prefix, report.Clients = cfg.Workload.Name, cfg.Prefix, cfg.Workload.Clients
+	report.Retries = int(r.caller.retries.Load())
+	report.Generator.Cores = float64(processTime()-busy) / float64(elapsed)
+	if cfg.ReadBack {
+		report.ReadBack = r.readBack(ctx, report.Decisions)
+	}
+	report.Wrong, report.Missed = r.score.wrong, r.score.missed
+	return report, nil
+}
+
+// warmUp opens connections, and fails if no target answers at all.
+func (r *run) warmUp() error {
+	each := max(warmConnections, r.Workload.Clients)/len(r.Targets) + 1
+	var answered atomic.Bool
+	var failure atomic.Pointer[error]
+	var wg sync.WaitGroup
+	for i := range each * len(r.Targets) {
+		wg.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), r.caller.Timeout)
+			defer cancel()
+			read := workload.Request{Kind: workload.Read, Slot: fmt.Sprint(r.Prefix, "warm-up/", i)}
+			if a := r.Targets[i%len(r.Targets)].Ask(ctx, &read); a.Outcome == Silent {
+				failure.Store(&a.Err)
+			} else {
+				answered.Store(true)
+			}
+		})
+	}
+	if wg.Wait(); !answered.Load() {
+		return fmt.Errorf("no node answers; check that the cluster runs at these addresses: %w", *failure.Load())
+	}
+	return nil
+}
+
+// drive runs the traffic, with the faults and the progress beside it.
+func (r *run) drive(ctx context.Context) (err error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var faultErr error
+	var beside sync.WaitGroup
+	beside.Go(func() {
+		if faultErr = r.injectAll(ctx); faultErr != nil {
+			stop()
+		}
+	})
+	if r.Progress != nil {
+		beside.Go(func() {
+			for sleep(ctx, 250*time.Millisecond) {
+				r.Progress(r.score.progress(time.Since(r.start)))
+			}
+		})
+	}
+	if r.Workload.Clients > 0 {
+		r.closedLoop(ctx)
+	} else {
+		err = r.openLoop(ctx)
+	}
+	stop()
+	beside.Wait()
+	return errors.Join(err, faultErr)
+}
+
+// openLoop starts each request at its planned time, whatever became of the others.
+func (r *run) openLoop(ctx context.Context) error {
+	alarm, err := newAlarm()
+	if err != nil {
+		return err
+	}
+	defer alarm.close()
+	var inFlight atomic.Int64
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	for plan := r.Workload.Plan(r.Prefix); ; {
+		request, more := plan.Next()
+		if !more {
+			break
+		}
+		if err := r.sleepUntil(ctx, alarm, request.At); err != nil || ctx.Err() != nil {
+			return err
+		}
+		admitted := inFlight.Add(1) <= maxInFlight
+		wg.Go(func() {
+			defer inFlight.Add(-1)
+			r.perform(&request, admitted)
+		})
+	}
+	if r.Workload.Slots > 0 {
+		return nil
+	}
+	return r.sleepUntil(ctx, alarm, r.Workload.Duration()) // a quiet last phase may have faults
+}
+
+func (r *run) sleepUntil(ctx context.Context, alarm *alarm, at time.Duration) error {
+	for {
+		early := at - time.Since(r.start)
+		if early <= 0 || ctx.Err() != nil {
+			return nil
+		}
+		if err := alarm.sleep(min(early, longestSleep)); err != nil {
+			return err
+		}
+	}
+}
+
+func (r *run) closedLoop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, r.Workload.Duration())
+	defer cancel()
+	inParallel(ctx, r.Workload.Clients, r.Workload.Plan(r.Prefix).Next, func(request *workload.Request) {
+		request.At = time.Since(r.start)
+		r.perform(request, true)
+	})
+}
+
+// perform makes one request, and judges and counts its answer.
+func (r *run) perform(request *workload.Request, admitted bool) {
+	ticket := r.ledger.begin(request)
+	o := outcome{request: request, begun: time.Since(r.start), deciding: request.Kind != workload.Read && !ticket.late}
+	if o.deciding {
+		r.score.awaitDecision(request)
+	}
+	o.answer = Answer{Outcome: Silent, Err: errTooManyInFlight}
+	if admitted {
+		o.answer = r.caller.call(request, r.start.Add(request.At))
+	}
+	o.ended = time.Since(r.start)
+	o.first, o.wrong = r.ledger.end(request, ticket, o.answer)
+	r.score.add(o)
+}
+
+// readBack goes through the plan again to find the names of the decided slots,
+// which the ledger does not keep.
+func (r *run) readBack(ctx context.Context, decided int) *ReadBack {
+	plan, left := r.Workload.Plan(r.Prefix), decided
+	next := func() (workload.Request, bool) {
+		for left > 0 {
+			request, more := plan.Next()
+			if !more {
+				break
+			}
+			if request.Kind == workload.First && r.ledger.decided(request.Slot) {
+				left--
+				return workload.Request{Kind: workload.Read, Slot: request.Slot, Pick: request.Pick}, true
+			}
+		}
+		return workload.Request{}, false
+	}
+	var same atomic.Int64
+	inParallel(ctx, max(readBackClients, r.Workload.Clients), next, func(read *workload.Request) {
+		ticket := r.ledger.begin(read)
+		answer := r.caller.call(read, time.Now())
+		_, wrong := r.ledger.end(read, ticket, answer)
+		if r.score.addProblems(answer, wrong); wrong == nil && answer.Outcome == Decided {
+			same.Add(1)
+		}
+	})
+	return &ReadBack{Slots: decided, Unchanged: int(same.Load())}
+}
+
+// inParallel has some clients take requests from next, until it or ctx ends.
+func inParallel(ctx context.Context, clients int, next func() (workload.Request, bool), do func(*workload.Request)) {
+	queue := make(chan *workload.Request, clients)
+	var wg sync.WaitGroup
+	for range clients {
+		wg.Go(func() {
+			for request := range queue {
+				if ctx.Err() == nil {
+					do(request)
+				}
+			}
+		})
+	}
+	for ctx.Err() == nil {
+		request, more := next()
+		if !more {
+			break
+		}
+		queue <- &request
+	}
+	close(queue)
+	wg.Wait()
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// processTime returns the processor time that this process has used.
+func processTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

@@ -1,0 +1,223 @@
+package load
+
+import (
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Aftermath is how long the effect of a fault is watched.
+const Aftermath = 5 * time.Second
+
+// outcome is a finished request. Its times count from the start of the run.
+type outcome struct {
+	request      *workload.Request
+	answer       Answer
+	begun, ended time.Duration
+	deciding     bool // a proposal, begun before anyone was told the decision
+	first        bool // its answer was the first to tell the decision
+	wrong        error
+}
+
+// score counts outcomes: over the whole run, and after each fault.
+type score struct {
+	mu            sync.Mutex
+	whole         *tally
+	faults        []*watchedFault
+	lateness      *histogram
+	wrong, missed Problems
+}
+
+type watchedFault struct {
+	workload.Fault
+	affects func(slot string) bool
+	*tally
+}
+
+func newScore(timeout time.Duration) *score {
+	return &score{whole: newTally(0, timeout), lateness: newHistogram(3)}
+}
+
+// watch starts counting the requests that a fault may affect.
+func (s *score) watch(f workload.Fault, affects func(slot string) bool) {
+	watched := &watchedFault{f, affects, newTally(f.At(), s.whole.timeout)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.faults = append(s.faults, watched)
+}
+
+// awaitDecision notes the start of a proposal on a slot not known to be decided.
+func (s *score) awaitDecision(r *workload.Request) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.whole.stall.await(r.At)
+	for _, f := range s.faults {
+		if r.At < f.At()+Aftermath && f.affects(r.Slot) {
+			f.stall.await(r.At)
+		}
+	}
+}
+
+func (s *score) add(o outcome) {
+	s.addProblems(o.answer, o.wrong)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.lateness.add(o.begun - o.request.At)
+	s.whole.add(o)
+	s.whole.stall.observe(o)
+	for _, f := range s.faults {
+		// What was in flight when the fault struck counts too: it suffers most.
+		counts := o.ended >= f.At() && o.request.At < f.At()+Aftermath
+		if (counts || f.stall.waiting) && f.affects(o.request.Slot) {
+			if f.stall.observe(o); counts {
+				f.add(o)
+			}
+		}
+	}
+}
+
+func (s *score) addProblems(a Answer, wrong error) {
+	if wrong == nil && !a.Outcome.missed() {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if wrong != nil {
+		s.wrong.add(wrong)
+	} else {
+		s.missed.add(a.Err)
+	}
+}
+
+func (s *score) progress(elapsed time.Duration) Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Progress{Elapsed: elapsed, Decisions: s.whole.decisions, Missed: s.missed.Count, Wrong: s.wrong.Count}
+}
+
+// report is for when nothing more is being added.
+func (s *score) report(elapsed time.Duration) *Report {
+	r := &Report{Seconds: elapsed.Seconds(), Figures: s.whole.figures(elapsed), Timeline: s.whole.timeline()}
+	r.DecisionsPerSecond = float64(r.Decisions) / r.Seconds
+	r.Generator.Lateness = s.lateness.waits()
+	for _, f := range s.faults {
+		r.Faults = append(r.Faults, FaultReport{f.Fault, f.figures(elapsed)})
+	}
+	return r
+}
+
+// tally counts some of a run's requests.
+type tally struct {
+	from, timeout    time.Duration
+	proposals, reads *histogram
+	seconds          []*histogram // of proposals, by planned start
+	decisions        int
+	stall            stall
+}
+
+func newTally(from, timeout time.Duration) *tally {
+	return &tally{from: from, timeout: timeout, proposals: newHistogram(3), reads: newHistogram(3)}
+}
+
+func (t *tally) add(o outcome) {
+	if o.first {
+		t.decisions++
+	}
+	if o.request.Kind == workload.Read {
+		t.reads.addOutcome(o, t.timeout)
+		return
+	}
+	t.proposals.addOutcome(o, t.timeout)
+	second := int(max(0, o.request.At-t.from) / time.Second)
+	for len(t.seconds) <= second {
+		t.seconds = append(t.seconds, newHistogram(2))
+	}
+	t.seconds[second].addOutcome(o, t.timeout)
+}
+
+func (t *tally) timeline() []Second {
+	timeline := make([]Second, len(t.seconds))
+	for i, h := range t.seconds {
+		timeline[i] = Second{t.from.Seconds() + float64(i), h.waits()}
+	}
+	return timeline
+}
+
+func (t *tally) figures(end time.Duration) Figures {
+	t.stall.finish(end)
+	f := Figures{
+		Decisions: t.decisions, Proposals: t.proposals.waits(), Reads: t.reads.waits(),
+		LongestStall: millis(t.stall.longest),
+	}
+	for _, second := range t.timeline() {
+		if second.Proposals.P99 > f.WorstSecond.Proposals.P99 {
+			f.WorstSecond = second
+		}
+	}
+	return f
+}
+
+// stall finds the longest time with no decision: from the planned start of a
+// proposal on an undecided slot until any such proposal is answered. Time in
+// which nobody was proposing is no stall.
+type stall struct {
+	waiting        bool
+	since, longest time.Duration
+}
+
+func (s *stall) await(from time.Duration) {
+	if !s.waiting {
+		s.waiting, s.since = true, max(s.since, from)
+	}
+}
+
+func (s *stall) observe(o outcome) {
+	if o.deciding && o.answer.Outcome.told() {
+		// The proposal may have been waiting since before the last decision.
+		s.await(o.request.At)
+		s.finish(o.ended)
+	}
+}
+
+func (s *stall) finish(at time.Duration) {
+	if s.waiting {
+		s.waiting, s.longest, s.since = false, max(s.longest, at-s.since), max(s.since, at)
+	}
+}
+
+// histogram counts waits, to the microsecond.
+type histogram struct {
+	hdr    *hdrhistogram.Histogram
+	missed int
+}
+
+const longestWait = time.Hour
+
+func newHistogram(digits int) *histogram {
+	return &histogram{hdr: hdrhistogram.New(1, longestWait.Microseconds(), digits)}
+}
+
+func (h *histogram) add(wait time.Duration) {
+	_ = h.hdr.RecordValue(min(max(wait, 0), longestWait).Microseconds()) // within its range
+}
+
+// addOutcome counts a miss as a wait of the whole timeout, so that a system
+// cannot look fast by refusing fast.
+func (h *histogram) addOutcome(o outcome, timeout time.Duration) {
+	wait := o.ended - o.request.At
+	if o.answer.Outcome.missed() {
+		h.missed++
+		wait = max(wait, timeout)
+	}
+	h.add(wait)
+}
+
+func (h *histogram) waits() Waits {
+	at := func(percentile float64) Millis {
+		return millis(time.Duration(h.hdr.ValueAtPercentile(percentile)) * time.Microsecond)
+	}
+	return Waits{Count: int(h.hdr.TotalCount()), Missed: h.missed, P50: at(50), P90: at(90), P99: at(99), P999: at(99.9), Max: at(100)}
+}
