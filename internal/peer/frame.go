@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"hash/crc32"
+	"io"
+	"slices"
+	"time"
+)
+
+// A frame is, in little-endian order:
+//
+//	4  CRC-32C of all that follows
+//	4  length of the body
+//	24 stamps: Sent, Echo, Held
+//	   body: messages, each behind its length as a varint
+const (
+	headerSize = 32
+	// maxFrame bounds a frame, and so a message, and all that a link may queue.
+	maxFrame = 8 << 20
+	// maxKept bounds the buffers that a link holds on to between frames.
+	maxKept = 256 << 10
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	little     = binary.LittleEndian
+
+	errBadFrame = &refusal{"damaged_frame", "a frame was damaged on its way; if this recurs, check the network hardware and any proxy between the nodes"}
+)
+
+// frame is a frame being built.
+type frame struct {
+	bytes    []byte // empty, or room for the header and then the body
+	messages int
+}
+
+// add appends a message, unless the frame would outgrow limit.
+func (f *frame) add(message []byte, limit int) bool {
+	f.start()
+	if len(f.bytes)+binary.MaxVarintLen32+len(message) > limit {
+		return false
+	}
+	f.bytes = append(binary.AppendUvarint(f.bytes, uint64(len(message))), message...)
+	f.messages++
+	return true
+}
+
+func (f *frame) start() {
+	if len(f.bytes) == 0 {
+		f.bytes = append(f.bytes, make([]byte, headerSize)...)
+	}
+}
+
+// seal fills in the header and returns the whole frame.
+func (f *frame) seal(s stamps) []byte {
+	f.start()
+	little.PutUint32(f.bytes[4:], uint32(len(f.bytes)-headerSize))
+	little.PutUint64(f.bytes[8:], uint64(s.Sent))
+	little.PutUint64(f.bytes[16:], uint64(s.Echo))
+	little.PutUint64(f.bytes[24:], uint64(s.Held))
+	little.PutUint32(f.bytes, crc32.Checksum(f.bytes[4:], castagnoli))
+	return f.bytes
+}
+
+// emptied returns an empty frame that uses f's buffer, if that is worth keeping.
+func (f *frame) emptied() frame {
+	if cap(f.bytes) > maxKept {
+		return frame{}
+	}
+	return frame{bytes: f.bytes[:0]}
+}
+
+// received is a decoded frame.
+type received struct {
+	stamps   stamps
+	messages [][]byte
+}
+
+// frameReader decodes a stream of frames.
+type frameReader struct {
+	in    *bufio.Reader
+	bytes []byte
+	last  received
+}
+
+func newFrameReader(in io.Reader) *frameReader {
+	return &frameReader{in: bufio.NewReaderSize(in, 16<<10)}
+}
+
+// next returns a frame that is valid until the next call.
+func (r *frameReader) next() (*received, error) {
+	if cap(r.bytes) > maxKept {
+		r.bytes, r.last.messages = nil, nil
+	}
+	header, err := r.in.Peek(headerSize)
+	if err != nil {
+		return nil, err
+	}
+	length := little.Uint32(header[4:])
+	if length > maxFrame-headerSize {
+		return nil, errBadFrame
+	}
+	size := headerSize + int(length)
+	r.bytes = slices.Grow(r.bytes[:0], size)[:size]
+	if _, err := io.ReadFull(r.in, r.bytes); err != nil {
+		return nil, err
+	}
+	return &r.last, r.last.decode(r.bytes)
+}
+
+func (f *received) decode(b []byte) error {
+	if little.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
+		return errBadFrame
+	}
+	f.stamps = stamps{
+		Sent: instant(little.Uint64(b[8:])),
+		Echo: instant(little.Uint64(b[16:])),
+		Held: time.Duration(little.Uint64(b[24:])),
+	}
+	f.messages = f.messages[:0]
+	for b = b[headerSize:]; len(b) > 0; {
+		length, n := binary.Uvarint(b)
+		if n <= 0 || length > uint64(len(b)-n) {
+			return errBadFrame
+		}
+		end := n + int(length)
+		f.messages, b = append(f.messages, b[n:end:end]), b[end:]
+	}
+	return nil
+}

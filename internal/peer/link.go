@@ -1,0 +1,238 @@
+package peer
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// patience is how many beats a lane waits for proof that its frames arrive.
+// It is counted in beats and not in time, since a paused process has no beats.
+var patience = [lanes]int{Urgent: 4, Bulk: 40}
+
+var errNoEcho = errors.New("it has stopped answering, or cannot hear this node")
+
+// link is one lane to one node: a queue, and the connection that now serves it.
+type link struct {
+	network *Network
+	remote  *remote
+	lane    Lane
+	metrics *laneMetrics
+
+	steady    atomic.Bool // to a neighbour, on Urgent
+	roundTrip atomic.Int64
+
+	mu       sync.Mutex
+	conn     *conn
+	dialling bool
+	closed   bool
+	queue    frame
+	spare    frame // the buffer that the next queue will use
+	due      bool  // a frame must go out, even an empty one
+	writing  bool  // someone is in write's loop, and will see due
+}
+
+func (l *link) enqueue(message []byte) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	room := maxFrame
+	if l.conn != nil {
+		room -= l.conn.socket.backlogged()
+	}
+	return !l.closed && l.queue.add(message, room)
+}
+
+func (l *link) flush() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.queue.messages == 0 {
+		return
+	}
+	if l.conn == nil {
+		l.dial()
+	}
+	l.write()
+}
+
+// write sends the queue as one frame. It lets go of the lock meanwhile, and
+// whoever flushes then leaves their messages for its next turn.
+func (l *link) write() {
+	l.due = true
+	if l.writing {
+		return
+	}
+	l.writing = true
+	for l.due && l.conn != nil {
+		c, f, now := l.conn, l.queue, l.network.clock.now()
+		l.queue, l.spare, l.due = l.spare, frame{}, false
+		stamps := c.pulse.send(now, f.messages > 0 || l.steady.Load())
+		l.mu.Unlock()
+
+		if stamps.asks() {
+			l.remote.used.Store(int64(now))
+		}
+		bytes := f.seal(stamps)
+		_, err := c.stream.Write(bytes)
+		l.metrics.sent(f.messages, len(bytes))
+
+		l.mu.Lock()
+		l.spare = f.emptied()
+		if err != nil {
+			l.lose(c)
+		}
+	}
+	l.writing = false
+}
+
+// heard takes in the stamps of a frame that arrived on c.
+func (l *link) heard(c *conn, s stamps) {
+	now := l.network.clock.now()
+	l.remote.heard.Store(int64(now))
+	if s.asks() {
+		l.remote.used.Store(int64(now))
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if sample, ok := c.pulse.receive(now, s); ok {
+		l.roundTrip.Store(int64(smooth(time.Duration(l.roundTrip.Load()), sample)))
+	}
+}
+
+func (l *link) beat() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != nil && l.conn.pulse.beat() > patience[l.lane] {
+		// A fresh connection is free of the back-off that TCP builds up in a cut.
+		l.fail(errNoEcho)
+	}
+	switch {
+	case l.conn == nil:
+		if l.steady.Load() || l.lane == Urgent && l.remote.state() == down {
+			l.dial()
+		}
+	case l.steady.Load() || l.conn.pulse.owes:
+		l.write()
+	}
+}
+
+func (l *link) keep(steady bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.steady.Store(steady); steady && l.conn == nil {
+		l.dial()
+	}
+}
+
+// dial starts an attempt to connect, unless one is under way.
+func (l *link) dial() {
+	if l.dialling || l.closed {
+		return
+	}
+	l.dialling = true
+	l.network.running.Go(func() {
+		c, err := l.network.dial(l.remote, l.lane)
+		if err == nil {
+			l.adopt(c)
+		}
+		l.mu.Lock()
+		l.dialling = false
+		if err != nil && l.conn == nil {
+			l.fail(err)
+		}
+		l.mu.Unlock()
+		if err == nil {
+			l.read(c, nil)
+		}
+	})
+}
+
+// adopt puts a connection to use that has been shown to work both ways.
+//
+// The newer of two is better, since the other end would not have dialled if the
+// older worked. But if both ends dialled at once each must pick the same one.
+func (l *link) adopt(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	old := l.conn
+	switch {
+	case l.closed:
+		c.close()
+		return
+	case old == nil:
+	case old.dialler < c.dialler && time.Duration(c.opened-old.opened) < dialTimeout:
+		c.retire()
+		return
+	default:
+		old.retire()
+	}
+	l.conn = c
+	if l.lane == Urgent {
+		l.remote.found(nil)
+	}
+	l.write() // the listener waits for a first frame before it adopts c
+}
+
+// read hands c's messages to the Handler until c ends. The first frame may
+// have been read already.
+func (l *link) read(c *conn, first *received) {
+	got, err := first, error(nil)
+	if got == nil {
+		got, err = c.frames.next()
+	}
+	for ; err == nil; got, err = c.frames.next() {
+		l.heard(c, got.stamps)
+		if len(got.messages) > 0 {
+			l.network.config.Handler.Receive(l.remote.id, l.lane, got.messages)
+		}
+	}
+	l.network.reports.refused(c.stream.RemoteAddr(), err)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lose(c)
+}
+
+// lose ends a broken connection. That alone does not make the node down: it
+// may have given up on us while we were paused. Dialling settles the matter at
+// once, since a dead process refuses.
+func (l *link) lose(c *conn) {
+	c.close()
+	if l.conn != c {
+		return
+	}
+	l.conn = nil
+	wanted := l.steady.Load() || l.queue.messages > 0 || c.pulse.waiting()
+	switch {
+	case !wanted:
+	case c.pulse.proven == 0 && c.dialler == l.network.config.Self:
+		l.fail(errNoEcho) // it never worked, so to dial again at once could spin
+	default:
+		l.dial()
+	}
+}
+
+// fail gives up the connection and the queue.
+func (l *link) fail(cause error) {
+	if l.conn != nil {
+		l.conn.close()
+	}
+	l.metrics.dropped.Add(float64(l.queue.messages))
+	l.conn, l.queue = nil, l.queue.emptied()
+	if l.lane == Urgent && !l.closed {
+		l.remote.found(cause)
+	}
+}
+
+func (l *link) reset(cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.fail(cause)
+}
+
+func (l *link) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.closed = true
+	l.fail(net.ErrClosed)
+}
