@@ -42,6 +42,7 @@ func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
 		Seat:  r.header.Seat,
 		Boot:  r.boot,
 	})
+	r.effects.Ballots++
 	r.solicit(slot, q)
 }
 

@@ -50,6 +50,15 @@ type question struct {
 // Open reports whether any request waits for the slot.
 func (r *Replica) Open(slot string) bool { return r.questions[slot] != nil }
 
+// Knows reports whether the replica would answer for the slot at once.
+func (r *Replica) Knows(slot string) bool {
+	if !r.Voting() {
+		return false
+	}
+	record, _ := r.record(slot)
+	return record.Decided
+}
+
 // Cancel forgets a request without answering it. A proposal may still win.
 func (r *Replica) Cancel(id RequestID, slot string) {
 	q := r.questions[slot]

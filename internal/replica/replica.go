@@ -60,6 +60,8 @@ type Effects struct {
 	Timers []string
 	// Learned lists decisions that are new to this replica.
 	Learned []Entry
+	// Ballots counts the rounds begun.
+	Ballots int
 	// Err is a failure to read the disk. The event that met it had no effect on
 	// that slot, and the disk should not be trusted further.
 	Err error

@@ -1,0 +1,198 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+// call takes one request to the replicas of its slot until one answers.
+//
+// All nodes try the replicas in the slot's order, so rivals meet at the first
+// healthy one and share a round. A replica that refuses is passed over at once,
+// and one that is merely slow after a few usual waits; it may still answer.
+type call struct {
+	node  *Node
+	req   Request
+	route topology.Route
+	began time.Time
+
+	mu       sync.Mutex
+	done     func(Result) // nil once called
+	tried    paxos.Seats  // since the last time that all had been
+	hedges   int
+	target   uint32 // the node asked last
+	timer    *time.Timer
+	forwards []uint64
+}
+
+func (c *call) start(t *turn) {
+	if g := c.node.group(c.route.Group); g.enter() {
+		known := g.replica.Knows(c.req.Slot)
+		if known {
+			g.ask(&c.req, c)
+		}
+		g.leave(t)
+		if known {
+			return
+		}
+	}
+	c.advance(t)
+}
+
+// advance asks the next replica, if any is left, and sets the timer.
+func (c *call) advance(t *turn) {
+	n := c.node
+	c.mu.Lock()
+	if c.done == nil {
+		c.mu.Unlock()
+		return
+	}
+	target, ok := c.choose()
+	c.target = target
+	c.setTimer()
+	if ok && target != n.id {
+		id := n.forwards.add(c)
+		c.forwards = append(c.forwards, id)
+		t.sendForward(target, id, &c.req)
+	}
+	c.mu.Unlock()
+	if ok && target == n.id {
+		n.serve(t, c.route.Group, &c.req, c)
+	}
+}
+
+// choose returns the best node not yet tried.
+func (c *call) choose() (uint32, bool) {
+	n := c.node
+	seats := n.Map().Groups[c.route.Group]
+	best, bestRank := paxos.Seat(0), unfit
+	for _, seat := range c.route.Order[:c.route.Size] {
+		if c.tried.Has(paxos.Seat(seat)) {
+			continue
+		}
+		if rank := c.rank(seats[seat].Node); rank < bestRank {
+			best, bestRank = paxos.Seat(seat), rank
+		}
+	}
+	if bestRank == unfit {
+		return 0, false
+	}
+	c.tried = c.tried.With(best)
+	return seats[best].Node, true
+}
+
+// The ranks of a replica for a call, from the best.
+const (
+	preferred = iota
+	healthy
+	suspected
+	unfit
+)
+
+func (c *call) rank(id uint32) int {
+	n := c.node
+	switch {
+	case id == n.id && (c.req.Direct || !c.req.Propose):
+		return preferred // a read starts no round, so it need not go to the home
+	case id == n.id:
+		return healthy
+	case c.req.Direct && n.group(c.route.Group) != nil:
+		return unfit
+	case n.health.suspects(id):
+		return suspected
+	case n.peers.Up(id):
+		return healthy
+	}
+	return suspected // down, or not dialled yet
+}
+
+func (c *call) setTimer() {
+	delay := min(c.node.pace.hedge(c.hedges), deadline-time.Since(c.began))
+	if c.timer == nil {
+		c.timer = time.AfterFunc(delay, c.expired)
+	} else {
+		c.timer.Reset(delay)
+	}
+}
+
+func (c *call) expired() {
+	n := c.node
+	if n.ctx.Err() != nil {
+		c.finish(stopping)
+		return
+	}
+	if time.Since(c.began) >= deadline {
+		c.finish(n.unavailable(c.route.Group))
+		return
+	}
+	c.mu.Lock()
+	slow, waiting := c.target, c.done != nil
+	c.hedges++
+	if slow == 0 && !(c.req.Direct && n.group(c.route.Group) != nil) {
+		c.tried = 0 // all were tried; some may have recovered since
+	}
+	c.mu.Unlock()
+	if !waiting {
+		return
+	}
+	t := n.begin()
+	defer t.end()
+	if slow != 0 && slow != n.id {
+		n.metrics.hedges.Inc()
+		n.health.suspect(t, slow)
+	}
+	c.advance(t)
+}
+
+var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}
+
+func (c *call) answered(t *turn, outcome replica.Outcome, value string) {
+	switch {
+	case outcome != replica.Refused:
+		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && outcome == replica.Won && c.timer != nil {
+			c.node.pace.observe(time.Since(c.began))
+		}
+	case c.req.Direct && c.node.group(c.route.Group) != nil:
+		c.finish(c.node.unavailable(c.route.Group))
+	default:
+		c.advance(t)
+	}
+}
+
+// finish ends the call, and reports whether it was still open.
+func (c *call) finish(result Result) bool {
+	c.mu.Lock()
+	done := c.done
+	c.done = nil
+	c.mu.Unlock()
+	if done == nil {
+		return false
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	c.node.forwards.remove(c.forwards)
+	c.node.inFlight.Add(-1)
+	done(result)
+	return true
+}
+
+// serve hands a request to this node's replica. One that could not finish a
+// round refuses, so that the caller loses no time on it.
+func (n *Node) serve(t *turn, group uint32, req *Request, from asker) {
+	if g := n.group(group); g.enter() {
+		able := g.reachesMajority() && !g.host.flusher.stalled() || g.replica.Knows(req.Slot)
+		if able {
+			g.ask(req, from)
+		}
+		g.leave(t)
+		if able {
+			return
+		}
+	}
+	t.answers = append(t.answers, delivery{asker: from, outcome: replica.Refused})
+}

@@ -1,0 +1,171 @@
+package node
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+const (
+	// probeInterval is how often a voting replica compares itself with each other.
+	probeInterval = 5 * time.Second
+	// reprobeDelay follows a probe that found a difference. Mostly that is a write
+	// in flight, which the next probe no longer finds.
+	reprobeDelay = 100 * time.Millisecond
+	// missesBeforeFetch is how many such probes in a row start a fetch.
+	missesBeforeFetch = 3
+	// pullTimeout is when a pull is taken for lost.
+	pullTimeout = time.Second
+	// sourcePatience is how long a seat must be silent to be left out of a
+	// catch-up that could use it.
+	sourcePatience = time.Second
+	// consentLasts is how long an operator's acceptance of loss stays in force.
+	consentLasts = 10 * time.Minute
+)
+
+// copying is the pace of one replica's pulls. It probes every seat, and fetches
+// from one at a time: what the first brings, the others mostly need not.
+type copying struct {
+	seats    [paxos.MaxSeats]source
+	fetching *source
+	since    time.Time // of the first tick
+	// lossAccepted is when an operator accepted the loss of what cannot be copied.
+	lossAccepted time.Time
+}
+
+// source is another seat, as seen through its pages.
+type source struct {
+	asked  time.Time // zero if no pull is out
+	due    time.Time
+	misses int
+
+	heard    time.Time
+	joined   bool
+	standing replica.Standing
+}
+
+func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
+
+// tick sends the pulls that are due, and reports whether the group needs
+// another tick soon. The group must be entered.
+func (g *group) tick(now time.Time) (busy bool) {
+	c, header := &g.copying, g.replica.Header()
+	if g.replica.Retired() {
+		g.stopFetching()
+		return false
+	}
+	if c.since.IsZero() {
+		c.since = now
+	}
+	catchingUp, patient := !g.replica.Voting(), false
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		if seat == header.Seat {
+			continue
+		}
+		s := &c.seats[seat]
+		needed := catchingUp && !g.replica.Copied().Has(seat)
+		if needed && (now.Sub(s.heard) < sourcePatience || now.Sub(c.since) < sourcePatience) {
+			patient = true
+		}
+		if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
+			g.giveUp(s)
+		}
+		if !g.node.peers.Up(header.Epoch[seat].Holder) {
+			g.giveUp(s)
+			s.due = time.Time{} // whatever cut it off, one of the two has missed something
+			continue
+		}
+		if s.asked.IsZero() && (!now.Before(s.due) || needed && s.misses == 0) {
+			g.pull(seat, now)
+		}
+		busy = busy || s.misses > 0 || catchingUp || !s.voting()
+	}
+	if catchingUp && !patient {
+		g.replica.Settle()
+		if now.Sub(c.lossAccepted) < consentLasts {
+			g.replica.AcceptLoss()
+		}
+	}
+	return busy
+}
+
+// pull fetches from the seat if it has been found to differ and there is room,
+// and otherwise probes it.
+func (g *group) pull(seat paxos.Seat, now time.Time) {
+	c, repair, urgent := &g.copying, g.host.repair, !g.replica.Voting()
+	s := &c.seats[seat]
+	if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch() {
+		c.fetching = s
+	}
+	if c.fetching == s && !repair.mayFetch(urgent) {
+		if !urgent {
+			g.stopFetching() // the cursor keeps the place
+		}
+		return
+	}
+	s.asked = now
+	g.replica.Pull(seat, c.fetching != s)
+}
+
+func (g *group) giveUp(s *source) {
+	s.asked = time.Time{}
+	if g.copying.fetching == s {
+		g.stopFetching()
+		s.misses = 0
+	}
+}
+
+func (g *group) stopFetching() {
+	if g.copying.fetching != nil {
+		g.copying.fetching = nil
+		g.host.repair.endFetch()
+	}
+}
+
+// takePage hands a page to the replica, and plans the next pull from its seat.
+func (g *group) takePage(t *turn, m *replica.Message) {
+	c, repair, now := &g.copying, g.host.repair, time.Now()
+	g.replica.Receive(m)
+	learned := g.apply(t)
+	if entries := int64(len(m.Page.Entries)); entries > 0 {
+		g.host.flusher.backlog.Add(entries * writeOverhead)
+		repair.copied.Add(entries)
+		if g.replica.Voting() {
+			repair.waste.Add(entries - int64(learned))
+		}
+	}
+
+	s := &c.seats[m.Seat]
+	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
+	switch {
+	case m.Page.End:
+		g.reachedEnd(s, now)
+	case c.fetching == s:
+		s.due = now
+		g.pull(m.Seat, now)
+	default:
+		s.misses++
+		s.due = now.Add(reprobeDelay * time.Duration(min(max(1, s.misses-missesBeforeFetch), 5)))
+		if s.misses == 1 {
+			repair.wake()
+		}
+	}
+}
+
+func (g *group) reachedEnd(s *source, now time.Time) {
+	c := &g.copying
+	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
+	if !g.replica.Voting() || !s.voting() {
+		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
+	}
+	if c.fetching == s {
+		g.stopFetching()
+		for i := range c.seats {
+			if other := &c.seats[i]; other.misses > 0 {
+				other.misses, other.due = 1, now.Add(reprobeDelay)
+			}
+		}
+	}
+}

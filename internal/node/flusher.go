@@ -1,0 +1,153 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+const (
+	// lazyDelay is how long writes that nothing waits for may wait for company.
+	lazyDelay = 50 * time.Millisecond
+	// maxBacklog bounds the memory that piles up behind a stalled disk.
+	maxBacklog = 64 << 20
+	// writeOverhead is roughly the memory of a write, besides its name and value.
+	writeOverhead = 256
+	// fullRetry is how often a full disk is asked whether it has room again.
+	fullRetry = 250 * time.Millisecond
+)
+
+// flusher is the node's one flush stream. A flush takes whatever all replicas
+// have waiting, be it one write or many thousands, and never waits to fill.
+type flusher struct {
+	host    *host
+	wakeUp  chan struct{}
+	backlog atomic.Int64 // bytes taken in since the last flush began
+	full    atomic.Bool
+
+	mu    sync.Mutex
+	queue []*group
+}
+
+func newFlusher(h *host) *flusher {
+	return &flusher{host: h, wakeUp: make(chan struct{}, 1)}
+}
+
+// enqueue notes what a group has to write, and reports whether that calls for
+// a wake. The group must be entered.
+func (f *flusher) enqueue(g *group) bool {
+	urgency := g.replica.Urgency()
+	if urgency <= g.queued {
+		return false
+	}
+	if g.queued == replica.Clean {
+		f.mu.Lock()
+		f.queue = append(f.queue, g)
+		first := len(f.queue) == 1
+		f.mu.Unlock()
+		if first && urgency == replica.Lazy {
+			time.AfterFunc(lazyDelay, f.wake)
+		}
+	}
+	g.queued = urgency
+	return urgency == replica.Urgent
+}
+
+func (f *flusher) wake() {
+	select {
+	case f.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// charge counts a message or request that may lead to a write.
+func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) }
+
+// stalled reports whether the replicas should take on no more writes.
+func (f *flusher) stalled() bool {
+	if f.backlog.Load() > maxBacklog {
+		f.wake() // what was charged may have led to no write, and so to no flush
+		return true
+	}
+	return f.full.Load()
+}
+
+func (f *flusher) run(ctx context.Context) {
+	for {
+		if err := f.flush(ctx); err != nil {
+			f.host.fail(err)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wakeUp:
+		}
+	}
+}
+
+func (f *flusher) flush(ctx context.Context) error {
+	f.backlog.Store(0)
+	f.mu.Lock()
+	queue := f.queue
+	f.queue = nil
+	f.mu.Unlock()
+
+	groups, updates, writes := queue[:0], make([]store.Update, 0, len(queue)), 0
+	for _, g := range queue {
+		if g.enter() {
+			g.queued = replica.Clean
+			batch := g.replica.BeginFlush()
+			g.mu.Unlock()
+			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
+			writes += len(batch.Writes)
+		}
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	start := time.Now()
+	if err := f.commit(ctx, updates); err != nil {
+		return err
+	}
+	took := time.Since(start)
+
+	n := f.host.node
+	t := n.begin()
+	for _, g := range groups {
+		if g.enter() {
+			g.replica.EndFlush()
+			g.leave(t)
+		}
+	}
+	t.end()
+	n.metrics.flushSeconds.Observe(took.Seconds())
+	n.metrics.flushWrites.Observe(float64(writes))
+	return nil
+}
+
+// commit waits for room on a full disk, where nothing was written. Any other
+// failure is final: after a failed sync the kernel may call lost pages clean.
+func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
+	log := f.host.node.log
+	for {
+		err := f.host.store.Commit(updates)
+		if !errors.Is(err, store.ErrFull) {
+			if err == nil && f.full.Swap(false) {
+				log.Info("the disk has room again; voting resumes")
+			}
+			return err
+		}
+		if !f.full.Swap(true) {
+			log.Error("the disk is full; this node does not vote until there is room", "error", err)
+		}
+		if !sleep(ctx, fullRetry) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,100 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// busyTick paces the repair loop while any replica has something to copy,
+	// and idleTick otherwise.
+	busyTick = 20 * time.Millisecond
+	idleTick = time.Second
+	// maxFetches is how many groups may fetch records at once.
+	maxFetches = 16
+	// fetchBacklog is the backlog of writes at which fetching pauses, so that
+	// the votes that share a flush with copied records do not wait long.
+	fetchBacklog = 1 << 20
+	// wastePerSecond bounds the records that background repair fetches only to
+	// find them already here, as happens when writes never pause.
+	wastePerSecond = 2000
+	// reportInterval is how often the progress of catching up is logged.
+	reportInterval = 2 * time.Second
+)
+
+// repair drives the copying of all groups (copying.go), and keeps it from
+// crowding out decisions.
+type repair struct {
+	host    *host
+	wakeUp  chan struct{}
+	fetches atomic.Int64
+	waste   atomic.Int64 // in records; drains at wastePerSecond
+	copied  atomic.Int64 // records fetched since the start
+}
+
+func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }
+
+func (r *repair) wake() {
+	select {
+	case r.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+func (r *repair) run(ctx context.Context) {
+	last, report := time.Now(), reporter{host: r.host}
+	for {
+		now := time.Now()
+		r.waste.Store(max(0, r.waste.Load()-int64(now.Sub(last).Seconds()*wastePerSecond)))
+		last = now
+
+		delay := idleTick
+		if r.tick(now) {
+			delay = busyTick
+		}
+		report.update(now)
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wakeUp:
+		case <-time.After(delay):
+		}
+	}
+}
+
+func (r *repair) tick(now time.Time) (busy bool) {
+	t := r.host.node.begin()
+	defer t.end()
+	for _, g := range r.host.all() {
+		if g.enter() {
+			busy = g.tick(now) || busy
+			g.leave(t)
+		}
+	}
+	return busy
+}
+
+// beginFetch takes one of the places to fetch in, if one is free.
+func (r *repair) beginFetch() bool {
+	if r.fetches.Add(1) > maxFetches {
+		r.fetches.Add(-1)
+		return false
+	}
+	return true
+}
+
+func (r *repair) endFetch() {
+	r.fetches.Add(-1)
+	r.wake()
+}
+
+// mayFetch reports whether there is room for another page now.
+func (r *repair) mayFetch(urgent bool) bool {
+	flusher := r.host.flusher
+	if flusher.backlog.Load() > fetchBacklog || flusher.stalled() {
+		flusher.wake()
+		return false
+	}
+	return urgent || r.waste.Load() < wastePerSecond
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// pollInterval is how often a waiting read asks again unprompted, in case the
+// news of the decision was lost.
+const pollInterval = time.Second
+
+// wait reads until the slot is decided or req.Wait is over. A wake-up is only a
+// hint: every answer comes from a read of its own.
+func (n *Node) wait(ctx context.Context, req Request) Result {
+	end := time.Now().Add(req.Wait)
+	req.Wait = 0
+	woken := make(chan struct{}, 1)
+	defer n.watchers.add(req.Slot, func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	})()
+	for {
+		n.watchElsewhere(req.Slot)
+		result := n.Do(ctx, req)
+		left := time.Until(end)
+		if result.Outcome == Decided || result.Outcome == Overloaded || left <= 0 {
+			return result
+		}
+		if result.Outcome == Unavailable && req.Direct {
+			return result
+		}
+		select {
+		case <-woken:
+		case <-time.After(min(left, pollInterval)):
+		case <-ctx.Done():
+			return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+		case <-n.ctx.Done():
+			return stopping
+		}
+	}
+}
+
+// watchElsewhere asks a member of the slot's group to report its decision, if
+// this node is none.
+func (n *Node) watchElsewhere(slot string) {
+	c := call{node: n, route: n.Map().Locate(slot)}
+	if member, ok := c.choose(); ok && member != n.id {
+		t := n.begin()
+		t.sendSlot(member, tagWatch, slot)
+		t.end()
+	}
+}
+
+// serveWatch tells another node if the slot is decided before its next poll.
+func (n *Node) serveWatch(from uint32, slot string) {
+	remove := n.watchers.add(slot, func() {
+		t := n.begin()
+		t.sendSlot(from, tagWake, slot)
+		t.end()
+	})
+	time.AfterFunc(2*pollInterval, remove)
+}
+
+// watchers holds what to call when a slot is decided.
+type watchers struct {
+	count atomic.Int64 // spares every decision the lock while nobody waits
+	mu    sync.Mutex
+	slots map[string]map[*func()]struct{}
+}
+
+// add registers wake, which must not block or enter a group.
+func (w *watchers) add(slot string, wake func()) (remove func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.slots == nil {
+		w.slots = map[string]map[*func()]struct{}{}
+	}
+	if w.slots[slot] == nil {
+		w.slots[slot] = map[*func()]struct{}{}
+	}
+	w.slots[slot][&wake] = struct{}{}
+	w.count.Add(1)
+	return func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.count.Add(-1)
+		if delete(w.slots[slot], &wake); len(w.slots[slot]) == 0 {
+			delete(w.slots, slot)
+		}
+	}
+}
+
+func (w *watchers) wake(slot string) {
+	if w.count.Load() == 0 {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for wake := range w.slots[slot] {
+		(*wake)()
+	}
+}
