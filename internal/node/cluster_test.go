@@ -36,14 +36,14 @@ type member struct {
 func newCluster(t *testing.T, size, groups int) *cluster {
 	t.Parallel()
 	c := &cluster{t: t}
-	port, release, err := local.Reserve(2 * size)
+	ports, err := local.Reserve(2 * size)
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(release)
+	t.Cleanup(ports.Release)
 	var nodes []topology.Node
 	for i := range size {
-		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: fmt.Sprintf("127.0.0.1:%d", port+2*i)})
+		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: fmt.Sprintf("127.0.0.1:%d", ports.First+2*i)})
 		c.members = append(c.members, &member{markDir: t.TempDir()})
 		c.setDisk(i, vfs.NewCrashableMem())
 	}
