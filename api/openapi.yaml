@@ -1,0 +1,207 @@
+openapi: 3.0.3
+info:
+  title: Verdict
+  version: "1"
+  license: {name: Apache-2.0, url: "https://www.apache.org/licenses/LICENSE-2.0"}
+  description: |
+    Named write-once slots. Every node answers for every slot. The same port serves gRPC; see `verdict/v1/verdict.proto`.
+
+    Every error is `application/problem+json` with `Cache-Control: no-store`. Tell errors apart by their `type`:
+    a 404 means "undecided" only if its type says so.
+servers:
+  - {url: "http://127.0.0.1:7400", description: verdict dev}
+
+paths:
+  /v1/slots/{name}:
+    parameters:
+      - name: name
+        in: path
+        required: true
+        description: |
+          1 to 512 bytes of UTF-8 without control characters, percent-encoded where a URL needs it.
+          It is decoded once and never cleaned: `a%2Fb` is `a/b`, and `a//b` is another slot.
+        schema: {type: string, minLength: 1, maxLength: 512}
+        example: batch/42/owner
+    put:
+      operationId: propose
+      summary: Propose a value, and be told the slot's one decision
+      description: |
+        Exactly one proposal wins a slot, even when several carry the same value.
+        After a 429, a 503 or a broken connection the proposal may still win: ask again with the same key.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: |
+            Names the proposal. A retry with the winner's key and value gets 201 again, from any node, for ever;
+            the winner's key with another value gets 200. A request without a key is a proposal of its own.
+          schema: {type: string, maxLength: 128}
+      requestBody:
+        description: The proposed value, 0 to 64 KiB of any bytes. Its content type is ignored.
+        content:
+          application/octet-stream:
+            schema: {$ref: "#/components/schemas/Value"}
+      responses:
+        "201": {$ref: "#/components/responses/Won"}
+        "200": {$ref: "#/components/responses/Decided"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "413": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    get:
+      operationId: read
+      summary: Read a slot's decision
+      parameters:
+        - name: wait
+          in: query
+          description: How long to wait for a decision before saying 404. A number and its unit, up to 24h.
+          schema: {type: string}
+          example: 5s
+      responses:
+        "200": {$ref: "#/components/responses/Decided"}
+        "404": {$ref: "#/components/responses/Undecided"}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /readyz:
+    get:
+      operationId: ready
+      summary: Whether every replica of this node votes and reaches a majority
+      responses:
+        "200":
+          description: It does.
+          content:
+            text/plain: {schema: {type: string}}
+        "503":
+          description: It does not, and the detail says why. The node still passes requests on.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      responses:
+        "200":
+          description: Prometheus text.
+          content:
+            text/plain: {schema: {type: string}}
+
+  /v1/cluster:
+    get:
+      operationId: cluster
+      summary: The cluster file, as this node knows it
+      responses:
+        "200":
+          description: What `verdict serve --cluster` reads.
+          content:
+            application/yaml: {schema: {type: object}}
+
+  /v1/status:
+    get:
+      operationId: status
+      summary: The standing of this node's replicas, and how far they have caught up
+      responses:
+        "200":
+          description: For people and dashboards. Its fields may change between releases.
+          content:
+            application/json: {schema: {type: object}}
+
+  /v1/nodes/{node}/vouch:
+    parameters: [{$ref: "#/components/parameters/Node"}]
+    post:
+      operationId: vouch
+      summary: Let a rebooted node vote without proof that its disk is current
+      description: If the disk was rolled back, a slot may be decided twice. See `verdict node vouch --help`.
+      responses:
+        "200": {$ref: "#/components/responses/Overruled"}
+        "421": {$ref: "#/components/responses/Misdirected"}
+
+  /v1/nodes/{node}/accept-loss:
+    parameters: [{$ref: "#/components/parameters/Node"}]
+    post:
+      operationId: acceptLoss
+      summary: Let groups go on although a majority of their disks is lost
+      description: A slot that only the lost disks knew may be decided again. See `verdict node accept-loss --help`.
+      responses:
+        "200": {$ref: "#/components/responses/Overruled"}
+        "421": {$ref: "#/components/responses/Misdirected"}
+
+components:
+  parameters:
+    Node:
+      name: node
+      in: path
+      required: true
+      description: The name of the node to which the request is sent. Any other node refuses it.
+      schema: {type: string}
+
+  schemas:
+    Value: {type: string, format: binary, maxLength: 65536}
+    Problem:
+      type: object
+      description: RFC 9457.
+      required: [type, title, status, detail]
+      properties:
+        type:
+          type: string
+          enum:
+            - urn:verdict:problem:undecided
+            - urn:verdict:problem:unavailable
+            - urn:verdict:problem:overloaded
+            - urn:verdict:problem:not-ready
+            - urn:verdict:problem:bad-name
+            - urn:verdict:problem:bad-key
+            - urn:verdict:problem:bad-wait
+            - urn:verdict:problem:value-too-large
+            - urn:verdict:problem:bad-request
+            - urn:verdict:problem:misdirected
+            - urn:verdict:problem:forbidden
+            - urn:verdict:problem:no-such-route
+            - urn:verdict:problem:wrong-method
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string, description: "What happened, and what to do next."}
+
+  responses:
+    Won:
+      description: This proposal won. The body is the decided value.
+      content:
+        application/octet-stream: {schema: {$ref: "#/components/schemas/Value"}}
+    Decided:
+      description: The slot is decided, and not by this request. The body is the decided value.
+      content:
+        application/octet-stream: {schema: {$ref: "#/components/schemas/Value"}}
+    Undecided:
+      description: |
+        No client had been told a decision when this request began.
+        That is no licence to act: a proposal in flight may still win.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Invalid:
+      description: A bad name, key or wait, or too large a value. Nothing has changed.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Overloaded:
+      description: This node has more requests than it can serve.
+      headers:
+        Retry-After: {required: true, description: Seconds to pause., schema: {type: integer}}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Unavailable:
+      description: No majority of the slot's replicas is in reach. This is said within 2 s plus the request's wait.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Misdirected:
+      description: The request names another node. Nothing has changed.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Overruled:
+      description: Done.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [replicas]
+            properties:
+              replicas: {type: integer, description: How many of the node's replicas were waiting for this.}

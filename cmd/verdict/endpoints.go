@@ -1,0 +1,112 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// endpoints is how a command finds a running cluster.
+type endpoints struct {
+	flag    string
+	timeout time.Duration
+}
+
+func (e *endpoints) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
+	cmd.Flags().DurationVar(&e.timeout, "timeout", 5*time.Second, "how long to keep trying")
+}
+
+func (e *endpoints) given() string { return cmp.Or(e.flag, os.Getenv("VERDICT_ENDPOINTS")) }
+
+// addresses returns the nodes to ask. A dev cluster has at least three, which
+// is enough to find the others.
+func (e *endpoints) addresses() ([]string, error) {
+	if e.timeout <= 0 {
+		return nil, usagef("--timeout must be more than zero")
+	}
+	if e.given() == "" {
+		return []string{loopback(devPort), loopback(devPort + 2), loopback(devPort + 4)}, nil
+	}
+	addresses := strings.Fields(strings.ReplaceAll(e.given(), ",", " "))
+	for i, address := range addresses {
+		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
+			return nil, usagef("cannot read the endpoint %q; write HOST:PORT", address)
+		}
+	}
+	return addresses, nil
+}
+
+func (e *endpoints) client() (*client.Client, error) {
+	addresses, err := e.addresses()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(addresses)
+}
+
+// unreachable adds the likely cure to an error in reaching the cluster.
+func (e *endpoints) unreachable(err error) error {
+	if e.given() != "" {
+		return err
+	}
+	return fmt.Errorf("%w\nIs 'verdict dev' running? Name any other cluster with --endpoints or VERDICT_ENDPOINTS", err)
+}
+
+// onlyNode returns the address and name of the node that a command is aimed at.
+func (e *endpoints) onlyNode(ctx context.Context) (address, name string, err error) {
+	addresses, err := e.addresses()
+	if err != nil {
+		return "", "", err
+	}
+	if len(addresses) != 1 {
+		return "", "", usagef("this command is for one node; give its address as --endpoints HOST:PORT")
+	}
+	var status node.Status
+	err = e.callJSON(ctx, http.MethodGet, addresses[0], "/v1/status", &status)
+	return addresses[0], status.Node, err
+}
+
+// callJSON is call for a request without a body, whose answer is JSON.
+func (e *endpoints) callJSON(ctx context.Context, method, address, path string, answer any) error {
+	body, err := e.call(ctx, method, address, path, nil)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, answer)
+}
+
+// call sends one HTTP request to a node, and returns the body of its answer, or
+// its problem as an error.
+func (e *endpoints) call(ctx context.Context, method, address, path string, body io.Reader) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, e.timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := http.DefaultClient.Do(req)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		problem := struct{ Detail string }{"is this a Verdict node?"}
+		json.NewDecoder(resp.Body).Decode(&problem)
+		return nil, fmt.Errorf("%s says %s: %s", address, resp.Status, problem.Detail)
+	}
+	return io.ReadAll(resp.Body)
+}

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+func init() { register(groupOperate, newInitCommand()) }
+
+func newInitCommand() *cobra.Command {
+	var groups int
+	cmd := &cobra.Command{
+		Use:   "init [--groups N] NAME=HOST:PORT[@ZONE]...",
+		Short: "Print the cluster file for a new cluster",
+		Long: `Print the cluster file for a new cluster of 3 to 1,000 nodes. Run this once, and
+give every node the same file: each run founds a different cluster.
+
+A node serves clients on PORT and other nodes on PORT+1. Each group has five
+replicas (three, with three or four nodes), placed so that no zone holds a
+majority. The number of groups can never change.`,
+		Example: `  verdict init a=10.0.0.1:7400@east b=10.0.0.2:7400@east c=10.0.1.1:7400@west \
+               d=10.0.1.2:7400@west e=10.0.2.1:7400@north > cluster.yaml`,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) (err error) {
+			nodes := make([]topology.Node, len(args))
+			for i, arg := range args {
+				if nodes[i], err = topology.ParseNode(arg); err != nil {
+					return exit(exitUsage, err)
+				}
+			}
+			m, warnings, err := topology.New(nodes, groups)
+			if err != nil {
+				return exit(exitUsage, err)
+			}
+			for _, warning := range warnings {
+				cmd.PrintErrln("warning:", warning)
+			}
+			_, err = cmd.OutOrStdout().Write(m.Marshal())
+			return err
+		},
+	}
+	cmd.Flags().IntVar(&groups, "groups", topology.DefaultGroups, "how many groups the slots are spread over")
+	return cmd
+}

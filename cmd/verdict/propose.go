@@ -1,0 +1,94 @@
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+func init() { register(groupUse, newProposeCommand()) }
+
+type proposeOptions struct {
+	endpoints
+	key  string
+	json bool
+}
+
+func newProposeCommand() *cobra.Command {
+	var o proposeOptions
+	cmd := &cobra.Command{
+		Use:   "propose [--key KEY] SLOT VALUE",
+		Short: "Propose a value for a slot, and print the decided value",
+		Long: `Propose a value for a slot, and print the slot's decided value. Exactly one
+proposal wins a slot, even when several carry the same value.
+
+A VALUE of - is read from standard input. Put -- before one that starts with -.
+
+Exit codes:
+  0  this proposal won
+  3  another one did
+  4  the outcome is unknown, and this proposal may still win: run the command
+     again with the key that it printed on standard error`,
+		Example: `  verdict propose batch/42/owner "$HOSTNAME" && settle-batch 42
+  verdict propose --key run-7 --json payment/9/outcome void
+  verdict propose release/3/manifest - < manifest.json`,
+		Args:              cobra.ExactArgs(2),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			value, err := readValue(cmd.InOrStdin(), args[1])
+			if err != nil {
+				return err
+			}
+			return o.propose(cmd, args[0], value)
+		},
+	}
+	cmd.Flags().StringVar(&o.key, "key", "", "a `KEY` that names this proposal, so that a retry of the winner wins again (default: a random one)")
+	cmd.Flags().BoolVar(&o.json, "json", false, "print the slot, outcome, value and key as JSON")
+	o.addFlags(cmd)
+	return cmd
+}
+
+func readValue(stdin io.Reader, arg string) ([]byte, error) {
+	if arg != "-" {
+		return []byte(arg), nil
+	}
+	value, err := io.ReadAll(io.LimitReader(stdin, topology.MaxValue+1))
+	if len(value) > topology.MaxValue {
+		return nil, fmt.Errorf("standard input has more than %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
+	}
+	return value, err
+}
+
+func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) error {
+	c, err := o.client()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if o.key == "" {
+		o.key = rand.Text()
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+	defer cancel()
+	decision, err := c.Propose(ctx, slot, value, client.WithKey(o.key))
+
+	out := cmd.OutOrStdout()
+	switch {
+	case errors.Is(err, client.ErrInvalid):
+		return err
+	case err != nil:
+		err = fmt.Errorf("%w\nThe proposal may still win. Ask again with --key %s", o.unreachable(err), o.key)
+		return exit(exitUnknown, errors.Join(err, answer{Slot: slot, Outcome: "unknown", Key: o.key}.print(out, o.json)))
+	case decision.Won:
+		return answer{Slot: slot, Outcome: "won", Key: o.key}.printDecided(out, o.json, decision.Value)
+	default:
+		return exit(exitNo, answer{Slot: slot, Outcome: "lost", Key: o.key}.printDecided(out, o.json, decision.Value))
+	}
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+// TestScripts runs the stories in testdata/script against the real binary.
+// Besides testscript's own commands, they have:
+//
+//	exits CODE ARG...    run verdict, and require that exit code
+//	cluster N            start N nodes, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
+//	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
+//	ready NODE...        wait until those nodes are ready
+func TestScripts(t *testing.T) {
+	binary := localtest.Binary(t)
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata/script",
+		Setup: func(env *testscript.Env) error {
+			env.Setenv("PATH", filepath.Dir(binary)+string(os.PathListSeparator)+env.Getenv("PATH"))
+			env.Values[storyKey{}] = &story{binary: binary}
+			return nil
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits":   command((*story).exits),
+			"cluster": command((*story).startCluster),
+			"fault":   command((*story).fault),
+			"ready":   command((*story).ready),
+		},
+	})
+}
+
+// story is the state of one script.
+type story struct {
+	binary  string
+	cluster *local.Cluster
+}
+
+type storyKey struct{}
+
+func command(run func(*story, *testscript.TestScript, []string)) func(*testscript.TestScript, bool, []string) {
+	return func(ts *testscript.TestScript, negated bool, args []string) {
+		if negated || len(args) == 0 {
+			ts.Fatalf("this command takes arguments, and no !")
+		}
+		run(ts.Value(storyKey{}).(*story), ts, args)
+	}
+}
+
+func (s *story) exits(ts *testscript.TestScript, args []string) {
+	code := 0
+	switch err := ts.Exec(s.binary, args[1:]...).(type) {
+	case interface{ ExitCode() int }:
+		code = err.ExitCode()
+	default:
+		ts.Check(err)
+	}
+	if strconv.Itoa(code) != args[0] {
+		ts.Fatalf("exit code %d, want %s", code, args[0])
+	}
+}
+
+func (s *story) startCluster(ts *testscript.TestScript, args []string) {
+	cluster, err := local.New(local.Config{Binary: s.binary, Dir: ts.MkAbs("cluster"), Nodes: numbers(ts, args)[0], Groups: 8})
+	ts.Check(err)
+	ts.Defer(cluster.Close)
+	s.cluster = cluster
+	ts.Check(patiently(cluster.Start))
+	ts.Setenv("VERDICT_ENDPOINTS", strings.Join(cluster.Endpoints(), ","))
+	for i, address := range cluster.Endpoints() {
+		ts.Setenv("ADDR"+strconv.Itoa(i), address)
+	}
+}
+
+func (s *story) fault(ts *testscript.TestScript, args []string) {
+	ts.Check(s.cluster.Apply(args[0], numbers(ts, args[1:])...))
+}
+
+func (s *story) ready(ts *testscript.TestScript, args []string) {
+	for _, i := range numbers(ts, args) {
+		ts.Check(patiently(s.cluster.Nodes[i].WaitReady))
+	}
+}
+
+func numbers(ts *testscript.TestScript, args []string) (all []int) {
+	for _, arg := range args {
+		n, err := strconv.Atoi(arg)
+		ts.Check(err)
+		all = append(all, n)
+	}
+	return all
+}
+
+// patience bounds what should be quick, on a machine that may be very busy.
+const patience = time.Minute
+
+func patiently(wait func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	return wait(ctx)
+}

@@ -1,0 +1,92 @@
+package main
+
+import (
+	"io"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+func init() { register(groupOperate, newServeCommand(vfs.Default)) }
+
+// newServeCommand returns the command that runs a node with its data on fs.
+func newServeCommand(fs vfs.FS) *cobra.Command {
+	cfg := server.Config{Node: node.Config{FS: fs}}
+	var clusterFile, logFormat string
+	var logLevel slog.Level
+	cmd := &cobra.Command{
+		Use:   "serve --cluster FILE --node NAME --data DIR",
+		Short: "Run one node of a cluster",
+		Long: `Run one node of a cluster, until SIGTERM or Ctrl-C. Killing it is always safe.
+
+The command is the same for the first start, a restart, and a start on an empty
+or old directory: the node finds out which it is, and catches up before it votes.
+A group first forms once all its members have started.`,
+		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --insecure`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if clusterFile == "" || cfg.Node.Name == "" || cfg.Node.Dir == "" {
+				return usagef("--cluster, --node and --data are all required")
+			}
+			log, err := newLogger(cmd.ErrOrStderr(), logFormat, logLevel)
+			if err != nil {
+				return err
+			}
+			if cfg.Node.Map, err = topology.Load(clusterFile); err != nil {
+				return err
+			}
+			cfg.Node.Logger = log.With("node", cfg.Node.Name)
+			cfg.Node.SyncMark = cfg.Node.MarkDir != ""
+			return server.Run(cmd.Context(), cfg)
+		},
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&clusterFile, "cluster", "", "the cluster `FILE` that 'verdict init' printed")
+	flags.StringVar(&cfg.Node.Name, "node", "", "this node's `NAME` in the cluster file")
+	flags.StringVar(&cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
+	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
+	flags.StringVar(&cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
+	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
+	flags.StringVar(&cfg.Node.MarkDir, "mark-dir", "", "a `DIR` on a second device, where a synced mark proves after a reboot that the data is current")
+	flags.BoolVar(&cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
+	flags.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
+
+	cmd.MarkFlagFilename("cluster", "yaml", "yml")
+	cmd.MarkFlagDirname("data")
+	cmd.MarkFlagDirname("mark-dir")
+	cmd.RegisterFlagCompletionFunc("node", func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+		return nodeNames(clusterFile), cobra.ShellCompDirectiveNoFileComp
+	})
+	cmd.RegisterFlagCompletionFunc("log-format", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
+	cmd.RegisterFlagCompletionFunc("log-level", cobra.FixedCompletions([]string{"debug", "info", "warn", "error"}, cobra.ShellCompDirectiveNoFileComp))
+	return cmd
+}
+
+func newLogger(w io.Writer, format string, level slog.Level) (*slog.Logger, error) {
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, usagef("--log-format is text or json, not %q", format)
+}
+
+// nodeNames returns the names in a cluster file, for the shell to complete.
+func nodeNames(clusterFile string) (names []string) {
+	if m, err := topology.Load(clusterFile); err == nil {
+		for _, n := range m.Nodes {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}

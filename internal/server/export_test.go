@@ -1,0 +1,14 @@
+package server
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// Patterns returns every route that a server has, the slots' included.
+func Patterns() []string {
+	routes := New(nil, nil, prometheus.NewRegistry()).routes()
+	return append(slices.Collect(maps.Keys(routes)), "GET "+slotsPath+"/{name}", "PUT "+slotsPath+"/{name}")
+}

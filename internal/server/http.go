@@ -1,0 +1,111 @@
+package server
+
+import (
+	"encoding/json"
+	"io"
+	"log/slog"
+	"net/http"
+	"path"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+)
+
+// maxHeaderBytes has room for the longest name with every byte escaped, and for
+// what proxies add.
+const maxHeaderBytes = 16 << 10
+
+// routes are all but the slots, by their ServeMux patterns. Each is described in
+// api/openapi.yaml.
+func (s *Server) routes() map[string]http.HandlerFunc {
+	return map[string]http.HandlerFunc{
+		"GET /readyz":     s.serveReady,
+		"GET /metrics":    promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}).ServeHTTP,
+		"GET /v1/cluster": s.serveCluster,
+		"GET /v1/status":  s.serveStatus,
+
+		"POST /v1/nodes/{node}/vouch":       s.overrule(s.node.Vouch),
+		"POST /v1/nodes/{node}/accept-loss": s.overrule(s.node.AcceptLoss),
+	}
+}
+
+func (s *Server) newHTTPServer() *http.Server {
+	others := s.router()
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			beginAnswer(r)
+			if name, query, ok := cutSlotTarget(r.RequestURI); ok {
+				s.serveSlot(w, r, name, query)
+			} else {
+				others.ServeHTTP(w, r)
+			}
+		}),
+		ReadTimeout:                  requestTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		DisableGeneralOptionsHandler: true,
+		ConnContext:                  withConn,
+		ConnState:                    endAnswer,
+		ErrorLog:                     slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
+	}
+}
+
+// router serves the routes, and answers anything else with a problem.
+func (s *Server) router() http.Handler {
+	errNoRoute := noSuchRoute.because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", slotsPath)
+	mux := http.NewServeMux()
+	mux.Handle("/", errNoRoute)
+	allowed := map[string][]string{}
+	for pattern, handler := range s.routes() {
+		mux.Handle(pattern, handler)
+		method, path, _ := strings.Cut(pattern, " ")
+		allowed[path] = append(allowed[path], method)
+	}
+	for path, methods := range allowed {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			refuseMethod(w, r, strings.Join(methods, ", "))
+		})
+	}
+
+	// A page in an operator's browser can reach loopback, and POST to it.
+	sameOrigin := http.NewCrossOriginProtection()
+	sameOrigin.SetDenyHandler(forbidden.because("a page of another site may not change this node"))
+	guarded := sameOrigin.Handler(mux)
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// ServeMux would redirect //v1/slots/a//b to another slot.
+		if p := r.URL.Path; !strings.HasPrefix(p, "/") || p != path.Clean(p) {
+			errNoRoute.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		guarded.ServeHTTP(w, r)
+	})
+}
+
+func refuseMethod(w http.ResponseWriter, r *http.Request, allowed string) {
+	w.Header().Set("Allow", allowed)
+	wrongMethod.because("use %s here", allowed).ServeHTTP(w, r)
+}
+
+func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := s.node.Ready(); err != nil {
+		notReady.because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+func (s *Server) serveCluster(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(s.node.Map().Marshal())
+}
+
+func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, s.node.Status())
+}
+
+func writeJSON(w http.ResponseWriter, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(body)
+}

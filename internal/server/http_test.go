@@ -1,0 +1,136 @@
+package server_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestEveryErrorIsAProblem(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, target := range []string{"/", "/v2/slots/a", "/v1/slotsa", "//v1/slots/a", "/x/../v1/slots/a", "/v1%2Fslots/a", "/readyz/"} {
+		a.get(target).isProblem(404, "no-such-route")
+	}
+	a.ask(head("OPTIONS", "*")).isProblem(404, "no-such-route")
+	for request, allowed := range map[string]string{
+		head("DELETE", "/v1/slots/a"):    "GET, HEAD, PUT",
+		head("POST", "/v1/slots/a"):      "GET, HEAD, PUT",
+		head("PUT", "/readyz"):           "GET",
+		head("GET", "/v1/nodes/a/vouch"): "POST",
+	} {
+		got := a.ask(request)
+		got.isProblem(405, "wrong-method")
+		if got.Header.Get("Allow") != allowed {
+			t.Errorf("%q allows %q, want %q", request, got.Header.Get("Allow"), allowed)
+		}
+	}
+}
+
+func TestGarbageIsRefusedAndHarmsNobody(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, garbage := range []string{
+		"\x16\x03\x01\x02\x00\x01\x00\n\r\n\r\n",
+		"P\r\n\r\n",
+		"GET /v1/slots/free SPDY/3\r\n\r\n",
+		head("PUT", "/v1/slots/free", "Content-Length: -1"),
+		head("PUT", "/v1/slots/free", "Content-Length: 1", "Content-Length: 2") + "ab",
+		head("PUT", "/v1/slots/free", "Transfer-Encoding: rot13"),
+		head("PUT", "/v1/slots/free", "Transfer-Encoding: chunked") + "1\r\na\r\nzz\r\n",
+		head("PUT", "/v1/slots/free", "X: "+strings.Repeat("x", 1<<20)),
+	} {
+		a.ask(garbage).isProblem(400, "bad-request")
+
+		used := a.dial()
+		used.send(head("GET", "/v1/slots/free")).receive().isProblem(404, "undecided")
+		used.send(garbage).receive().isProblem(400, "bad-request")
+	}
+	io.Copy(io.Discard, a.dial().send("PRI "+strings.Repeat("\xff", 100)))
+	a.propose("free", "v").is(201, "v")
+}
+
+func TestBodiesArriveInEveryWayThatHTTPAllows(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	chunked := func(name, chunks string) string {
+		return head("PUT", "/v1/slots/"+name, "Transfer-Encoding: chunked") + chunks + "0\r\n\r\n"
+	}
+	a.ask(chunked("chunked", "2\r\nal\r\n3\r\nice\r\n")).is(201, "alice")
+	a.ask(chunked("free", strings.Repeat("8000\r\n"+strings.Repeat("x", 0x8000)+"\r\n", 3))).isProblem(413, "value-too-large")
+
+	polite := a.dial()
+	polite.send(head("PUT", "/v1/slots/polite", "Expect: 100-continue", "Content-Length: 5")).receive().is(100, "")
+	polite.send("alice").receive().is(201, "alice")
+	a.ask(head("PUT", "/v1/slots/free", "Expect: 100-continue", "Content-Length: 65537")).isProblem(413, "value-too-large")
+
+	slow := a.dial()
+	for _, b := range []byte(put("/v1/slots/slow", "alice")) {
+		slow.send(string(b))
+	}
+	slow.receive().is(201, "alice")
+
+	a.ask("PUT /v1/slots/old HTTP/1.0\r\nContent-Length: 5\r\n\r\nalice").is(201, "alice")
+	a.propose("form", "--x\r\n", "Content-Type: multipart/form-data; boundary=x").is(201, "--x\r\n")
+}
+
+func TestABodyThatEndsEarlyIsNotProposed(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	finish := func(request string) answer {
+		c := a.dial().send(request)
+		must(t, c.Conn.(*net.TCPConn).CloseWrite())
+		return c.receive()
+	}
+	finish(head("PUT", "/v1/slots/owner", "Content-Length: 5")+"al").isProblem(400, "bad-request")
+	finish(head("PUT", "/v1/slots/owner", "Transfer-Encoding: chunked")+"2\r\nal\r\n").isProblem(400, "bad-request")
+	finish(put("/v1/slots/owner", "alice")).is(201, "alice")
+}
+
+func TestOneConnectionCarriesManyRequestsInOrder(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c := a.dial().send(put("/v1/slots/owner", "alice") + head("GET", "/readyz") + put("/v1/slots/%00", "v") +
+		put("/v1/slots/owner", "bob") + head("HEAD", "/v1/slots/owner") + head("GET", "/v1/slots/owner", "Connection: close"))
+	c.receive().is(201, "alice")
+	c.receive().is(200, "ready\n")
+	c.receive().isProblem(400, "bad-name")
+	c.receive().is(200, "alice")
+	bodiless, err := http.ReadResponse(c.answers, &http.Request{Method: "HEAD"})
+	must(t, err)
+	if bodiless.StatusCode != 200 || bodiless.ContentLength != 5 {
+		t.Errorf("HEAD got %s with a length of %d", bodiless.Status, bodiless.ContentLength)
+	}
+	c.receive().is(200, "alice")
+	if _, err := c.answers.ReadByte(); err != io.EOF {
+		t.Errorf("after Connection: close, a read got %v", err)
+	}
+}
+
+func TestSlowSendersAreCutOffButWaitingReadersAreNot(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	waiting := a.dial().send(head("GET", "/v1/slots/owner?wait=1h"))
+	for _, stalled := range []*conn{
+		a.dial().send("P"),
+		a.dial().send("PUT /v1/slots/owner HTTP/1.1\r\nHost:"),
+		a.dial().send(head("PUT", "/v1/slots/owner", "Content-Length: 5") + "al"),
+	} {
+		_, err := io.ReadAll(stalled)
+		must(t, err)
+	}
+	a.propose("owner", "alice").is(201, "alice")
+	waiting.receive().is(200, "alice")
+}
+
+func TestAnOperatorsCommandReachesOnlyTheNodeItNames(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, verb := range []string{"vouch", "accept-loss"} {
+		a.ask(head("POST", "/v1/nodes/a/"+verb)).is(200, `{"replicas":0}`+"\n")
+		a.ask(head("POST", "/v1/nodes/b/"+verb)).isProblem(421, "misdirected")
+		a.ask(head("POST", "/v1/nodes/a/"+verb, "Origin: https://elsewhere.example")).isProblem(403, "forbidden")
+	}
+}

@@ -1,0 +1,80 @@
+// Package server is a node's face to its clients: HTTP and gRPC on one port. It
+// checks requests, hands them to the node and words the results. It decides nothing.
+package server
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// How long a client may dawdle before its connection is closed.
+const (
+	idleTimeout    = 5 * time.Minute  // between requests
+	requestTimeout = 10 * time.Second // to send one request
+	writeTimeout   = 30 * time.Second // to take one answer
+)
+
+// stopGrace is how long requests may take to end once the server is stopping.
+// The node answers any of them within 2 s.
+const stopGrace = 2500 * time.Millisecond
+
+// Server serves one node's clients.
+type Server struct {
+	node     *node.Node
+	log      *slog.Logger
+	registry *prometheus.Registry
+	metrics  *metrics
+
+	// stopping ends when the server begins to stop.
+	stopping context.Context
+	stop     context.CancelFunc
+}
+
+// New returns a server for n. It adds its metrics to registry, and publishes
+// all that is there.
+func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server {
+	s := &Server{node: n, log: log, registry: registry, metrics: newMetrics(registry)}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	return s
+}
+
+// Serve answers the clients that connect to listener until ctx ends. It then
+// closes listener, and returns once the requests under way have been answered.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	port := newPort(listener, s.log)
+	web, rpc := s.newHTTPServer(), s.newGRPCServer()
+	var serving sync.WaitGroup
+	serving.Go(func() { port.accept(s.stopping) })
+	// These two return an error only to say that their listener has closed.
+	serving.Go(func() { _ = web.Serve(httpListener{port.http1}) })
+	serving.Go(func() { _ = rpc.Serve(port.http2) })
+
+	<-ctx.Done()
+	s.stop()
+	listener.Close()
+	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	serving.Go(func() { stopHTTP(grace, web) })
+	serving.Go(func() { stopGRPC(grace, rpc) })
+	serving.Wait()
+}
+
+func stopHTTP(grace context.Context, web *http.Server) {
+	if web.Shutdown(grace) != nil {
+		web.Close()
+	}
+}
+
+func stopGRPC(grace context.Context, rpc *grpc.Server) {
+	defer context.AfterFunc(grace, rpc.Stop)()
+	rpc.GracefulStop()
+}
