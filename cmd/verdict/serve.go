@@ -42,7 +42,6 @@ A group first forms once all its members have started.`,
 				return err
 			}
 			cfg.Node.Logger = log.With("node", cfg.Node.Name)
-			cfg.Node.SyncMark = cfg.Node.MarkDir != ""
 			return server.Run(cmd.Context(), cfg)
 		},
 	}
@@ -54,7 +53,8 @@ A group first forms once all its members have started.`,
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
 	flags.StringVar(&cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
-	flags.StringVar(&cfg.Node.MarkDir, "mark-dir", "", "a `DIR` on a second device, where a synced mark proves after a reboot that the data is current")
+	flags.StringVar(&cfg.Node.MarkDir, "mark-dir", "", "the `DIR` for the mark that shows the data to be current; never back it up or restore it")
+	flags.BoolVar(&cfg.Node.SyncMark, "sync-mark", false, "sync the mark with every flush, so that it holds after a reboot too; put --mark-dir on a second device")
 	flags.BoolVar(&cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
 	flags.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")

@@ -156,7 +156,7 @@ func TestReadingBackFindsASlotThatNobodyElseAskedFor(t *testing.T) {
 }
 
 func TestARefusalIsAMissHoweverFastItComes(t *testing.T) {
-	_, target := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "busy", 429) }))
+	_, target := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "busy", http.StatusTooManyRequests) }))
 	r := run(t, openLoop, load.Config{Targets: []load.Target{target, target}})
 	if r.Proposals.Missed != r.Proposals.Count || r.Proposals.P50 < 60000 || r.Retries > 0 || r.Missed.First[0] != "HTTP 429: busy" {
 		t.Fatal(r)
