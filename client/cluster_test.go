@@ -1,0 +1,176 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"log/slog"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+// patience is far longer than any machine should need.
+const patience = time.Minute
+
+// TestMain runs a cluster for the examples.
+func TestMain(m *testing.M) {
+	c, err := newCluster(3)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.close()
+	endpoints = c.endpoints()
+	m.Run()
+}
+
+// cluster is real nodes in this process, each behind a gate.
+type cluster struct {
+	layout *topology.Map
+	nodes  []*member
+	dir    string
+	ports  *local.Ports
+}
+
+type member struct {
+	*gate           // at the address in the map
+	backdoor string // where the node really listens
+	config   server.Config
+	stop     func()
+}
+
+func startCluster(t *testing.T, size int) *cluster {
+	t.Helper()
+	c, err := newCluster(size)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.close)
+	return c
+}
+
+func newCluster(size int) (c *cluster, err error) {
+	c = &cluster{}
+	if c.dir, err = os.MkdirTemp("", "verdict-client-"); err != nil {
+		return nil, err
+	}
+	if c.ports, err = local.Reserve(3 * size); err != nil {
+		return nil, err
+	}
+	address := func(port int) string { return "127.0.0.1:" + strconv.Itoa(c.ports.First+port) }
+	var nodes []topology.Node
+	for i := range size {
+		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: address(3 * i)})
+	}
+	if c.layout, _, err = topology.New(nodes, 4); err != nil {
+		return nil, err
+	}
+	for i, n := range nodes {
+		m := &member{backdoor: address(3*i + 2)}
+		m.config = server.Config{Listen: m.backdoor, Node: node.Config{
+			Map: c.layout, Name: n.Name, Logger: slog.New(slog.DiscardHandler),
+			Dir: filepath.Join(c.dir, n.Name), MarkDir: filepath.Join(c.dir, "marks"),
+		}}
+		if m.gate, err = newGate(n.Address, m.backdoor); err != nil {
+			return nil, err
+		}
+		m.start()
+		c.nodes = append(c.nodes, m)
+	}
+	return c, eventually(c.ready)
+}
+
+func (m *member) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if err := server.Run(ctx, m.config); err != nil {
+			panic(err)
+		}
+	}()
+	m.stop = func() { cancel(); <-ended }
+}
+
+func (c *cluster) ready() error {
+	for _, m := range c.nodes {
+		response, err := http.Get("http://" + m.backdoor + "/readyz")
+		if err != nil {
+			return err
+		}
+		if response.Body.Close(); response.StatusCode != http.StatusOK {
+			return fmt.Errorf("%s is not ready", m.config.Node.Name)
+		}
+	}
+	return nil
+}
+
+func (c *cluster) close() {
+	for _, m := range c.nodes {
+		m.close()
+		m.stop()
+	}
+	c.ports.Release()
+	os.RemoveAll(c.dir)
+}
+
+func (c *cluster) endpoints() (addresses []string) {
+	for _, n := range c.layout.Nodes {
+		addresses = append(addresses, n.Address)
+	}
+	return addresses
+}
+
+// home returns the first replica in the slot's order.
+func (c *cluster) home(slot string) *member {
+	route := c.layout.Locate(slot)
+	return c.nodes[c.layout.Groups[route.Group][route.Order[0]].Node-1]
+}
+
+// slotAt returns a fresh slot whose home is m.
+func (c *cluster) slotAt(m *member) string {
+	for {
+		if slot := freshSlot(); c.home(slot) == m {
+			return slot
+		}
+	}
+}
+
+// settle waits until the client sends a proposal to its home alone, for each
+// of the given homes.
+func (c *cluster) settle(t *testing.T, cl *client.Client, homes ...*member) {
+	t.Helper()
+	for _, home := range homes {
+		err := eventually(func() error {
+			slot := c.slotAt(home)
+			mustWin(t, cl, slot)
+			for _, m := range c.nodes {
+				if m.saw(slot) != (m == home) {
+					return errors.New("the client does not go straight to " + home.config.Node.Name)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func eventually(check func() error) error {
+	for end := time.Now().Add(patience); ; time.Sleep(5 * time.Millisecond) {
+		if err := check(); err == nil || time.Now().After(end) {
+			return err
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+// endpoints stands for the addresses of a cluster's nodes.
+var endpoints []string
+
+// Two workers disagree about a payment. Both learn the one decision, and only
+// one is told that it won.
+func Example() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	for _, action := range []string{"capture", "refund"} {
+		decision, err := c.Propose(context.Background(), "payment/1042", []byte(action))
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("proposed %s, decided %s, won %t\n", action, decision.Value, decision.Won)
+	}
+	// Output:
+	// proposed capture, decided capture, won true
+	// proposed refund, decided capture, won false
+}
+
+// A worker that keeps its key can crash, ask again, and learn that it had won.
+func ExampleWithKey() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	for _, worker := range []string{"worker-1", "worker-2", "worker-1"} {
+		decision, err := c.Propose(context.Background(), "batch/2025-03-14", []byte("retry"), client.WithKey(worker))
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Println(worker, decision.Won)
+	}
+	// Output:
+	// worker-1 true
+	// worker-2 false
+	// worker-1 true
+}
+
+// A proposal that got no answer may still win. Its key finds out.
+func ExampleUnknownOutcomeError() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	ctx, value := context.Background(), []byte("ship")
+	decision, err := c.Propose(ctx, "order/77", value)
+	if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+		decision, err = c.Propose(ctx, unknown.Slot, value, client.WithKey(unknown.Key))
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(decision.Won)
+	// Output: true
+}
+
+func ExampleClient_Read() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	switch value, err := c.Read(context.Background(), "payment/9000"); {
+	case err == nil:
+		fmt.Printf("decided %s\n", value)
+	case errors.Is(err, client.ErrUndecided):
+		fmt.Println("undecided, but a proposal in flight may still win")
+	default:
+		fmt.Println("cannot tell:", err)
+	}
+	// Output: undecided, but a proposal in flight may still win
+}
+
+func ExampleClient_Wait() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	go c.Propose(ctx, "release/3.1", []byte("approved"))
+
+	value, err := c.Wait(ctx, "release/3.1")
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Printf("%s\n", value)
+	// Output: approved
+}

@@ -1,0 +1,41 @@
+package client_test
+
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+func TestOneEndpointLeadsToEveryHome(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 7)
+	c.settle(t, connect(t, c.endpoints()[:1]), c.nodes...)
+}
+
+func TestEndpointsServeWhenTheMapsAddressesAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	c.nodes[0].close()
+	c.nodes[1].close()
+	c.nodes[2].hold(toNode)
+	cl := connect(t, []string{c.nodes[0].backdoor})
+	for range 50 {
+		mustWin(t, cl, freshSlot())
+	}
+}
+
+func TestAnotherClusterAtAnAddressInTheMapIsNeverAsked(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for _, m := range c.nodes[1:] {
+		m.leadTo(endpoints[0])
+	}
+	cl, stranger := connect(t, c.endpoints()[:1]), connect(t, endpoints)
+	c.settle(t, cl, c.nodes[0])
+	for range 30 {
+		slot := freshSlot()
+		mustWin(t, cl, slot)
+		_, err := stranger.Read(within(t, patience), slot)
+		expectError(t, err, client.ErrUndecided)
+	}
+}
