@@ -26,8 +26,8 @@ type file struct {
 	Cluster     string
 	Version     uint32
 	Fingerprint string
-	LastID      uint32 `yaml:"last_id"`
 	Nodes       []Node
+	Removed     []string
 	Groups      int
 	Placement   map[int][]string
 }
@@ -37,7 +37,7 @@ func (m *Map) Marshal() []byte {
 	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members.\n")
 	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", fileFormat, m.Cluster, m.Version)
 	if m.Version > 0 {
-		b = fmt.Appendf(b, "fingerprint: \"%016x\"\nlast_id: %d\n", m.fingerprint, m.lastID)
+		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
 	}
 	b = append(b, "nodes:\n"...)
 	for _, n := range m.Nodes {
@@ -45,21 +45,39 @@ func (m *Map) Marshal() []byte {
 		if n.Zone != "" {
 			b = fmt.Appendf(b, ", zone: %q", n.Zone)
 		}
+		if n.Leaving {
+			b = append(b, ", leaving: true"...)
+		}
 		b = append(b, "}\n"...)
 	}
+	if len(m.Removed) > 0 {
+		b = fmt.Appendf(b, "removed: %s\n", list(m.Removed))
+	}
 	b = fmt.Appendf(b, "groups: %d\n", len(m.Groups))
-	b = append(b, "placement: # who holds each seat of each group; NAME/V took it over in version V\n"...)
+	b = append(b, "placement: # who holds each seat of each group; NAME/V was given it in version V, and A>B is a hand-over\n"...)
 	for group, seats := range m.Groups {
 		holders := make([]string, len(seats))
 		for i, seat := range seats {
-			holders[i] = strconv.Quote(m.seatText(seat))
+			holders[i] = m.seatText(seat)
 		}
-		b = fmt.Appendf(b, "  %d: [%s]\n", group, strings.Join(holders, ", "))
+		b = fmt.Appendf(b, "  %d: %s\n", group, list(holders))
 	}
 	return b
 }
 
+// list quotes the items, or YAML would take a node named "null" for nothing.
+func list(items []string) string {
+	quoted := make([]string, len(items))
+	for i, item := range items {
+		quoted[i] = strconv.Quote(item)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}
+
 func (m *Map) seatText(seat Seat) string {
+	if seat.Moving() {
+		return m.seatText(seat.Incumbent()) + ">" + m.seatText(Seat{Node: seat.Node, Term: seat.Term})
+	}
 	n, _ := m.Node(seat.Node)
 	if seat.Term == 0 {
 		return n.Name
@@ -112,11 +130,13 @@ func decode(data []byte) (*Map, error) {
 	if err := checkNodes(f.Nodes); err != nil {
 		return nil, err
 	}
-	m := &Map{Cluster: ClusterID(id), Version: f.Version, Nodes: f.Nodes}
+	m := &Map{Cluster: ClusterID(id), Version: f.Version, Nodes: f.Nodes, Removed: f.Removed}
+	if last := f.Nodes[len(f.Nodes)-1]; last.ID >= m.nextID() {
+		return nil, fmt.Errorf("node %s has id %d, but fewer nodes than that are listed", last.Name, last.ID)
+	}
 	if m.Groups, err = f.seats(); err != nil {
 		return nil, err
 	}
-	m.lastID = max(f.LastID, f.Nodes[len(f.Nodes)-1].ID)
 	if f.Version == 0 {
 		m.fingerprint = m.hashPlacement()
 	} else if m.fingerprint, err = strconv.ParseUint(f.Fingerprint, 16, 64); err != nil {
@@ -144,7 +164,7 @@ func (f *file) seats() ([][]Seat, error) {
 			if err != nil {
 				return nil, fmt.Errorf("group %d: %w", group, err)
 			}
-			if slices.ContainsFunc(groups[group], func(s Seat) bool { return s.Node == seat.Node }) {
+			if slices.ContainsFunc(groups[group], func(s Seat) bool { return s.names(seat.Node) || s.names(seat.Incumbent().Node) }) {
 				return nil, fmt.Errorf("group %d: %s holds two seats", group, holder)
 			}
 			groups[group] = append(groups[group], seat)
@@ -153,7 +173,21 @@ func (f *file) seats() ([][]Seat, error) {
 	return groups, nil
 }
 
-func (f *file) seat(holder string, ids map[string]uint32) (Seat, error) {
+func (f *file) seat(text string, ids map[string]uint32) (Seat, error) {
+	first, second, moving := strings.Cut(text, ">")
+	from, err := f.holder(first, ids)
+	if err != nil || !moving {
+		return from, err
+	}
+	to, err := f.holder(second, ids)
+	if err == nil && to.Term <= from.Term {
+		err = fmt.Errorf("%q hands the seat back in time", text)
+	}
+	to.From, to.FromTerm = from.Node, from.Term
+	return to, err
+}
+
+func (f *file) holder(holder string, ids map[string]uint32) (Seat, error) {
 	name, digits, moved := strings.Cut(holder, "/")
 	term, err := strconv.ParseUint(digits, 10, 32)
 	if moved && (err != nil || uint32(term) > f.Version) {

@@ -65,6 +65,8 @@ func TestBadFilesAreExplained(t *testing.T) {
 		{"id: 2", "id: 1", "ids must rise"},
 		{"  1: [", "  2: [", "group 1 has 0 seats"},
 		{`"n1", "n2"`, `"n1", "n1"`, "two seats"},
+		{"id: 5", "id: 6", "fewer nodes than that"},
+		{`"n1", "n2"`, `"n1", "n2>n2"`, "back in time"},
 		{`"n1", "n2"`, `"n1", "x"`, "not among the nodes"},
 		{`"n1", "n2"`, `"n1", "n2/1"`, "a version up to 0"},
 	} {

@@ -36,7 +36,23 @@ type Seat struct {
 	Node uint32
 	// Term is the version of the map that gave Node the seat; 0 for founders.
 	Term uint32
+	// From and FromTerm name the previous holder while the seat is being handed
+	// over. That node goes on voting until Node has copied the group.
+	From, FromTerm uint32
 }
+
+// Moving reports whether the seat is being handed over.
+func (s Seat) Moving() bool { return s.From != 0 }
+
+// Incumbent returns the latest holder that is known to have sat in the seat.
+func (s Seat) Incumbent() Seat {
+	if s.Moving() {
+		return Seat{Node: s.From, Term: s.FromTerm}
+	}
+	return s
+}
+
+func (s Seat) names(node uint32) bool { return s.Node == node || s.From == node }
 
 // Map is one version of a cluster's layout. It is immutable once built.
 type Map struct {
@@ -44,10 +60,11 @@ type Map struct {
 	Version uint32   // 0 at init
 	Nodes   []Node   // in order of ID
 	Groups  [][]Seat // all of one size
+	// Removed names the nodes that have left. A name is never used again, so a
+	// command that is repeated long after cannot hit another machine.
+	Removed []string
 
-	// Later versions cannot work these out from their nodes and seats.
 	fingerprint uint64
-	lastID      uint32
 }
 
 // New founds a cluster: it numbers the nodes from 1 and places the groups on
@@ -56,7 +73,7 @@ func New(nodes []Node, groups int) (m *Map, warnings []string, err error) {
 	if groups < 1 || groups > MaxGroups {
 		return nil, nil, fmt.Errorf("a cluster has 1 to %d groups, not %d; %d suits most", MaxGroups, groups, DefaultGroups)
 	}
-	m = &Map{Nodes: slices.Clone(nodes), lastID: uint32(len(nodes))}
+	m = &Map{Nodes: slices.Clone(nodes)}
 	for i := range m.Nodes {
 		m.Nodes[i].ID = uint32(i + 1)
 	}
@@ -87,13 +104,13 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// SeatOf returns the seat that the node holds in the group, if it holds one.
+// SeatOf returns the node's seat in the group, if it holds one or is handing one over.
 func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) {
-	i := slices.IndexFunc(m.Groups[group], func(s Seat) bool { return s.Node == node })
+	i := slices.IndexFunc(m.Groups[group], func(s Seat) bool { return s.names(node) })
 	return paxos.Seat(max(i, 0)), i >= 0
 }
 
-// GroupsOf returns the groups in which the node holds a seat, in order.
+// GroupsOf returns the groups in which the node has a seat, in order.
 func (m *Map) GroupsOf(node uint32) []uint32 {
 	var groups []uint32
 	for group := range uint32(len(m.Groups)) {
@@ -109,13 +126,24 @@ func (m *Map) Neighbours(node uint32) []uint32 {
 	var others []uint32
 	for _, group := range m.GroupsOf(node) {
 		for _, seat := range m.Groups[group] {
-			if seat.Node != node {
-				others = append(others, seat.Node)
-			}
+			others = append(others, seat.Node, seat.Incumbent().Node)
 		}
 	}
 	slices.Sort(others)
-	return slices.Compact(others)
+	return slices.DeleteFunc(slices.Compact(others), func(other uint32) bool { return other == node })
+}
+
+// WithAddressesOf returns m with the addresses that file gives to its nodes. A
+// node's own cluster file is where an operator says that a machine has moved.
+func (m *Map) WithAddressesOf(file *Map) *Map {
+	c := *m
+	c.Nodes = slices.Clone(m.Nodes)
+	for i, n := range c.Nodes {
+		if known, ok := file.Node(n.ID); ok {
+			c.Nodes[i].Address = known.Address
+		}
+	}
+	return &c
 }
 
 // Fingerprint identifies the cluster and its founding placement, and is the

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -15,6 +16,7 @@ type Node struct {
 	Name    string
 	Address string // HOST:PORT, where it serves clients
 	Zone    string // what may fail together with it; empty for nothing
+	Leaving bool   // it is handing its seats over, and will then be removed
 }
 
 // ParseNode reads "NAME=HOST:PORT" or "NAME=HOST:PORT@ZONE". The ID is left zero.
@@ -78,8 +80,8 @@ func (n Node) check() error {
 
 // checkNodes checks each node, and that no two collide.
 func checkNodes(nodes []Node) error {
-	if len(nodes) < MinNodes || len(nodes) > MaxNodes {
-		return fmt.Errorf("a cluster has %d to %d nodes, not %d; five survive the loss of any two", MinNodes, MaxNodes, len(nodes))
+	if count := len(staying(nodes)); count < MinNodes || count > MaxNodes {
+		return fmt.Errorf("a cluster has %d to %d nodes, not %d; five survive the loss of any two", MinNodes, MaxNodes, count)
 	}
 	type socket struct {
 		host string
@@ -97,6 +99,9 @@ func checkNodes(nodes []Node) error {
 			return fmt.Errorf("two nodes are named %s; give each a name of its own", n.Name)
 		}
 		names[n.Name], lastID = true, n.ID
+		if n.Leaving {
+			continue // its replacement may be the same machine, installed afresh
+		}
 		host, port := n.hostPort()
 		for _, s := range []socket{{canonical(host), port}, {canonical(host), port + 1}} {
 			if other, taken := sockets[s]; taken {
@@ -106,6 +111,10 @@ func checkNodes(nodes []Node) error {
 		}
 	}
 	return nil
+}
+
+func staying(nodes []Node) []Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n Node) bool { return n.Leaving })
 }
 
 // canonical gives one spelling to a host, as far as that needs no look-up.

@@ -93,21 +93,21 @@ func (m *Map) Warnings() []string {
 	if zone, groups := m.worstZone(); groups > 0 {
 		warnings = append(warnings, fmt.Sprintf("zone %s holds a majority of %d of the %d groups, which stop if it fails; spread the nodes over at least three zones", zone, groups, len(m.Groups)))
 	}
-	load, unzoned := m.load(), 0
+	nodes, load, unzoned := staying(m.Nodes), m.load(), 0
 	least, most := len(m.Groups), 0
-	for _, n := range m.Nodes {
+	for _, n := range nodes {
 		least, most = min(least, load[n.ID]), max(most, load[n.ID])
 		if n.Zone == "" {
 			unzoned++
 		}
 	}
-	if unzoned > 0 && unzoned < len(m.Nodes) {
+	if unzoned > 0 && unzoned < len(nodes) {
 		warnings = append(warnings, fmt.Sprintf("%d nodes name no zone, so each counts as a zone of its own; write NAME=HOST:PORT@ZONE if that is wrong", unzoned))
 	}
 	if most-least > 1 {
 		warnings = append(warnings, fmt.Sprintf("to keep zones apart, nodes hold from %d to %d replicas; zones of equal size would even that out", least, most))
 	} else if least == 0 {
-		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", len(m.Nodes)-len(load), (len(m.Nodes)+size-1)/size))
+		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", len(nodes)-len(load), (len(nodes)+size-1)/size))
 	}
 	return warnings
 }

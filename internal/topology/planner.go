@@ -1,0 +1,180 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+// planner starts the hand-overs of one version. It edits a map in place.
+//
+// A seat that changes hands has no vote for a moment, so a group moves one seat
+// at a time. Each move empties a leaving node, or else breaks up a zone's
+// majority, or else evens out two loads without making such a majority. So
+// versions cannot undo each other, and every change comes to an end.
+type planner struct {
+	m       *Map
+	staying []Node
+	nodes   map[uint32]Node
+	limit   int // of one zone's seats in a group
+	load    map[uint32]int
+	met     map[[2]uint32]bool // pairs of nodes that share a group
+}
+
+// move gives one seat to a node.
+type move struct {
+	group, seat int
+	to          uint32
+}
+
+func newPlanner(m *Map) *planner {
+	p := &planner{m: m, staying: staying(m.Nodes), nodes: map[uint32]Node{}, load: m.load(), met: map[[2]uint32]bool{}}
+	p.limit = zoneLimit(byZone(p.staying), len(m.Groups[0]))
+	for _, n := range m.Nodes {
+		p.nodes[n.ID] = n
+	}
+	for group := range m.Groups {
+		p.introduce(group)
+	}
+	return p
+}
+
+func (p *planner) plan() {
+	for group := range p.m.Groups {
+		if seat, ok := p.misplaced(group); ok {
+			p.vacate(group, seat)
+		}
+	}
+	p.balance()
+}
+
+// rescue moves every seat of one node, whatever else its group is doing.
+func (p *planner) rescue(node uint32) {
+	for group, seats := range p.m.Groups {
+		if seat := slices.IndexFunc(seats, func(s Seat) bool { return s.Node == node }); seat >= 0 {
+			p.vacate(group, seat)
+		}
+	}
+}
+
+// misplaced returns a seat whose node is leaving, or else the seat of the
+// busiest node in a zone that has too many.
+func (p *planner) misplaced(group int) (worst int, found bool) {
+	seats := p.m.Groups[group]
+	for i, seat := range seats {
+		if p.nodes[seat.Node].Leaving {
+			return i, true
+		}
+		if p.crowd(move{group, i, seat.Node}) > p.limit && (!found || p.load[seat.Node] > p.load[seats[worst].Node]) {
+			worst, found = i, true
+		}
+	}
+	return worst, found
+}
+
+// vacate gives the seat to the best node that can take it, if there is one.
+func (p *planner) vacate(group, seat int) {
+	var moves []move
+	for _, n := range p.staying {
+		if m := (move{group, seat, n.ID}); p.possible(m) {
+			moves = append(moves, m)
+		}
+	}
+	if len(moves) == 0 {
+		return
+	}
+	p.make(slices.MinFunc(moves, func(a, b move) int {
+		return cmp.Or(
+			cmp.Compare(max(p.crowd(a), p.limit), max(p.crowd(b), p.limit)),
+			cmp.Compare(p.load[a.to], p.load[b.to]),
+			p.compareTies(a, b),
+		)
+	}))
+}
+
+// balance feeds the idlest node from the busiest, for as long as that helps.
+func (p *planner) balance() {
+	hungry := slices.Clone(p.staying)
+	for len(hungry) > 0 {
+		idlest := slices.MinFunc(hungry, func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) })
+		if m, ok := p.feed(idlest.ID); ok {
+			p.make(m)
+		} else {
+			hungry = slices.DeleteFunc(hungry, func(n Node) bool { return n.ID == idlest.ID })
+		}
+	}
+}
+
+// feed returns the best move to the node from one with at least two seats more.
+func (p *planner) feed(node uint32) (best move, found bool) {
+	most := p.load[node] + 2
+	for group, seats := range p.m.Groups {
+		if slices.ContainsFunc(seats, Seat.Moving) {
+			continue
+		}
+		for i, seat := range seats {
+			m, load := move{group, i, node}, p.load[seat.Node]
+			if load < most || !p.possible(m) || p.crowd(m) > p.limit {
+				continue
+			}
+			if !found || load > most || p.compareTies(m, best) < 0 {
+				best, found, most = m, true, load
+			}
+		}
+	}
+	return best, found
+}
+
+// compareTies prefers the move that spreads zones more, and then the one that
+// makes fewer new neighbours.
+func (p *planner) compareTies(a, b move) int {
+	return cmp.Or(cmp.Compare(p.crowd(a), p.crowd(b)), cmp.Compare(p.strangers(a), p.strangers(b)))
+}
+
+// possible is false if the node holds the seat, or has another in the group. A
+// node may take back the seat that it was handing over.
+func (p *planner) possible(m move) bool {
+	for i, seat := range p.m.Groups[m.group] {
+		if seat.Node == m.to || seat.From == m.to && i != m.seat {
+			return false
+		}
+	}
+	return true
+}
+
+// crowd returns how many seats the node's zone would have after the move.
+func (p *planner) crowd(m move) int {
+	zone, count := p.nodes[m.to].Zone, 1
+	for i, seat := range p.m.Groups[m.group] {
+		if i != m.seat && zone != "" && p.nodes[seat.Node].Zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// strangers returns how many new neighbours the move would give the node.
+func (p *planner) strangers(m move) (count int) {
+	for i, seat := range p.m.Groups[m.group] {
+		if i != m.seat && !p.met[[2]uint32{m.to, seat.Node}] {
+			count++
+		}
+	}
+	return count
+}
+
+func (p *planner) make(m move) {
+	seat := &p.m.Groups[m.group][m.seat]
+	p.load[seat.Node]--
+	p.load[m.to]++
+	from := seat.Incumbent()
+	*seat = Seat{Node: m.to, Term: p.m.Version, From: from.Node, FromTerm: from.Term}
+	p.introduce(m.group)
+}
+
+func (p *planner) introduce(group int) {
+	for _, a := range p.m.Groups[group] {
+		for _, b := range p.m.Groups[group] {
+			p.met[[2]uint32{a.Node, b.Node}] = true
+		}
+	}
+}
