@@ -42,13 +42,15 @@ func lastChange(it *pebble.Iterator) (change, error) {
 	return changeAt(it)
 }
 
-// retention says how much of a change log is kept.
-type retention struct {
-	atLeast    uint64 // entries
+// limits bounds a change log and the pages that are made from it.
+type limits struct {
+	logEntries uint64 // kept even in a small group
 	pruneEvery uint64 // writes
+	// A page ends once it reaches either of these.
+	pageEntries, pageBytes int
 }
 
-var defaultRetention = retention{atLeast: 1024, pruneEvery: 512}
+var defaultLimits = limits{logEntries: 1024, pruneEvery: 512, pageEntries: 256, pageBytes: 256 << 10}
 
 // recordsPerChange ties the log's length to the group's size. Whoever has
 // fallen off the log must scan the group, but has then missed so many writes
@@ -56,9 +58,9 @@ var defaultRetention = retention{atLeast: 1024, pruneEvery: 512}
 const recordsPerChange = 4
 
 // pruneBefore returns the seq below which to prune now that head is written, or 0.
-func (r retention) pruneBefore(head change) uint64 {
-	keep := max(r.atLeast, head.count/recordsPerChange)
-	if head.seq%r.pruneEvery != 0 || head.seq <= keep {
+func (l limits) pruneBefore(head change) uint64 {
+	keep := max(l.logEntries, head.count/recordsPerChange)
+	if head.seq%l.pruneEvery != 0 || head.seq <= keep {
 		return 0
 	}
 	return head.seq - keep

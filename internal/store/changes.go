@@ -11,12 +11,6 @@ import (
 	"github.com/verdict-project/verdict/internal/wire"
 )
 
-// A page ends once it reaches either limit.
-const (
-	pageEntries = 256
-	pageBytes   = 256 << 10
-)
-
 // cursor stands for the records that a group held at a point or, while
 // scanning, for those of them that sort before the slot from.
 //
@@ -89,7 +83,11 @@ type page struct {
 }
 
 func (p *page) done() bool { return p.at == cursor{point: p.head} }
-func (p *page) full() bool { return len(p.entries) >= pageEntries || p.bytes >= pageBytes }
+
+func (p *page) full() bool {
+	limits := &p.group.store.limits
+	return len(p.entries) >= limits.pageEntries || p.bytes >= limits.pageBytes
+}
 
 func (p *page) add(slot string, record paxos.Record) {
 	p.entries = append(p.entries, replica.Entry{Slot: slot, Record: record})
@@ -154,7 +152,8 @@ func (p *page) scan(records *pebble.Iterator) error {
 // follow adds the present record of each slot that was written after p.at.
 func (p *page) follow(log *pebble.Iterator) error {
 	added := map[string]bool{}
-	last := min(p.head.seq, p.at.seq+4*pageEntries) // a slot may be written any number of times
+	// A slot may have been written any number of times, so the work needs a bound of its own.
+	last := min(p.head.seq, p.at.seq+4*uint64(p.group.store.limits.pageEntries))
 	for ok := log.SeekGE(logKey(nil, p.group.id, p.at.seq+1)); p.at.seq < last && !p.full(); ok = log.Next() {
 		if !ok || seqOf(log.Key()) != p.at.seq+1 {
 			return fmt.Errorf("%w: group %d lacks change %d", ErrDamaged, p.group.id, p.at.seq+1)

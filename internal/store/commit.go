@@ -26,7 +26,7 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	err := s.write(func(b *pebble.Batch) {
-		st := stager{batch: b, flush: s.position.flushes, retention: s.retention}
+		st := stager{batch: b, flush: s.position.flushes, limits: s.limits}
 		for _, u := range updates {
 			st.stage(u.Group, u.Batch)
 		}
@@ -67,7 +67,7 @@ func (s *Store) write(fill func(*pebble.Batch)) error {
 type stager struct {
 	batch      *pebble.Batch
 	flush      uint64
-	retention  retention
+	limits     limits
 	key, value []byte // scratch
 }
 
@@ -103,7 +103,7 @@ func (st *stager) stageChange(g *Group) {
 	head := g.staged.head
 	st.key, st.value = logKey(st.key[:0], g.id, head.seq), head.appendValue(st.value[:0])
 	set(st.batch, st.key, st.value)
-	if seq := st.retention.pruneBefore(head); seq > 0 {
+	if seq := st.limits.pruneBefore(head); seq > 0 {
 		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
 	}
 }

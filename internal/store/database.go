@@ -29,11 +29,11 @@ const (
 // openDatabase opens Pebble at path and checks that no commit is missing.
 func openDatabase(dir *directory, path string, mode openMode) (*Store, error) {
 	s := &Store{
-		dir:       dir,
-		fuse:      newFuse(dir, path),
-		closing:   make(chan struct{}),
-		retention: defaultRetention,
-		groups:    map[uint32]*Group{},
+		dir:     dir,
+		fuse:    newFuse(dir, path),
+		closing: make(chan struct{}),
+		limits:  defaultLimits,
+		groups:  map[uint32]*Group{},
 	}
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)

@@ -125,9 +125,24 @@ func (d *directory) setAside(cause error) error {
 	return d.rename(d.live(), aside)
 }
 
-// noteDamage makes the next Open set the database at path aside.
-func (d *directory) noteDamage(path string) error {
-	note, err := d.fs.Create(d.fs.PathJoin(path, damageNote), vfs.WriteCategoryUnspecified)
+// copyLogsAside keeps the logs of a database that ends too early. It may be an
+// old copy, or Pebble may have stopped at a flipped bit and be about to delete
+// the commits behind it. Catching up does not need them, so failure is only logged.
+func (d *directory) copyLogsAside(n int) {
+	names, err := d.fs.List(d.live())
+	err = errors.Join(err, makeDir(d.fs, d.damaged(n)))
+	for _, name := range names {
+		if isLog(name) {
+			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
+		}
+	}
+	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
+		"to", d.damaged(n), "error", errors.Join(err, syncDir(d.fs, d.damaged(n))))
+}
+
+// note leaves an empty file in the database at path, for the next Open.
+func (d *directory) note(path, name string) error {
+	note, err := d.fs.Create(d.fs.PathJoin(path, name), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -2,8 +2,10 @@ package store
 
 import "testing"
 
-// ShortenLog makes the store prune its change logs after a few writes.
-func (s *Store) ShortenLog() { s.retention = retention{atLeast: 6, pruneEvery: 3} }
+// Shrink makes change logs and pages so short that a few writes overflow them.
+func (s *Store) Shrink() {
+	s.limits = limits{logEntries: 6, pruneEvery: 3, pageEntries: 2, pageBytes: 1000}
+}
 
 // FlushTables moves what is in memory to a table.
 func (s *Store) FlushTables() error { return s.db.Flush() }

@@ -3,6 +3,8 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -52,7 +54,7 @@ func (f *fuse) blow(err error) {
 	}
 	f.once.Do(func() {
 		if errors.Is(err, ErrDamaged) {
-			err = errors.Join(err, f.dir.noteDamage(f.path))
+			err = errors.Join(err, f.dir.note(f.path, damageNote))
 		}
 		f.failure.Store(&err)
 		f.blown <- err
@@ -126,6 +128,19 @@ func (f *fuse) OpenDir(name string) (vfs.File, error) {
 		return nil, err
 	}
 	return &fusedFile{File: dir, fuse: f, name: name}, nil
+}
+
+// MkdirAll and Lock are called only by Pebble's Open, which can be told the truth.
+func (f *fuse) MkdirAll(dir string, perm os.FileMode) error {
+	f.do(func() error { return f.FS.MkdirAll(dir, perm) })
+	return f.err()
+}
+
+func (f *fuse) Lock(name string) (lock io.Closer, err error) {
+	if !f.do(func() error { lock, err = f.FS.Lock(name); return err }) {
+		return nil, f.err()
+	}
+	return lock, nil
 }
 
 func (f *fuse) Rename(old, name string) error {

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -99,15 +100,24 @@ func (n *node) record(group uint32, slot string) paxos.Record {
 	return r
 }
 
-// merge commits entries as a replica would.
+// merging returns the update with which a replica would take in entries.
+func merging(g *store.Group, entries []replica.Entry) (store.Update, error) {
+	u := store.Update{Group: g}
+	for _, e := range entries {
+		was, err := g.Record(e.Slot)
+		if err != nil {
+			return u, err
+		}
+		u.Batch.Writes = append(u.Batch.Writes, replica.Write{Slot: e.Slot, Was: was, Now: was.Merge(e.Record)})
+	}
+	return u, nil
+}
+
 func (n *node) merge(group uint32, entries ...replica.Entry) {
 	n.t.Helper()
-	var batch replica.Batch
-	for _, e := range entries {
-		was := n.record(group, e.Slot)
-		batch.Writes = append(batch.Writes, replica.Write{Slot: e.Slot, Was: was, Now: was.Merge(e.Record)})
-	}
-	must(n.t, n.Commit([]store.Update{{Group: n.group(group), Batch: batch}}))
+	update, err := merging(n.group(group), entries)
+	must(n.t, err)
+	must(n.t, n.Commit([]store.Update{update}))
 }
 
 // decision is the i-th slot of a test, with its record.
@@ -203,4 +213,7 @@ func (n *node) writeFile(path string, b []byte) {
 	must(n.t, err)
 	must(n.t, f.Sync())
 	must(n.t, f.Close())
+	dir, err := n.disk.OpenDir(n.disk.PathDir(path))
+	must(n.t, err)
+	must(n.t, errors.Join(dir.Sync(), dir.Close()))
 }

@@ -100,9 +100,14 @@ func (s *Store) scrubGroup(id uint32, p *pacer) error {
 				return nil
 			}
 		}
+		if err := it.Error(); err != nil {
+			return err
+		}
 		if got.count != want.count || got.digest != want.digest {
-			return fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
-				ErrDamaged, id, got.count, got.digest, want.count, want.digest)
+			return errors.Join(
+				fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
+					ErrDamaged, id, got.count, got.digest, want.count, want.digest),
+				s.dir.note(s.fuse.path, fmt.Sprintf(unsoundNote, id)))
 		}
 		return nil
 	})

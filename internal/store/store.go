@@ -17,6 +17,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/replica"
 )
 
 var (
@@ -62,9 +64,9 @@ type Store struct {
 	closing chan struct{}
 	close   func() error
 
-	writing   sync.Mutex
-	position  position // guarded by writing
-	retention retention
+	writing  sync.Mutex
+	position position // guarded by writing
+	limits   limits
 
 	// doubts is fixed once Open has returned.
 	doubts doubts
@@ -108,30 +110,33 @@ func Open(opts Options) (*Store, error) {
 
 // start opens the database for a new life.
 func start(dir *directory, mark *markFile) (*Store, error) {
-	if err := createIfMissing(dir); err != nil {
-		return nil, err
+	found, err := dir.survey()
+	if err == nil && !found.live {
+		err = build(dir, found.lastDamaged)
 	}
-	verdict, err := inspect(dir, mark)
 	if err != nil {
 		return nil, err
+	}
+	finding, err := inspect(dir, mark)
+	if err != nil {
+		return nil, err
+	}
+	if found.live && finding.standing == replica.Behind {
+		dir.copyLogsAside(found.lastDamaged + 1)
 	}
 	s, err := openDatabase(dir, dir.live(), readWrite)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.beginLife(mark, verdict); err != nil {
+	if err := s.beginLife(mark, finding); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
 
-// createIfMissing builds a database under another name and then renames it, so
-// that a live one without a position is always damaged, never half made.
-func createIfMissing(dir *directory) error {
-	found, err := dir.survey()
-	if err != nil || found.live {
-		return err
-	}
+// build makes a database, from what is left of the last damaged one if there is
+// any. It does so under another name, so that a live one is never half made.
+func build(dir *directory, lastDamaged int) error {
 	if err := dir.fs.RemoveAll(dir.unfinished()); err != nil {
 		return err
 	}
@@ -139,10 +144,13 @@ func createIfMissing(dir *directory) error {
 	if err != nil {
 		return err
 	}
-	if found.lastDamaged > 0 {
+	if lastDamaged > 0 {
 		s.position.doubts.behindAt = 1
+		err = s.salvage(dir.damaged(lastDamaged))
 	}
-	err = s.write(func(*pebble.Batch) {})
+	if err == nil {
+		err = s.write(func(*pebble.Batch) {})
+	}
 	if err = errors.Join(err, s.Close()); err != nil {
 		return err
 	}

@@ -1,0 +1,5 @@
+//go:build long
+
+package store_test
+
+func init() { damageSamples = 600 }
