@@ -1,0 +1,176 @@
+package model
+
+import (
+	"fmt"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+// The actions that forming a group needs by name.
+const (
+	beginFlush = "begin-flush"
+	endFlush   = "end-flush"
+	pull       = "pull from the others"
+)
+
+// offer is how a node lists an action: its name, its budget and what it does.
+type offer func(name, budget string, do func(*check.Env))
+
+// Actions implements check.Node.
+func (n *node) Actions() (actions []check.Action) {
+	n.offers(func(name, budget string, _ func(*check.Env)) {
+		actions = append(actions, check.Action{Name: name, Budget: budget})
+	})
+	return actions
+}
+
+// Act implements check.Node.
+func (n *node) Act(env *check.Env, action string) {
+	var chosen func(*check.Env)
+	n.offers(func(name, _ string, do func(*check.Env)) {
+		if name == action {
+			chosen = do
+		}
+	})
+	n.handle(env, func() { chosen(env) })
+}
+
+func (n *node) offers(offer offer) {
+	n.offerRequests(offer)
+	n.offerFlush(offer)
+	n.offerCopying(offer)
+	n.offerCrashes(offer)
+	n.offerDiskLoss(offer)
+}
+
+// offerRequests offers what clients and their timers do. A replica that does
+// not vote is asked too, and must refuse.
+func (n *node) offerRequests(offer offer) {
+	g := n.group
+	for i, slot := range g.slots() {
+		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || g.Retries > 0) {
+			p, budget := g.proposal(n.id, i, n.proposed[i]), retries
+			if first {
+				budget = proposals
+			}
+			offer("propose "+slot+" = "+proposalText(p), budget, func(*check.Env) {
+				n.proposed[i]++
+				n.replica.Propose(n.open(request{slot: slot, proposal: p}), slot, p)
+			})
+		}
+		if g.Reads > 0 {
+			offer("read "+slot, reads, func(env *check.Env) {
+				n.reads++
+				env.Observe(readBegan{slot, n.reads})
+				n.replica.Read(n.open(request{slot: slot, read: n.reads}), slot)
+			})
+		}
+		if g.Retries > 0 && n.replica.Open(slot) {
+			offer("timeout on "+slot, retries, func(*check.Env) { n.replica.Timeout(slot) })
+		}
+	}
+	for _, r := range n.requests {
+		if g.Cancels > 0 {
+			offer(fmt.Sprintf("cancel request %d", r.id), cancels, func(*check.Env) {
+				n.replica.Cancel(n.close(r.id).id, r.slot)
+			})
+		}
+	}
+}
+
+func (n *node) offerFlush(offer offer) {
+	d := &n.disk
+	switch {
+	case d.flushing != nil:
+		offer(endFlush, "", func(*check.Env) {
+			d.endFlush(true)
+			n.replica.EndFlush()
+		})
+		if d.paged && !d.showing {
+			offer("show the batch before it is durable", "", func(*check.Env) { d.showing = true })
+		}
+	case n.replica.Urgency() != replica.Clean:
+		offer(beginFlush, "", func(env *check.Env) {
+			batch := n.replica.BeginFlush()
+			if d.flushing = d.durable.with(batch); len(batch.Writes) > 1 {
+				env.Reach(goalShared)
+			}
+		})
+	}
+}
+
+// offerCopying pulls from all seats at once. Since any message may be dropped,
+// that covers pulling from some.
+func (n *node) offerCopying(offer offer) {
+	pullAll := func(*check.Env) {
+		n.shown = true
+		for seat := range paxos.Seat(n.group.Replicas) {
+			n.replica.Pull(seat, false)
+		}
+	}
+	switch {
+	case n.replica.Retired():
+	case !n.replica.Voting():
+		offer(pull, "", pullAll)
+		offer("settle for the copies made", "", func(*check.Env) { n.replica.Settle() })
+	case n.group.Repairs > 0:
+		offer("repair from the others", repairs, pullAll)
+	}
+}
+
+func (n *node) offerCrashes(offer offer) {
+	crash := func(name, budget string, evidence replica.Standing, settled bool) {
+		offer(name, budget, func(env *check.Env) {
+			if n.disk.flushing != nil || n.replica.Urgency() != replica.Clean {
+				env.Reach(goalWriteLost)
+			}
+			n.settled = settled
+			n.restart(evidence)
+		})
+		if n.disk.flushing != nil {
+			offer(name+", the batch having landed", budget, func(*check.Env) {
+				n.disk.endFlush(true)
+				n.settled = settled
+				n.restart(evidence)
+			})
+		}
+	}
+	g := n.group
+	if g.Crashes > 0 {
+		crash("crash and restart", crashes, replica.Current, n.settled)
+		if g.Move && n.id != 0 && !n.settled {
+			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
+		}
+	}
+	if g.Reboots > 0 {
+		crash("reboot", reboots, replica.Unknown, n.settled)
+	}
+}
+
+// offerDiskLoss spends the budget for a rollback when the backup is taken, so
+// that only the disks that will be lost carry their past with them.
+func (n *node) offerDiskLoss(offer offer) {
+	lose := func(name, budget string, to *image, evidence replica.Standing) {
+		offer(name, budget, func(*check.Env) {
+			if n.disk.durable = *to; to == n.backup {
+				n.backup = nil
+			}
+			n.restart(evidence)
+		})
+	}
+	if n.backup != nil {
+		lose("restore the backup, and notice", "", n.backup, replica.Behind)
+		lose("restore the backup, unnoticed", unnoticed, n.backup, replica.Unknown)
+	} else if n.group.DiskLosses > 0 {
+		offer("back up the disk", diskLosses, func(*check.Env) {
+			backup := n.disk.durable
+			n.backup = &backup
+		})
+	}
+	if n.group.DiskLosses > 0 {
+		lose("wipe the disk, and notice", diskLosses, &image{}, replica.Behind)
+		lose("wipe the disk, and take it for new", diskLosses, &image{}, replica.Current)
+	}
+}

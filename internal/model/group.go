@@ -1,0 +1,104 @@
+package model
+
+import (
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+// group is what the nodes of one system share. It never changes.
+type group struct {
+	Scenario
+	// formation lists, for each node, the steps that took it from an empty disk
+	// to a voter. A new node repeats them, so that it starts in a state that the
+	// real code reached by itself.
+	formation [][]func(*node)
+}
+
+func newGroup(s Scenario) *group {
+	g := &group{Scenario: s, formation: make([][]func(*node), s.nodes())}
+	if !s.Forming {
+		g.formation = g.form()
+	}
+	return g
+}
+
+// form runs the founders without faults until all of them vote. If they never
+// do, no goal will be reached, and the report says so.
+func (g *group) form() [][]func(*node) {
+	const patience = 10
+	steps := make([][]func(*node), g.nodes())
+	nodes := make([]*node, g.Replicas)
+	for id := range nodes {
+		nodes[id] = g.newNode(id)
+	}
+	var network []check.Message
+	do := func(id int, step func(*node) check.Effects) {
+		steps[id] = append(steps[id], func(n *node) { step(n) })
+		network = append(network, step(nodes[id]).Sent...)
+	}
+	act := func(id int, action string) {
+		do(id, func(n *node) check.Effects { return check.Act(n, id, action) })
+	}
+	flush := func(id int) {
+		if nodes[id].replica.Urgency() != replica.Clean {
+			act(id, beginFlush)
+			act(id, endFlush)
+		}
+	}
+	for range patience {
+		for id, n := range nodes {
+			if flush(id); !n.replica.Voting() {
+				act(id, pull)
+			}
+			for ; len(network) > 0; network = network[1:] {
+				m := network[0]
+				do(m.To, func(n *node) check.Effects { return check.Deliver(n, m) })
+				flush(m.To)
+			}
+		}
+	}
+	return steps
+}
+
+func (g *group) newNode(id int) *node {
+	n := &node{group: g, id: id, disk: disk{paged: g.Paged}}
+	n.start(replica.Current)
+	for _, step := range g.formation[id] {
+		step(n)
+	}
+	// Only a slot's home can tell its first process from a later one, so the
+	// others begin as later ones, whose crashes lead back to known states.
+	if len(g.formation[id]) > 0 && id >= len(g.slots()) {
+		n.restart(replica.Current)
+	}
+	return n
+}
+
+// config returns what the cluster map tells a node. Once a move has settled,
+// the map no longer names the old holder.
+func (g *group) config(id int, settled bool) replica.Config {
+	cfg := replica.Config{Self: nodeID(id), Seat: paxos.Seat(id)}
+	for seat := range g.Replicas {
+		cfg.Holders[seat].Holder = nodeID(seat)
+	}
+	if id == g.Replicas {
+		cfg.Seat, cfg.Term = 0, 1
+	}
+	if settled {
+		cfg.Holders[0] = replica.Life{Term: 1, Holder: nodeID(g.Replicas)}
+	}
+	return cfg
+}
+
+func nodeID(id int) replica.NodeID { return replica.NodeID(id + 1) }
+
+// bootID returns the id of a node's nth process. Real ones are random, so these
+// go down and up by turns.
+func bootID(n uint8) uint64 {
+	const first = 0x50
+	if n%2 == 1 {
+		return first - uint64(n)
+	}
+	return first + uint64(n)
+}

@@ -1,0 +1,31 @@
+package model_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/paxos"
+)
+
+func TestAScenarioIsKnownByItsName(t *testing.T) {
+	want := model.Scenario{Replicas: 5, Proposers: 3, Crashes: 2, DiskLosses: 1, Move: true}
+	if got, err := model.Parse(want.System().Name); err != nil || got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
+	for _, name := range []string{"", "replicas=4 proposers=1", "replicas=3 proposers=4", "replicas=3 proposers=1 move=1", "raft"} {
+		if _, err := model.Parse(name); err == nil {
+			t.Errorf("%q was accepted", name)
+		}
+	}
+}
+
+func TestTheFirstProposerIsTheHomeOfTheSlot(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		first := model.Scenario{Replicas: size, Proposers: 1}.System().Start().Enabled()[0]
+		slot := strings.Fields(first.Action)[1]
+		if home := paxos.Order(slot, size)[0]; int(home) != first.Node {
+			t.Errorf("of %d: node %d would %s, but the home is %d", size, first.Node, first.Action, home)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+// The promises that the monitor holds replicas to.
+const (
+	agreement = "agreement"
+	validity  = "validity"
+	oneWinner = "one winner"
+	freshRead = "no stale undecided"
+)
+
+// proposal returns what the nth client at a node proposes for a slot. Its value
+// begins with the slot's name. Twins at different nodes share their value, and
+// twins at one node their key.
+func (s *Scenario) proposal(id, slot int, nth uint8) paxos.Proposal {
+	place, number := nodeName(id), strconv.Itoa(int(nth)+1)
+	if s.Twins {
+		return paxos.Proposal{Key: place, Value: slotNames[slot] + "-" + number}
+	}
+	return paxos.Proposal{Key: place + number, Value: slotNames[slot] + "-" + place + number}
+}
+
+// wasProposed reports whether p is one of the scenario's proposals for the slot.
+// A replica has no way to come by one of those but from a client.
+func (s *Scenario) wasProposed(slot int, p paxos.Proposal) bool {
+	for id := range s.nodes() {
+		for nth := range uint8(s.Retries + 1) {
+			if s.mayPropose(id) && p == s.proposal(id, slot, nth) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// learned is a replica's coming to know a decision. It counts as telling a
+// client, because any read that waits there is answered with it at once.
+type learned struct {
+	slot     string
+	decision paxos.Proposal
+}
+
+// told is an answer to a client.
+type told struct {
+	slot     string
+	asked    paxos.Proposal // zero for a read
+	read     uint8
+	outcome  replica.Outcome
+	decision paxos.Proposal
+}
+
+type readBegan struct {
+	slot string
+	read uint8
+}
+
+func (e learned) String() string {
+	return fmt.Sprintf("learns that %s decided %s", e.slot, proposalText(e.decision))
+}
+
+func (e readBegan) String() string { return fmt.Sprintf("read %d of %s begins", e.read, e.slot) }
+
+func (e told) String() string {
+	who := "the proposer of " + proposalText(e.asked)
+	if e.read != 0 {
+		who = fmt.Sprintf("read %d", e.read)
+	}
+	if e.outcome == replica.Undecided {
+		return fmt.Sprintf("tells %s that %s is undecided", who, e.slot)
+	}
+	return fmt.Sprintf("tells %s that %s decided %s (%v)", who, e.slot, proposalText(e.decision), e.outcome)
+}
+
+// monitor remembers what clients could know.
+type monitor struct {
+	scenario  *Scenario `check:"-"`
+	decisions [len(slotNames)]paxos.Proposal
+	// late holds the reads that began after their slot's decision was told.
+	late []string
+}
+
+// Observe implements check.Monitor.
+func (m *monitor) Observe(id int, event any) error {
+	readName := func(read uint8) string { return fmt.Sprintf("read %d at %s", read, nodeName(id)) }
+	switch e := event.(type) {
+	case learned:
+		return m.decided(id, e.slot, e.decision)
+	case readBegan:
+		if m.decisions[slotIndex(e.slot)] != (paxos.Proposal{}) {
+			m.late = append(m.late, readName(e.read))
+			slices.Sort(m.late)
+		}
+	case told:
+		if e.outcome != replica.Undecided {
+			return m.answered(id, e)
+		}
+		if e.read == 0 {
+			return broken(validity, "%s %v", nodeName(id), e)
+		}
+		if slices.Contains(m.late, readName(e.read)) {
+			return broken(freshRead, "%s began after slot %s was known to have decided %s, yet was told that it is undecided",
+				readName(e.read), e.slot, proposalText(m.decisions[slotIndex(e.slot)]))
+		}
+	}
+	return nil
+}
+
+func (m *monitor) answered(id int, e told) error {
+	if err := m.decided(id, e.slot, e.decision); err != nil {
+		return err
+	}
+	if (e.outcome == replica.Won) != (e.asked == e.decision) {
+		return broken(oneWinner, "%s %v, but the proposal that was decided must win, and no other", nodeName(id), e)
+	}
+	return nil
+}
+
+func (m *monitor) decided(id int, slot string, p paxos.Proposal) error {
+	i := slotIndex(slot)
+	switch known := &m.decisions[i]; {
+	case !m.scenario.wasProposed(i, p):
+		return broken(validity, "%s says that slot %s decided %s, which no client proposed for it", nodeName(id), slot, proposalText(p))
+	case *known == paxos.Proposal{}:
+		*known = p
+	case *known != p:
+		return broken(agreement, "slot %s had decided %s, and now %s says that it decided %s", slot, proposalText(*known), nodeName(id), proposalText(p))
+	}
+	return nil
+}
+
+func broken(promise, format string, args ...any) error {
+	return &check.Violation{Property: promise, Detail: fmt.Sprintf(format, args...)}
+}

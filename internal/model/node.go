@@ -1,0 +1,141 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+// node is a machine: a disk, and the process that runs on it.
+type node struct {
+	group *group `check:"-"`
+	id    int
+
+	disk disk
+	// backup is an earlier image, to which the disk may be put back.
+	backup *image
+	// boots numbers the process, and settled is the map that it started with.
+	boots   uint8
+	settled bool
+	// proposed and reads count what clients have asked here, in any process.
+	proposed [len(slotNames)]uint8
+	reads    uint8
+
+	process
+}
+
+// process is what a crash loses.
+type process struct {
+	replica *replica.Replica
+	// shown is set once anything outside the process may hold its boot id.
+	shown    bool
+	lastID   replica.RequestID
+	requests []request // those not yet answered
+}
+
+// request is a client's proposal or read.
+type request struct {
+	id       replica.RequestID
+	slot     string
+	proposal paxos.Proposal // zero for a read
+	read     uint8          // its number at this node
+}
+
+func (n *node) start(evidence replica.Standing) {
+	cfg := n.group.config(n.id, n.settled)
+	cfg.Boot = bootID(n.boots)
+	n.process = process{replica: replica.Start(cfg, &n.disk, n.disk.durable.savedHeader(), evidence)}
+}
+
+// restart loses the process and whatever is not durable. A new id would only
+// multiply the states if nothing can hold the old one.
+func (n *node) restart(evidence replica.Standing) {
+	if n.shown || n.claimed() {
+		n.boots++
+	}
+	n.disk.endFlush(false)
+	n.start(evidence)
+}
+
+func (n *node) claimed() bool {
+	header := n.replica.Header()
+	return header.Epoch[header.Seat].Boot == bootID(n.boots)
+}
+
+func (n *node) open(r request) replica.RequestID {
+	n.shown = true
+	n.lastID++
+	r.id = n.lastID
+	n.requests = append(n.requests, r)
+	return r.id
+}
+
+// close forgets a request that was answered or given up.
+func (n *node) close(id replica.RequestID) request {
+	i := slices.IndexFunc(n.requests, func(r request) bool { return r.id == id })
+	if i < 0 {
+		panic(fmt.Sprintf("an answer to request %d, which is not waiting for one", id))
+	}
+	r := n.requests[i]
+	n.requests = slices.Delete(n.requests, i, i+1)
+	return r
+}
+
+// Receive implements check.Node.
+func (n *node) Receive(env *check.Env, from int, message any) {
+	m, err := replica.DecodeMessage(nodeID(from), nodeID(n.id), []byte(message.(packet)))
+	if err != nil {
+		panic(fmt.Sprintf("a peer's message does not decode: %v", err))
+	}
+	n.handle(env, func() { n.replica.Receive(&m) })
+}
+
+// handle gives the replica an event, and carries out its effects.
+func (n *node) handle(env *check.Env, event func()) {
+	voted, retired := n.replica.Voting(), n.replica.Retired()
+	event()
+	if !voted && n.replica.Voting() {
+		env.Reach(goalCaughtUp)
+	}
+	if !retired && n.replica.Retired() {
+		n.shown = true
+		env.Reach(goalRetired)
+	}
+	effects := n.replica.Effects()
+	for i := range effects.Messages {
+		n.send(env, &effects.Messages[i])
+	}
+	for _, entry := range effects.Learned {
+		env.Observe(learned{entry.Slot, entry.Record.Proposal})
+	}
+	for _, answer := range effects.Answers {
+		n.answer(env, n.close(answer.Request), answer)
+	}
+}
+
+func (n *node) send(env *check.Env, m *replica.Message) {
+	switch {
+	case m.Kind == replica.Reject:
+		env.Reach(goalPreempted)
+	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
+		env.Reach(goalAdopted)
+	}
+	env.Send(int(m.To)-1, packet(m.Append(nil)))
+}
+
+func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
+	switch answer.Outcome {
+	case replica.Refused:
+		return
+	case replica.Won:
+		env.Reach(goalDecided)
+	case replica.Chosen:
+		env.Reach(goalRead)
+	case replica.Undecided:
+		env.Reach(goalUndecided)
+	}
+	env.Observe(told{r.slot, r.proposal, r.read, answer.Outcome, answer.Decision})
+}

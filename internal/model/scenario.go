@@ -1,0 +1,147 @@
+// Package model is one group of real replicas as the checker sees it.
+//
+// It holds no protocol of its own. Each node is a replica.Replica with a disk in
+// memory, and every message passes through the codec that peers use. The model
+// adds only what surrounds a replica in a server: clients, timers, the flusher
+// and faults, each as an action that may come at any moment.
+package model
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Scenario bounds what may happen. Counts are totals over all nodes.
+type Scenario struct {
+	Replicas int
+	// Proposers replicas, starting with the first slot's home, each propose a
+	// value of their own for each slot, with a ballot of their own.
+	Proposers int
+	Slots     int // 0 means 1
+	// Retries are timeouts and further proposals, each of which may begin a ballot.
+	Retries int
+	Reads   int
+	Cancels int
+	// Crashes lose a process and its unflushed writes. It restarts knowing that
+	// its disk is current. After Reboots it does not know.
+	Crashes int
+	Reboots int
+	// DiskLosses empty a disk, or put it back to any earlier flush.
+	DiskLosses int
+	// Repairs are pulls by a replica that votes.
+	Repairs int
+
+	// Move adds a node that takes over the first seat, while the old holder lives on.
+	Move bool
+	// Forming starts from empty disks, instead of from a group that has formed.
+	Forming bool
+	// Anywhere lets the proposers be any of the nodes.
+	Anywhere bool
+	// Twins gives rival proposals the same value or the same key.
+	Twins bool
+	// Paged copies a record at a time, with real cursors, from a disk that may
+	// show a batch before it is durable.
+	Paged bool
+}
+
+// Setting is a field of a Scenario, by the name that it has in a system's name
+// and on the command line. Either Count or Flag is set.
+type Setting struct {
+	Name, Help string
+	Count      *int
+	Flag       *bool
+}
+
+// Settings returns the fields of s.
+func (s *Scenario) Settings() []Setting {
+	return []Setting{
+		{Name: "replicas", Count: &s.Replicas, Help: "size of the group: 3 or 5"},
+		{Name: "proposers", Count: &s.Proposers, Help: "replicas that compete, each with a ballot of its own"},
+		{Name: "slots", Count: &s.Slots, Help: "slots, which share flushes: 1 or 2"},
+		{Name: "retries", Count: &s.Retries, Help: "timeouts and further proposals, each of which may begin a ballot"},
+		{Name: "reads", Count: &s.Reads, Help: "reads, at any replica"},
+		{Name: "cancels", Count: &s.Cancels, Help: "requests that their caller gives up"},
+		{Name: "crashes", Count: &s.Crashes, Help: "crashes, which lose unflushed writes"},
+		{Name: "reboots", Count: &s.Reboots, Help: "crashes after which nothing shows that the disk is current"},
+		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
+		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
+		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
+		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
+		{Name: "anywhere", Flag: &s.Anywhere, Help: "try every placing of the proposers, not only the slot's home and the next seats"},
+		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
+		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
+	}
+}
+
+// String returns the name of the scenario's system, which Parse reads.
+func (s Scenario) String() string {
+	var words []string
+	for _, setting := range s.Settings() {
+		if setting.Count != nil && *setting.Count != 0 {
+			words = append(words, fmt.Sprintf("%s=%d", setting.Name, *setting.Count))
+		} else if setting.Flag != nil && *setting.Flag {
+			words = append(words, setting.Name)
+		}
+	}
+	return strings.Join(words, " ")
+}
+
+// Parse returns the scenario that a trace or a certificate names.
+func Parse(name string) (Scenario, error) {
+	var s Scenario
+	settings := s.Settings()
+	for word := range strings.FieldsSeq(name) {
+		key, value, counted := strings.Cut(word, "=")
+		n, err := strconv.Atoi(value)
+		i := slices.IndexFunc(settings, func(setting Setting) bool { return setting.Name == key })
+		switch {
+		case i >= 0 && settings[i].Count != nil && err == nil:
+			*settings[i].Count = n
+		case i >= 0 && settings[i].Flag != nil && !counted:
+			*settings[i].Flag = true
+		default:
+			return s, fmt.Errorf("%q is not a scenario of this program: it has no setting %q", name, word)
+		}
+	}
+	return s, s.Validate()
+}
+
+// mostOfEach is far beyond what any search completes.
+const mostOfEach = 20
+
+// Validate reports whether the model can run the scenario.
+func (s Scenario) Validate() error {
+	for _, setting := range s.Settings() {
+		if n := setting.Count; n != nil && (*n < 0 || *n > mostOfEach) {
+			return fmt.Errorf("%s must be from 0 to %d", setting.Name, mostOfEach)
+		}
+	}
+	switch {
+	case s.Replicas != 3 && s.Replicas != 5:
+		return errors.New("replicas must be 3 or 5, the sizes that a group can have")
+	case s.Proposers < 1 || s.Proposers > s.Replicas:
+		return errors.New("proposers must be from 1 to the number of replicas")
+	case s.Slots > len(slotNames):
+		return fmt.Errorf("slots must be at most %d", len(slotNames))
+	}
+	return nil
+}
+
+// slotNames have their homes in seats 0 and 1, in a group of either size.
+var slotNames = [...]string{"y", "x"}
+
+func (s *Scenario) slots() []string { return slotNames[:max(s.Slots, 1)] }
+
+func (s *Scenario) nodes() int {
+	if s.Move {
+		return s.Replicas + 1
+	}
+	return s.Replicas
+}
+
+// mayPropose reports whether clients propose at a node. A new holder is the
+// home of the first slot, as the old one was.
+func (s *Scenario) mayPropose(id int) bool { return s.Anywhere || id < s.Proposers || id == s.Replicas }

@@ -1,0 +1,113 @@
+package model
+
+import (
+	"fmt"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/replica"
+)
+
+// The budgets that actions spend.
+const (
+	proposals  = "proposals"
+	retries    = "retries"
+	reads      = "reads"
+	cancels    = "cancels"
+	crashes    = "crashes"
+	reboots    = "reboots"
+	diskLosses = "disk losses"
+	unnoticed  = "unnoticed rollbacks"
+	repairs    = "repairs"
+)
+
+// The goals, without which a search proves too little.
+const (
+	goalDecided   = "decided"
+	goalPreempted = "a ballot pre-empted"
+	goalAdopted   = "a rival's value adopted"
+	goalWriteLost = "an unflushed write lost"
+	goalUndecided = "a read undecided"
+	goalRead      = "a read decided"
+	goalShared    = "two slots in one batch"
+	goalCaughtUp  = "a replica began to vote"
+	goalRetired   = "a holder retired"
+)
+
+// System returns the system to check, for a valid scenario.
+func (s Scenario) System() *check.System {
+	g := newGroup(s)
+	sys := &check.System{
+		Name:       s.String(),
+		NewNode:    func(id int) check.Node { return g.newNode(id) },
+		NewMonitor: func() check.Monitor { return &monitor{scenario: &g.Scenario} },
+		Budgets:    s.budgets(),
+		Goals:      s.goals(),
+		Bounds:     s.bounds(),
+	}
+	for id := range s.nodes() {
+		sys.Nodes = append(sys.Nodes, nodeName(id))
+	}
+	if s.Retries == 0 {
+		// A rejection only tells the next ballot how high to go.
+		sys.Noise = func(message any) bool { return replica.Kind(message.(packet)[0]) == replica.Reject }
+	}
+	return sys
+}
+
+func nodeName(id int) string { return string(rune('a' + id)) }
+
+func (s *Scenario) budgets() map[string]int {
+	budgets := map[string]int{}
+	for name, limit := range map[string]int{
+		proposals: s.Proposers * len(s.slots()), retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
+		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs,
+		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
+	} {
+		if limit > 0 {
+			budgets[name] = limit
+		}
+	}
+	return budgets
+}
+
+func (s *Scenario) goals() []string {
+	goals := []string{goalDecided}
+	when := func(possible bool, more ...string) {
+		if possible {
+			goals = append(goals, more...)
+		}
+	}
+	when(s.Proposers > 1, goalPreempted, goalAdopted)
+	when(s.Crashes+s.Reboots > 0, goalWriteLost)
+	when(s.Reads > 0, goalUndecided, goalRead)
+	when(s.Slots > 1, goalShared)
+	when(s.Reboots+s.DiskLosses > 0 || s.Move || s.Forming, goalCaughtUp)
+	when(s.Move, goalRetired)
+	return goals
+}
+
+func (s *Scenario) bounds() []string {
+	where := "the slot's home and the next seats"
+	if s.Anywhere {
+		where = "any nodes"
+	}
+	bounds := []string{
+		fmt.Sprintf("%d replicas, %d slot(s), %d proposer(s) with a ballot each, on %s", s.Replicas, len(s.slots()), s.Proposers, where),
+		"any number of messages dropped, duplicated, delayed and reordered",
+		"a flush begins and ends at any time; a crash keeps or loses its batch whole",
+		"one fixed series of boot ids, going down and up; an id that was never shown is used again",
+	}
+	var none []string
+	for _, setting := range s.Settings() {
+		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots {
+			none = append(none, setting.Name)
+		}
+	}
+	if len(none) > 0 {
+		bounds = append(bounds, fmt.Sprintf("none of these: %v", none))
+	}
+	if s.Move {
+		bounds = append(bounds, "one change of members: a new node takes over the first seat")
+	}
+	return bounds
+}
