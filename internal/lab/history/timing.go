@@ -25,7 +25,7 @@ type Reach struct {
 	// Served: it is awake and connected to one and the same majority of voters,
 	// who are connected to each other. These spans may overlap.
 	Served []Span
-	// Stranded: no chain of links leads from it to a majority.
+	// Stranded: it is in one and the same minority, to and from which nothing passes.
 	Stranded []Span
 }
 
@@ -76,6 +76,7 @@ func (s slotCheck) guessing(o op, stranded []Span) {
 		if span.covers(o.start, o.end) {
 			older := slices.ContainsFunc(s.ops, func(p op) bool { return p.proposes() && p.start < span.From })
 			s.judge(NoGuess, !o.answered() || o.told() && older, o)
+			return
 		}
 	}
 }

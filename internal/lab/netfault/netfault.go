@@ -30,8 +30,8 @@ type Link struct {
 	Loss  float64 // the share of packets that must be sent again
 }
 
-// Identify reads a connection's first bytes, and returns the node that dialled.
-type Identify func(io.Reader) (node int, err error)
+// Identify reads a connection's first bytes, and returns them with the node that dialled.
+type Identify func(io.Reader) (node int, greeting []byte, err error)
 
 type route struct{ from, to int }
 
@@ -109,8 +109,7 @@ func (n *Network) connect(dialler net.Conn, to int, private string) {
 	defer hangUp()
 	context.AfterFunc(ctx, func() { dialler.Close() })
 
-	var greeting bytes.Buffer
-	from, err := n.identify(io.TeeReader(dialler, &greeting))
+	from, greeting, err := n.identify(dialler)
 	if err != nil {
 		return
 	}
@@ -131,7 +130,7 @@ func (n *Network) connect(dialler net.Conn, to int, private string) {
 		defer hangUp()
 		n.carry(ctx, back, callee, dialler)
 	})
-	n.carry(ctx, out, io.MultiReader(&greeting, dialler), callee)
+	n.carry(ctx, out, io.MultiReader(bytes.NewReader(greeting), dialler), callee)
 }
 
 func (n *Network) track(r route, conns ...net.Conn) (forget func()) {

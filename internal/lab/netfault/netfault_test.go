@@ -22,10 +22,10 @@ type pair struct {
 }
 
 func newPair(t *testing.T) pair {
-	network := netfault.New(func(r io.Reader) (int, error) {
+	network := netfault.New(func(r io.Reader) (int, []byte, error) {
 		var first [1]byte
 		_, err := io.ReadFull(r, first[:])
-		return int(first[0] - '0'), err
+		return int(first[0] - '0'), first[:], err
 	})
 	t.Cleanup(network.Close)
 	ports, err := local.Reserve(1)

@@ -1,0 +1,178 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+func init() { register(groupTest, newChaosCommand()) }
+
+type chaosOptions struct {
+	seed           uint64
+	runs, parallel int
+	duration       time.Duration
+	rate           float64
+	endpoints      []string
+	out            string
+	goClient, json bool
+}
+
+func newChaosCommand() *cobra.Command {
+	var o chaosOptions
+	cmd := &cobra.Command{
+		Use:   "chaos [WORKLOAD]",
+		Short: "Fail a real cluster under load, and check every promise",
+		Long: `Start a cluster of node processes, apply load and faults, record what every
+client sent and got back, and check the record against each promise. The faults
+are those of WORKLOAD, a file or a built-in name, or else are drawn from a seed.
+A seed fixes the faults and the traffic, but not how real processes interleave.
+
+Each run leaves a timeline of its faults and waits as a picture, its schedule as
+a workload file, and the nodes' logs. See docs/failures.md.
+
+With --endpoints it starts nothing and does no faults: it records and checks a
+cluster that you fail by other means, and judges no deadline. The slots that it
+decides there stay for ever.
+
+Exit 0: no promise was broken. Exit 3: one was.`,
+		Example: `  verdict chaos --seed 7
+  verdict chaos old-disk
+  verdict chaos --runs 200 --parallel 8
+  verdict chaos --duration 30m --rate 3000
+  verdict chaos --endpoints a:7400,b:7400,c:7400 --duration 10m`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			runs, err := o.plan(cmd, args)
+			if err != nil {
+				return err
+			}
+			return o.runAll(cmd, runs)
+		},
+	}
+	flags := cmd.Flags()
+	flags.Uint64Var(&o.seed, "seed", 1, "the seed of the first run")
+	flags.IntVar(&o.runs, "runs", 1, "how many seeds to run, counting up")
+	flags.IntVar(&o.parallel, "parallel", 1, "how many runs at a time; each wants about two cores")
+	flags.DurationVar(&o.duration, "duration", 30*time.Second, "about how long a seed's faults last")
+	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
+	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
+	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "HOST:PORT of each node of a running cluster")
+	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
+	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
+	return cmd
+}
+
+func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, error) {
+	workloads, err := o.workloads(cmd, args)
+	if err != nil {
+		return nil, exit(exitUsage, err)
+	}
+	binary, err := os.Executable()
+	if err == nil && o.out == "" {
+		o.out, err = os.MkdirTemp("", "verdict-chaos-")
+	}
+	var runs []chaos.Config
+	for _, w := range workloads {
+		cfg := chaos.Config{Workload: w, Binary: binary, Endpoints: o.endpoints, Dir: o.out, GoClient: o.goClient}
+		if len(args) == 0 && !cmd.Flags().Changed("go-client") {
+			cfg.GoClient = w.Seed%2 == 0
+		}
+		if len(workloads) > 1 {
+			cfg.Dir = filepath.Join(o.out, w.Name)
+		} else {
+			cfg.Log = cmd.ErrOrStderr()
+		}
+		runs = append(runs, cfg)
+	}
+	return runs, err
+}
+
+func (o *chaosOptions) workloads(cmd *cobra.Command, args []string) (all []*workload.Workload, err error) {
+	if len(args) > 0 {
+		for _, name := range []string{"seed", "runs", "duration", "rate"} {
+			if cmd.Flags().Changed(name) {
+				return nil, fmt.Errorf("--%s is for seeded runs: leave out either it or the workload", name)
+			}
+		}
+		w, err := workload.Open(args[0])
+		return append(all, w), err
+	}
+	if o.runs < 1 || o.parallel < 1 || o.duration <= 0 || o.rate < 0 {
+		return nil, errors.New("--runs, --parallel and --duration must be above 0, and --rate cannot be negative")
+	}
+	for i := range uint64(o.runs) {
+		w := chaos.Seeded(o.seed+i, o.duration, o.rate)
+		if len(o.endpoints) > 0 {
+			w.Faults = nil
+			w.Stretch(o.duration)
+		}
+		all = append(all, w)
+	}
+	return all, nil
+}
+
+func (o *chaosOptions) runAll(cmd *cobra.Command, runs []chaos.Config) error {
+	group, ctx := errgroup.WithContext(cmd.Context())
+	group.SetLimit(max(o.parallel, 1))
+	var printing sync.Mutex
+	var broken []string
+	for _, cfg := range runs {
+		group.Go(func() error {
+			report, err := runChaos(ctx, cfg)
+			if err != nil {
+				return err
+			}
+			printing.Lock()
+			defer printing.Unlock()
+			if !report.Kept() {
+				broken = append(broken, report.Name)
+			}
+			return o.print(cmd, report, len(runs) > 1)
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if len(broken) > 0 {
+		return exit(exitNo, fmt.Errorf("%d of %d runs broke a promise: %v; see %s", len(broken), len(runs), broken, o.out))
+	}
+	if len(runs) > 1 {
+		cmd.PrintErrf("No promise broken in %d runs. Their timelines are in %s.\n", len(runs), o.out)
+	}
+	return nil
+}
+
+func runChaos(ctx context.Context, cfg chaos.Config) (*chaos.Report, error) {
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	report, err := chaos.Run(ctx, cfg)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cfg.Workload.Name, err)
+	}
+	return report, nil
+}
+
+func (o *chaosOptions) print(cmd *cobra.Command, report *chaos.Report, oneOfMany bool) (err error) {
+	switch out := cmd.OutOrStdout(); {
+	case o.json:
+		err = json.NewEncoder(out).Encode(report)
+	case oneOfMany && report.Kept():
+		_, err = fmt.Fprintf(out, "%s: %s\n", report.Name, report.Verdict())
+	default:
+		_, err = fmt.Fprintf(out, "\n%s", report)
+	}
+	return err
+}

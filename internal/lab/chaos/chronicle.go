@@ -1,0 +1,139 @@
+package chaos
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// chronicle records how the situation changed during a run. It is safe for
+// concurrent use.
+type chronicle struct {
+	now func() time.Duration
+
+	mu      sync.Mutex
+	periods []period
+	faults  []workload.Fault // with the times at which they really struck
+	hiccups []history.Span   // when this machine, and so every node, was held up
+}
+
+// period lasts until the next one. While a fault is being done, the cluster may
+// be in any of several situations, and owes only what it owes in all of them.
+// The last of them is what the fault leaves.
+type period struct {
+	from       time.Duration
+	situations []situation
+}
+
+func newChronicle(nodes int, now func() time.Duration) *chronicle {
+	return &chronicle{now: now, periods: []period{{0, []situation{healthy(nodes)}}}}
+}
+
+func (p period) latest() situation { return p.situations[len(p.situations)-1] }
+
+func (c *chronicle) last() period { return c.periods[len(c.periods)-1] }
+
+// present returns the situation, and a number that changes with each fault.
+func (c *chronicle) present() (s situation, version int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.last().latest(), len(c.faults)
+}
+
+// begin records that a fault is about to be done, and end that it has been.
+func (c *chronicle) begin(f workload.Fault) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	before := c.last().latest()
+	c.periods = append(c.periods, period{c.now(), []situation{before, before.during(f), before.after(f)}})
+	f.AtSeconds = c.now().Round(time.Millisecond).Seconds()
+	c.faults = append(c.faults, f)
+}
+
+func (c *chronicle) end() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.periods = append(c.periods, period{c.now(), []situation{c.last().latest()}})
+}
+
+// recovered records that a node said it was ready, unless a fault has struck
+// since the given version, in which case the answer may be out of date.
+func (c *chronicle) recovered(node, version int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if version != len(c.faults) {
+		return
+	}
+	next := period{from: c.now()}
+	for _, s := range c.last().situations {
+		next.situations = append(next.situations, s.recovered(node))
+	}
+	c.periods = append(c.periods, next)
+}
+
+func (c *chronicle) hiccup(span history.Span) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hiccups = append(c.hiccups, span)
+}
+
+// spans returns the longest stretches before end in which something surely held.
+func (c *chronicle) spans(end time.Duration, holds func(situation) bool) (spans []history.Span) {
+	open := false
+	for _, p := range c.periods {
+		sure := !slices.ContainsFunc(p.situations, func(s situation) bool { return !holds(s) })
+		if sure && !open {
+			spans = append(spans, history.Span{From: p.from, To: end})
+		} else if open && !sure {
+			spans[len(spans)-1].To = p.from
+		}
+		open = sure
+	}
+	return spans
+}
+
+// reach returns what each node, and the Go client, could count on before end.
+func (c *chronicle) reach(end time.Duration) map[int]history.Reach {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := c.periods[0].latest()
+	all := map[int]history.Reach{}
+	for node := history.AnyNode; node < len(first.faults); node++ {
+		var r history.Reach
+		// A span is about one set of nodes throughout: replies can be gathered from
+		// a majority that was never there all at once.
+		for _, few := range first.minorities() {
+			served := c.spans(end, func(s situation) bool { return s.served(node, few) })
+			r.Served = append(r.Served, without(served, c.hiccups)...)
+			if slices.Contains(few, node) {
+				r.Stranded = append(r.Stranded, c.spans(end, func(s situation) bool { return s.stranded(few) })...)
+			}
+		}
+		r.Served = slices.DeleteFunc(r.Served, func(s history.Span) bool { return s.To-s.From < history.Settling })
+		if node != history.AnyNode {
+			r.Awake = without(c.spans(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
+		}
+		all[node] = r
+	}
+	return all
+}
+
+// without returns what is left of spans when holes are cut out of them.
+func without(spans, holes []history.Span) []history.Span {
+	for _, hole := range holes {
+		var left []history.Span
+		for _, s := range spans {
+			if s.From < hole.From {
+				left = append(left, history.Span{From: s.From, To: min(s.To, hole.From)})
+			}
+			if s.To > hole.To {
+				left = append(left, history.Span{From: max(s.From, hole.To), To: s.To})
+			}
+		}
+		spans = left
+	}
+	return spans
+}

@@ -1,0 +1,83 @@
+package chaos
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// tell writes the chronicle of five nodes from lines such as "10 kill 0 1". Each
+// fault takes a second. "ready" is a node's own word, and "hiccup" the machine's.
+func tell(lines ...string) map[int]history.Reach {
+	var now time.Duration
+	c := newChronicle(5, func() time.Duration { return now })
+	for _, line := range lines {
+		words := strings.Fields(line)
+		now, _ = time.ParseDuration(words[0] + "s")
+		f := workload.Fault{Do: words[1]}
+		for _, word := range words[2:] {
+			node, _ := strconv.Atoi(word)
+			f.Nodes.Numbers = append(f.Nodes.Numbers, node)
+		}
+		switch _, version := c.present(); f.Do {
+		case "ready":
+			c.recovered(f.Nodes.Numbers[0], version)
+		case "hiccup":
+			c.hiccup(history.Span{From: now, To: now + time.Second})
+		default:
+			c.begin(f)
+			now += time.Second
+			c.end()
+		}
+	}
+	return c.reach(100 * time.Second)
+}
+
+// longest gives, as pairs of seconds, those spans that lie inside no other.
+func longest(spans []history.Span) (ends []int) {
+	slices.SortFunc(spans, func(a, b history.Span) int { return int(1000*(a.From-b.From) + b.To - a.To) })
+	for _, s := range spans {
+		if to := int(s.To.Seconds()); len(ends) == 0 || to > ends[len(ends)-1] {
+			ends = append(ends, int(s.From.Seconds()), to)
+		}
+	}
+	return ends
+}
+
+func TestWhenAnswersAreOwed(t *testing.T) {
+	for _, story := range []struct {
+		name             string
+		node             int
+		faults           []string
+		served, stranded []int
+	}{
+		{"two down cost nothing", 0, []string{"10 kill 3 4"}, []int{0, 100}, nil},
+		{"three down, and one back", 0, []string{"10 kill 2 3 4", "20 start 2"}, []int{0, 10, 21, 100}, []int{11, 20}},
+		{"a frozen node owes nothing", 0, []string{"10 pause 0", "20 resume 0"}, []int{0, 10, 21, 100}, nil},
+		{"the small side of a cut", 0, []string{"10 isolate 0 1", "20 heal"}, []int{0, 10, 21, 100}, []int{11, 20}},
+		{"the large side of a cut", 2, []string{"10 isolate 0 1"}, []int{0, 100}, nil},
+		{"the Go client finds the large side", history.AnyNode, []string{"10 isolate 0 1"}, []int{0, 100}, nil},
+		{"a mute node owes nothing, but may learn", 0, []string{"10 mute 0"}, []int{0, 10}, nil},
+		{"a minority that changes is two", 0, []string{"10 kill 2 3 4", "20 kill 1", "30 start 2"}, []int{0, 10}, []int{11, 30, 21, 100}},
+		{"another majority starts its own clock", 0, []string{"10 kill 3 4", "20 start 3", "30 kill 2"}, []int{0, 30, 21, 100}, nil},
+		{"an empty disk counts once it is ready", 0, []string{"10 kill 2 3 4", "11 wipe 2", "20 start 2", "40 ready 2"}, []int{0, 10, 40, 100}, []int{11, 20}},
+		{"a node that catches up still passes requests on", 0, []string{"10 reboot 0", "20 start 0"}, []int{0, 10, 21, 100}, nil},
+		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
+		{"the machine itself stalls", 0, []string{"50 hiccup"}, []int{0, 50, 51, 100}, nil},
+	} {
+		t.Run(story.name, func(t *testing.T) {
+			reach := tell(story.faults...)[story.node]
+			if got := longest(reach.Served); !slices.Equal(got, story.served) {
+				t.Errorf("served %v, want %v", got, story.served)
+			}
+			if got := longest(reach.Stranded); !slices.Equal(got, story.stranded) {
+				t.Errorf("stranded %v, want %v", got, story.stranded)
+			}
+		})
+	}
+}

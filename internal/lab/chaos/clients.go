@@ -1,0 +1,121 @@
+package chaos
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+const (
+	// httpPatience outlasts every deadline that is promised to a plain request.
+	httpPatience = history.Patience + time.Second
+	// clientPatience lets a call of the Go client stay pending through the longest
+	// outage, and until its answer is due.
+	clientPatience = 90 * time.Second
+	// loadPatience is less, so that an outage does not pile up all of the load.
+	loadPatience = 10 * time.Second
+)
+
+// clients are the ways of asking the cluster, and the record of what it said.
+type clients struct {
+	history  *history.History
+	requests atomic.Int64
+	nodes    []*load.HTTP
+	goClient *client.Client
+}
+
+func newClients(endpoints []string, origin time.Time) (c *clients, err error) {
+	c = &clients{history: history.New(origin)}
+	for _, addr := range endpoints {
+		c.nodes = append(c.nodes, load.NewHTTP(addr))
+	}
+	c.goClient, err = client.New(endpoints)
+	return c, err
+}
+
+// dropIdle closes unused connections before a node does, which a request that
+// then picked one would take for silence.
+func (c *clients) dropIdle() {
+	for _, node := range c.nodes {
+		node.Close()
+	}
+}
+
+func (c *clients) close() {
+	c.dropIdle()
+	_ = c.goClient.Close()
+}
+
+// drive sends a workload's traffic, whose last phase goes on until ctx ends.
+func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, throughGoClient bool) error {
+	last := w.Phases[len(w.Phases)-1]
+	last.Seconds = (24 * time.Hour).Seconds()
+	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
+	cfg := load.Config{
+		Workload: &w, Prefix: prefix,
+		Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2},
+		Record: func(a load.Attempt) { c.record(a.Target, a) },
+	}
+	for _, node := range c.nodes {
+		cfg.Targets = append(cfg.Targets, node)
+	}
+	if throughGoClient {
+		cfg.Targets, cfg.Policy.Attempts = []load.Target{load.Client(c.goClient)}, 1
+		cfg.Record = func(a load.Attempt) { c.record(history.AnyNode, a) }
+	}
+	_, err := load.Run(ctx, cfg)
+	return err
+}
+
+// ask makes one request, and records it.
+func (c *clients) ask(node int, r workload.Request) load.Answer {
+	a := c.attempt(node, r)
+	c.record(node, a)
+	return a.Answer
+}
+
+func (c *clients) attempt(node int, r workload.Request) load.Attempt {
+	target, patience := load.Client(c.goClient), clientPatience
+	if node != history.AnyNode {
+		target, patience = c.nodes[node], httpPatience+r.Wait
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	a := load.Attempt{Request: &r, Sent: time.Now()}
+	a.Answer = target.Ask(ctx, &r)
+	a.Ended = time.Now()
+	return a
+}
+
+func (c *clients) record(node int, a load.Attempt) {
+	c.requests.Add(1)
+	r := a.Request
+	c.history.Add(history.Request{
+		Node: node, Slot: r.Slot, Propose: r.Kind != workload.Read, Key: r.Key, Value: r.Value, Wait: r.Wait,
+		Start: a.Sent, End: a.Ended, Outcome: outcome(a.Answer), Answer: a.Answer.Value,
+	})
+}
+
+func outcome(a load.Answer) history.Outcome {
+	switch a.Outcome {
+	case load.Won:
+		return history.Won
+	case load.Decided:
+		return history.Decided
+	case load.Undecided:
+		return history.Undecided
+	case load.Silent:
+		return history.NoAnswer
+	}
+	switch a.Status {
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests, 0: // the Go client gives no status
+		return history.Refused
+	}
+	return history.Garbled
+}

@@ -1,0 +1,220 @@
+// Package chaos holds a cluster of real processes to its promises. It applies
+// load and faults, records what every client sent and got back, and then judges
+// the record. It sees the nodes only as a client or an operator would.
+//
+//   - schedule.go, episodes.go: the faults that a seed stands for
+//   - clients.go, witness.go, readback.go: what is asked
+//   - strike.go, watch.go: doing the faults, and seeing what comes of them
+//   - situation.go, chronicle.go: what the cluster owed, and when
+//   - report.go, timeline.go: the outcome
+package chaos
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Config describes a run.
+type Config struct {
+	Workload *workload.Workload
+	// Binary is the verdict binary that the nodes run.
+	Binary string
+	// Endpoints, in place of Binary, names a cluster that is already running, and
+	// whose faults come from elsewhere. Not knowing them, the run judges no deadline.
+	Endpoints []string
+	// GoClient sends the workload through the Go client rather than plain HTTP.
+	// The witnesses use both in any case.
+	GoClient bool
+	// Dir gets the timeline, the schedule and the nodes' logs. Their data stays
+	// there too if a promise was broken.
+	Dir string
+	// Log is told of each step as it is taken. It may be nil.
+	Log io.Writer
+}
+
+type run struct {
+	Config
+	*clients
+	origin    time.Time
+	witnesses *witnesses
+	chronicle *chronicle
+
+	cluster  *local.Cluster // nil with Endpoints, as is rig
+	rig      *fault.Rig
+	striking sync.Mutex // held while a fault is being done
+
+	mu       sync.Mutex
+	findings history.Findings
+}
+
+// Run does one run. A broken promise is no error: the report has it.
+func Run(ctx context.Context, cfg Config) (*Report, error) {
+	r := &run{Config: cfg, findings: history.NewFindings()}
+	if err := r.saveSchedule(); err != nil {
+		return nil, err
+	}
+	if len(r.Endpoints) > 0 {
+		if len(r.Workload.Faults) > 0 {
+			return nil, errors.New("faults can be done only to a cluster that the run starts itself")
+		}
+		return r.observe(ctx)
+	}
+	data := filepath.Join(r.Dir, "nodes")
+	report, err := r.observeOwnCluster(ctx, data)
+	if err == nil && report.Kept() {
+		err = os.RemoveAll(data)
+	}
+	return report, err
+}
+
+func (r *run) saveSchedule() error {
+	text, err := json.MarshalIndent(r.Workload, "", " ")
+	return errors.Join(err, os.MkdirAll(r.Dir, 0o755), os.WriteFile(filepath.Join(r.Dir, "workload.json"), text, 0o644))
+}
+
+func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report, err error) {
+	if _, err := os.Stat(dir); err == nil {
+		return nil, fmt.Errorf("%s is left from an earlier run: remove it, or choose another directory", dir)
+	}
+	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes}); err != nil {
+		return nil, err
+	}
+	defer r.cluster.Close()
+	for _, n := range r.cluster.Nodes {
+		n.Log = filepath.Join(r.Dir, n.Name+".log")
+	}
+	r.Endpoints = r.cluster.Endpoints()
+	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Faults, mending(r.members()))); err != nil {
+		return nil, err
+	}
+	defer r.rig.Close()
+	forming, cancel := context.WithTimeout(ctx, fault.RecoveryTime)
+	defer cancel()
+	if err := r.cluster.Start(forming); err != nil {
+		return nil, err
+	}
+	return r.observe(ctx)
+}
+
+// observe is the run proper, on a cluster that is up.
+func (r *run) observe(ctx context.Context) (report *Report, err error) {
+	r.origin = time.Now()
+	r.chronicle = newChronicle(0, r.now)
+	if r.cluster != nil {
+		r.chronicle = newChronicle(len(r.cluster.Nodes), r.now)
+	}
+	if r.clients, err = newClients(r.Endpoints, r.origin); err != nil {
+		return nil, err
+	}
+	defer r.clients.close()
+	end, err := r.underLoad(ctx)
+	if err != nil {
+		return nil, err
+	}
+	confirmed := r.history.Confirmed()
+	r.say("reading %d decisions back from each node", len(confirmed))
+	if r.readBack(ctx, confirmed, r.members()); ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	r.say("checking %d requests", r.requests.Load())
+	return r.judge(end, len(confirmed))
+}
+
+// underLoad plays the faults with the traffic and the watchers beside them, and
+// returns when the traffic stopped.
+func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
+	scratch, err := os.Create(filepath.Join(r.Dir, "pulse"))
+	if err != nil {
+		return 0, err
+	}
+	defer os.Remove(scratch.Name())
+	defer scratch.Close()
+
+	ctx, stop := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	var loadErr error
+	prefix := rand.Text()[:6] + "/"
+	r.witnesses = &witnesses{clients: r.clients, prefix: prefix}
+	beside.Go(func() {
+		if loadErr = r.drive(ctx, *r.Workload, prefix, r.GoClient); loadErr != nil {
+			stop()
+		}
+	})
+	beside.Go(func() { r.witnesses.testify(ctx) })
+	beside.Go(func() { every(ctx, 20*time.Second, r.dropIdle) })
+	beside.Go(func() { r.watchMachine(ctx, scratch) })
+	if r.cluster == nil {
+		sleep(ctx, r.Workload.Duration())
+	} else {
+		for node := range r.cluster.Nodes {
+			beside.Go(func() { r.watchNode(ctx, node) })
+		}
+		err = r.play(ctx)
+	}
+	end = r.now()
+	stop()
+	beside.Wait()
+	return end, errors.Join(loadErr, err)
+}
+
+func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
+	r.findings.Add(r.history.Check(r.chronicle.reach(end)))
+	report := &Report{
+		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: len(r.Workload.Faults),
+		Requests: r.requests.Load(), Decisions: decisions, Findings: r.findings,
+		Timeline: filepath.Join(r.Dir, "timeline.svg"),
+	}
+	for _, span := range r.chronicle.hiccups {
+		report.HeldUpSeconds += (span.To - span.From).Seconds()
+	}
+	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, r.history, end), 0o644)
+}
+
+func (r *run) now() time.Duration { return time.Since(r.origin) }
+
+// members returns the numbers of the cluster's nodes.
+func (r *run) members() (nodes []int) {
+	for node := range r.Endpoints {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+func (r *run) say(format string, args ...any) {
+	if r.Log != nil {
+		fmt.Fprintf(r.Log, "%8.2fs  %s\n", r.now().Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+func (r *run) kept(p history.Promise, times int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.findings[p].Tested += times
+}
+
+func (r *run) broke(p history.Promise, slot, what string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.findings.Broke(p, history.Breach{At: r.now(), Slot: slot, What: what})
+}
+
+// ailing reports whether a node has crashed, or has failed to catch up.
+func (r *run) ailing() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.findings[history.StaysUp].Broken+r.findings[history.Recovers].Broken > 0
+}

@@ -1,0 +1,142 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/diskfault"
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// What the cluster owes its clients, worked out from the faults alone. The one
+// thing taken from the nodes is their word that they have caught up.
+
+// memory is how far a node's disk can be counted on.
+type memory uint8
+
+const (
+	sound memory = iota
+	// doubted: it may have to catch up, and has not said since that it is ready.
+	doubted
+	// rotten: it holds damage that it may find, and stop voting for, at any time.
+	rotten
+)
+
+// longestDelay is the most by which a link may be delayed and still connect.
+const longestDelay = 50 * time.Millisecond
+
+// situation is all that is wrong with the cluster at one time.
+type situation struct {
+	faults fault.State
+	memory []memory
+}
+
+func healthy(nodes int) situation {
+	return situation{fault.Healthy(nodes), make([]memory, nodes)}
+}
+
+func (s situation) after(f workload.Fault) situation {
+	next := situation{s.faults.After(f), slices.Clone(s.memory)}
+	for _, i := range f.Nodes.Numbers {
+		switch f.Do {
+		case "wipe":
+			next.memory[i] = doubted
+		case "restore", "truncate", "reboot", "power-loss", "fill-disk":
+			next.memory[i] = max(next.memory[i], doubted)
+		case "corrupt", "rot":
+			next.memory[i] = rotten
+		}
+	}
+	return next
+}
+
+// during returns how things stand while a fault is being done.
+func (s situation) during(f workload.Fault) situation {
+	if f.Do == "snapshot" || f.Do == "reset" {
+		f.Do = "pause" // neither leaves a trace, but both interrupt their nodes
+	}
+	return s.after(f)
+}
+
+// recovered returns the situation after a node has said that it is ready.
+func (s situation) recovered(node int) situation {
+	s.memory = slices.Clone(s.memory)
+	s.memory[node] = sound
+	return s
+}
+
+func (s situation) catchingUp(node int) bool {
+	return s.awake(node) && s.memory[node] == doubted && !s.faults[node].Disk.Full
+}
+
+func (s situation) awake(node int) bool { return s.faults[node].Process == fault.Running }
+
+func (s situation) votes(node int) bool {
+	return s.awake(node) && s.memory[node] == sound && s.faults[node].Disk == diskfault.Condition{}
+}
+
+func (s situation) connected(a, b int) bool {
+	clear := func(from, to int) bool {
+		link := s.faults[from].Links[to]
+		return !link.Cut && link.Loss == 0 && link.Delay <= longestDelay
+	}
+	return clear(a, b) && clear(b, a)
+}
+
+// served reports whether the client's node is connected to all nodes but the
+// spare ones, and whether those all vote and are connected. If no more are
+// spare than a group can do without, every group then has its majority.
+func (s situation) served(client int, spare []int) bool {
+	for a := range s.faults {
+		if slices.Contains(spare, a) {
+			continue
+		}
+		if !s.votes(a) || client != history.AnyNode && !(s.awake(client) && s.connected(client, a)) {
+			return false
+		}
+		for b := range a {
+			if !slices.Contains(spare, b) && !s.connected(a, b) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// stranded reports whether nothing passes, either way, between some nodes and
+// the rest. One that can still hear may rightly learn decisions.
+func (s situation) stranded(few []int) bool {
+	for _, a := range few {
+		for b := range s.faults {
+			linked := !s.faults[a].Links[b].Cut || !s.faults[b].Links[a].Cut
+			if linked && s.awake(a) && s.awake(b) && !slices.Contains(few, b) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// tolerance is how many of its replicas a group can do without.
+func (s situation) tolerance() int {
+	if len(s.faults) < 5 {
+		return 1
+	}
+	return 2
+}
+
+// minorities lists every way to pick as many nodes as a group can do without.
+func (s situation) minorities() (sets [][]int) {
+	for a := range s.faults {
+		if s.tolerance() == 1 {
+			sets = append(sets, []int{a})
+			continue
+		}
+		for b := range a {
+			sets = append(sets, []int{a, b})
+		}
+	}
+	return sets
+}

@@ -1,0 +1,135 @@
+// Package fault does a workload's faults to a local cluster: to its processes,
+// its files, its disks and the network between its nodes.
+package fault
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/lab/diskfault"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/netfault"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/peer"
+)
+
+// ServeCommand is the hidden subcommand that is "serve" on a bad disk. It finds
+// the disk's control file in the environment variable DiskVariable.
+const (
+	ServeCommand = "serve-on-bad-disk"
+	DiskVariable = "VERDICT_BAD_DISK"
+)
+
+// Rig is a local cluster equipped for faults. It does one at a time.
+type Rig struct {
+	cluster *local.Cluster
+	state   State
+	network *netfault.Network // nil if no fault needs it
+	ports   *local.Ports      // where the nodes listen behind their proxies
+}
+
+// NewRig equips a cluster that has not started yet. It adds only what the given
+// faults need, so a run without any measures the nodes as they are shipped.
+func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
+	var needs equipment
+	for i, f := range faults {
+		if err := validate(f, len(cluster.Nodes)); err != nil {
+			return nil, fmt.Errorf("fault %d: %w", i+1, err)
+		}
+		needs |= verbs[f.Do].needs
+	}
+	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes))}
+	var errs []error
+	if needs&badDisks != 0 {
+		errs = append(errs, r.fitBadDisks())
+	}
+	if needs&proxies != 0 {
+		errs = append(errs, r.fitProxies())
+	}
+	if err := errors.Join(errs...); err != nil {
+		r.Close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Rig) fitBadDisks() error {
+	for i, n := range r.cluster.Nodes {
+		serve := slices.Index(n.Command, "serve")
+		if serve < 0 {
+			return errors.New("only Verdict's nodes can be given a bad disk")
+		}
+		n.Command[serve] = ServeCommand
+		n.Env = append(n.Env, DiskVariable+"="+diskControl(n))
+		if err := r.setDisk(i, diskfault.Condition{}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rig) fitProxies() (err error) {
+	if r.ports, err = local.Reserve(len(r.cluster.Nodes)); err != nil {
+		return err
+	}
+	r.network = netfault.New(dialler)
+	for i, n := range r.cluster.Nodes {
+		private := fmt.Sprintf("127.0.0.1:%d", r.ports.First+i)
+		n.Command = append(n.Command, "--peer-listen", private)
+		if err := r.network.Attach(i, n.PeerAddr, private); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// dialler relies on nodes getting their ids in the order of their numbers, from 1.
+func dialler(conn io.Reader) (int, []byte, error) {
+	id, greeting, err := peer.ReadDialler(conn)
+	return int(id) - 1, greeting, err
+}
+
+// State returns the faults in force.
+func (r *Rig) State() State { return r.state }
+
+// Apply does a fault of a kind that NewRig was given. Its nodes must be numbers.
+func (r *Rig) Apply(ctx context.Context, f workload.Fault) error {
+	if err := validate(f, len(r.state)); err != nil {
+		return err
+	}
+	was := r.state
+	r.state = was.After(f)
+	for i, n := range r.state {
+		if n.Disk != was[i].Disk {
+			if err := r.setDisk(i, n.Disk); err != nil {
+				return err
+			}
+		}
+		for to, link := range n.Links {
+			if link != was[i].Links[to] {
+				r.network.Set(i, to, link)
+			}
+		}
+	}
+	if act := verbs[f.Do].act; act != nil {
+		return act(r, ctx, f)
+	}
+	return nil
+}
+
+func (r *Rig) setDisk(node int, c diskfault.Condition) error {
+	return diskfault.Set(diskControl(r.cluster.Nodes[node]), c)
+}
+
+func diskControl(n *local.Node) string { return n.Data + ".disk" }
+
+// Close takes the proxies down. The cluster is its owner's to close.
+func (r *Rig) Close() {
+	if r.network != nil {
+		r.network.Close()
+	}
+	r.ports.Release()
+}
