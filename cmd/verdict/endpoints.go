@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/topology"
 )
 
 // endpoints is how a command finds a running cluster.
@@ -78,6 +80,23 @@ func (e *endpoints) onlyNode(ctx context.Context) (address, name string, err err
 	var status node.Status
 	err = e.callJSON(ctx, http.MethodGet, addresses[0], "/v1/status", &status)
 	return addresses[0], status.Node, err
+}
+
+// clusterMap returns the map of the first node that answers.
+func (e *endpoints) clusterMap(ctx context.Context) (*topology.Map, error) {
+	addresses, err := e.addresses()
+	if err != nil {
+		return nil, err
+	}
+	var failures []error
+	for _, address := range addresses {
+		file, err := e.call(ctx, http.MethodGet, address, "/v1/cluster", nil)
+		if err == nil {
+			return topology.Parse(file)
+		}
+		failures = append(failures, err)
+	}
+	return nil, exit(exitUnknown, e.unreachable(errors.Join(failures...)))
 }
 
 // callJSON is call for a request without a body, whose answer is JSON.

@@ -10,11 +10,13 @@ import (
 )
 
 // injectAll applies the workload's faults in order. A slow one delays the next,
-// so the report gives the times at which they really struck.
-func (r *run) injectAll(ctx context.Context) error {
+// so the report gives the times at which they really struck. When the traffic
+// is over, it applies those that are overdue and leaves the rest.
+func (r *run) injectAll(ctx, traffic context.Context) error {
 	var last []int
 	for _, f := range r.Workload.Faults {
-		if !sleep(ctx, f.At()-time.Since(r.start)) {
+		sleep(traffic, f.At()-time.Since(r.start))
+		if ctx.Err() != nil || f.At() > time.Since(r.start) {
 			return nil
 		}
 		nodes, err := r.resolve(ctx, f.Nodes, last)

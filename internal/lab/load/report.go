@@ -12,11 +12,12 @@ import (
 
 // Report is what a run showed. Its JSON form is that of `verdict bench --json`.
 type Report struct {
-	Workload           string  `json:"workload"`
-	Prefix             string  `json:"prefix"`
-	Clients            int     `json:"clients,omitempty"` // of a closed loop
-	Seconds            float64 `json:"seconds"`
-	DecisionsPerSecond float64 `json:"decisions_per_second"`
+	Workload           string    `json:"workload"`
+	Prefix             string    `json:"prefix"`
+	Started            time.Time `json:"started"`
+	Clients            int       `json:"clients,omitempty"` // of a closed loop
+	Seconds            float64   `json:"seconds"`
+	DecisionsPerSecond float64   `json:"decisions_per_second"`
 	Figures
 
 	Wrong   Problems `json:"wrong"`

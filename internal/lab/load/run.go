@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -27,6 +26,8 @@ type Config struct {
 	// Prefix starts every slot's name. No earlier run on the cluster may have
 	// used it. By default it is drawn at random.
 	Prefix string
+	// Start, if it is still to come, is when the traffic starts.
+	Start time.Time
 	// ReadBack ends the run by reading every slot whose decision was told.
 	ReadBack bool
 
@@ -85,6 +86,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		return nil, err
 	}
 	r.score = newScore(r.caller.Timeout)
+	sleep(ctx, time.Until(cfg.Start))
 	busy := processTime()
 	r.start = time.Now()
 	if err := r.drive(ctx); err != nil {
@@ -93,6 +95,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	elapsed := time.Since(r.start)
 	report := r.score.report(elapsed)
 	report.Workload, report.Prefix, report.Clients = cfg.Workload.Name, cfg.Prefix, cfg.Workload.Clients
+	report.Started = r.start
 	report.Retries = int(r.caller.retries.Load())
 	report.Generator.Cores = float64(processTime()-busy) / float64(elapsed)
 	if cfg.ReadBack {
@@ -128,26 +131,26 @@ func (r *run) warmUp() error {
 
 // drive runs the traffic, with the faults and the progress beside it.
 func (r *run) drive(ctx context.Context) (err error) {
-	ctx, stop := context.WithCancel(ctx)
+	traffic, stop := context.WithCancel(ctx)
 	defer stop()
 	var faultErr error
 	var beside sync.WaitGroup
 	beside.Go(func() {
-		if faultErr = r.injectAll(ctx); faultErr != nil {
+		if faultErr = r.injectAll(ctx, traffic); faultErr != nil {
 			stop()
 		}
 	})
 	if r.Progress != nil {
 		beside.Go(func() {
-			for sleep(ctx, 250*time.Millisecond) {
+			for sleep(traffic, 250*time.Millisecond) {
 				r.Progress(r.score.progress(time.Since(r.start)))
 			}
 		})
 	}
 	if r.Workload.Clients > 0 {
-		r.closedLoop(ctx)
+		r.closedLoop(traffic)
 	} else {
-		err = r.openLoop(ctx)
+		err = r.openLoop(traffic)
 	}
 	stop()
 	beside.Wait()
@@ -282,11 +285,4 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	case <-time.After(d):
 		return true
 	}
-}
-
-// processTime returns the processor time that this process has used.
-func processTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -155,30 +155,4 @@ func (w *Workload) Duration() time.Duration {
 	return total
 }
 
-// Stretch scales the phases and the times of the faults to last for d in all.
-func (w *Workload) Stretch(d time.Duration) {
-	factor := float64(d) / float64(w.Duration())
-	for i := range w.Phases {
-		w.Phases[i].Seconds *= factor
-	}
-	for i := range w.Faults {
-		w.Faults[i].AtSeconds *= factor
-	}
-}
-
-// SetRate scales the rates of the phases so that the highest is rate.
-func (w *Workload) SetRate(rate float64) {
-	highest := 0.0
-	for _, p := range w.Phases {
-		highest = max(highest, p.Rate)
-	}
-	for i := range w.Phases {
-		share := 1.0
-		if highest > 0 {
-			share = w.Phases[i].Rate / highest
-		}
-		w.Phases[i].Rate = rate * share
-	}
-}
-
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }

@@ -79,7 +79,7 @@ func TestAPlanHasTheMixThatItsFileAsksFor(t *testing.T) {
 
 func TestAPlanIsInOrderAndDependsOnlyOnItsSeed(t *testing.T) {
 	w := parse(t, mix)
-	w.Stretch(time.Second)
+	w.Phases[0].Seconds = 1
 	plan := requests(w)
 	if !slices.IsSortedFunc(plan, func(a, b workload.Request) int { return int(a.At - b.At) }) {
 		t.Error("the requests are out of order")
@@ -115,6 +115,14 @@ func TestReadsFavourRecentSlotsByZipfsLaw(t *testing.T) {
 func TestAClosedLoopEndsOnlyWithItsSlots(t *testing.T) {
 	if got := len(requests(parse(t, `{"clients": 4, "slots": 5000, "phases": [{"seconds": 0.001}]}`))); got != 5000 {
 		t.Fatalf("%d requests, want 5000", got)
+	}
+}
+
+func TestOverridesKeepAWorkloadsProportions(t *testing.T) {
+	w := parse(t, `{"phases": [{"seconds": 10, "rate": 100}, {"seconds": 30, "rate": 400}], "faults": [{"at_s": 20}]}`)
+	want := parse(t, `{"phases": [{"seconds": 1, "rate": 2}, {"seconds": 3, "rate": 8}], "faults": [{"at_s": 2}]}`)
+	if err := (workload.Overrides{Duration: 4 * time.Second, Rate: 8}).Apply(w); err != nil || !reflect.DeepEqual(w, want) {
+		t.Fatalf("got %+v, %v", w, err)
 	}
 }
 

@@ -1,0 +1,187 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/lab/bench"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+func init() { register(groupTest, newBenchCommand()) }
+
+type benchCommand struct {
+	*cobra.Command
+	endpoints endpoints
+	config    bench.Config
+	overrides workload.Overrides
+	local     local.Config
+	startAt   int64
+	json      bool
+}
+
+const benchHelp = `Run a workload, check every answer, and report how long callers waited.
+
+WORKLOAD is a file (see workloads/README.md), or one of the built-in ones:
+  %s
+The default is peak. Each run uses slots of its own, which stay for ever.
+
+Without --endpoints, bench starts a cluster on this machine and applies the
+workload's faults to it. With --endpoints the faults are yours to apply: bench
+only reports on the five seconds after each one's time.
+
+A wait counts from the request's planned start. Over plain HTTP a request goes
+to a random endpoint, and on to another if the connection fails or is silent for
+--patience. A refusal or a timeout is a miss, and counts as a wait of --timeout.
+
+Exit 0: no wrong answer. Exit 3: a wrong answer. Exit 4: --read-back could not
+read every slot.`
+
+func newBenchCommand() *cobra.Command {
+	b := &benchCommand{}
+	b.Command = &cobra.Command{
+		Use:   "bench [WORKLOAD]",
+		Short: "Measure a cluster under a workload, and check every answer",
+		Long:  fmt.Sprintf(benchHelp, wrapList(workload.BuiltIn())),
+		Example: `  verdict bench                                  # the planned peak, on five local nodes
+  verdict bench peak-kill --go-client            # the same while a node dies and returns
+  verdict bench flat-out --endpoints a:7400,b:7400,c:7400 --read-back`,
+		Args: cobra.MaximumNArgs(1),
+		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
+			return workload.BuiltIn(), cobra.ShellCompDirectiveDefault
+		},
+		RunE: func(_ *cobra.Command, args []string) error { return b.run(append(args, "peak")[0]) },
+	}
+	flags := b.Flags()
+	flags.StringVar(&b.endpoints.flag, "endpoints", "", "drive a running cluster through these nodes, as `HOST:PORT,...`")
+	flags.DurationVar(&b.endpoints.timeout, "timeout", load.DefaultTimeout, "how long a request may take before it is a miss")
+	flags.DurationVar(&b.config.Policy.Patience, "patience", load.DefaultPatience, "how long a plain HTTP request waits for one node")
+	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
+	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
+	flags.Int64Var(&b.startAt, "start-at", 0, "start at this Unix time in `SECONDS`, to act in step with other machines")
+	flags.BoolVar(&b.json, "json", false, "print the report as JSON")
+	flags.StringVar(&b.local.Dir, "data", ".", "the `DIR` under which a local cluster lives; put it on a real disk")
+	flags.IntVar(&b.local.Groups, "groups", 0, "how many groups a local cluster has (default that of init)")
+	b.overrides.AddFlags(flags)
+	return b.Command
+}
+
+func (b *benchCommand) run(name string) error {
+	w, err := workload.Open(name)
+	if err == nil {
+		err = b.overrides.Apply(w)
+	}
+	if err != nil {
+		return exit(exitUsage, err)
+	}
+	b.config.Workload, b.config.Policy.Timeout = w, b.endpoints.timeout
+	b.config.Start = time.Unix(b.startAt, 0)
+	load.SpareTheCollector()
+
+	run := b.runLocal
+	if b.endpoints.flag != "" {
+		run = b.runRemote
+	}
+	finish := b.showProgress()
+	report, err := run(b.Context())
+	finish()
+	if report == nil {
+		return err
+	}
+	if b.json {
+		encoder := json.NewEncoder(b.OutOrStdout())
+		encoder.SetIndent("", "  ")
+		err = errors.Join(err, encoder.Encode(report))
+	} else {
+		fmt.Fprint(b.OutOrStdout(), report)
+	}
+	switch back := report.ReadBack; {
+	case report.Wrong.Count > 0:
+		return exit(exitNo, errors.Join(fmt.Errorf("%d wrong answers", report.Wrong.Count), err))
+	case err == nil && back != nil && back.Unchanged < back.Slots:
+		return exit(exitUnknown, fmt.Errorf("%d slots could not be read back", back.Slots-back.Unchanged))
+	}
+	return err
+}
+
+// runLocal keeps the cluster's files if they may explain a wrong answer.
+func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err error) {
+	if b.local.Binary, err = os.Executable(); err != nil {
+		return nil, err
+	}
+	if b.local.Dir, err = os.MkdirTemp(b.local.Dir, ".verdict-bench-"); err != nil {
+		return nil, fmt.Errorf("%w; choose another place with --data", err)
+	}
+	b.PrintErrf("Starting %d nodes in %s\n", b.config.Workload.Nodes, b.local.Dir)
+	report, err = bench.RunLocal(ctx, b.local, b.config)
+	if report != nil && (err != nil || report.Wrong.Count > 0) {
+		b.PrintErrf("The nodes' data and logs are kept in %s\n", b.local.Dir)
+		return report, err
+	}
+	return report, errors.Join(err, os.RemoveAll(b.local.Dir))
+}
+
+func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
+	layout, err := b.endpoints.clusterMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := b.endpoints.addresses()
+	if err != nil {
+		return nil, err
+	}
+	if faults := len(b.config.Workload.Faults); faults > 0 {
+		b.PrintErrf("The workload's %d faults are yours to apply; bench only watches for their effects.\n", faults)
+	}
+	b.config.Inject = func(workload.Fault) error { return nil }
+	return bench.Run(ctx, layout, addresses, b.config)
+}
+
+// showProgress draws a bar on a terminal, and elsewhere prints an occasional line.
+func (b *benchCommand) showProgress() (finish func()) {
+	w := b.config.Workload
+	describe := func(p load.Progress) string {
+		return fmt.Sprintf("%s: %d decided, %d missed, %d wrong", w.Name, p.Decisions, p.Missed, p.Wrong)
+	}
+	if !isTerminal(b.ErrOrStderr()) {
+		var last time.Duration
+		b.config.Progress = func(p load.Progress) {
+			if p.Elapsed-last >= 10*time.Second {
+				last = p.Elapsed
+				b.PrintErrf("%s after %.0f s\n", describe(p), p.Elapsed.Seconds())
+			}
+		}
+		return func() {}
+	}
+	const steps = 1000
+	bar := progressbar.NewOptions(steps, progressbar.OptionSetWriter(b.ErrOrStderr()), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
+	b.config.Progress = func(p load.Progress) {
+		done := p.Elapsed.Seconds() / w.Duration().Seconds()
+		if w.Slots > 0 {
+			done = max(done, float64(p.Decisions)/float64(w.Slots))
+		}
+		bar.Describe(describe(p))
+		bar.Set(min(int(done*steps), steps-1))
+	}
+	return func() { bar.Finish() }
+}
+
+// wrapList joins names into indented lines that fit a terminal.
+func wrapList(names []string) string {
+	var lines []string
+	for some := range slices.Chunk(names, 5) {
+		lines = append(lines, strings.Join(some, ", "))
+	}
+	return strings.Join(lines, ",\n  ")
+}

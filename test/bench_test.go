@@ -1,0 +1,46 @@
+package test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+func bench(t *testing.T, args ...string) (report load.Report) {
+	t.Helper()
+	var stderr strings.Builder
+	cmd := exec.Command(localtest.Binary(t), append([]string{"bench", "--json", "--timeout", "30s"}, args...)...)
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &report)
+	}
+	if err != nil {
+		t.Fatalf("%v\n%s%s", err, &stderr, out)
+	}
+	return report
+}
+
+func TestBenchStartsAClusterAppliesFaultsAndLeavesNothing(t *testing.T) {
+	dir := t.TempDir()
+	r := bench(t, "peak-kill", "--duration", "1500ms", "--rate", "100", "--groups", "20", "--data", dir)
+	if len(r.Faults) != 2 || r.Retries == 0 || r.Decisions == 0 {
+		t.Errorf("no node seems to have died:\n%v", &r)
+	}
+	if left, _ := os.ReadDir(dir); len(left) > 0 {
+		t.Errorf("%s was left behind", left[0].Name())
+	}
+}
+
+func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
+	c := startCluster(t)
+	r := bench(t, "flat-out", "--clients", "8", "--slots", "200", "--go-client", "--read-back", "--endpoints", c.Nodes[2].Addr)
+	if r.ReadBack.Unchanged != 200 || r.BallotsPerSlot == 0 {
+		t.Errorf("%v", &r)
+	}
+}
