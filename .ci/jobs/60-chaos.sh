@@ -1,0 +1,20 @@
+# A fixed share of the fault runs in docs/failures.md: the scripted ones, and the
+# first seeds. A failure names a directory that holds its timeline, logs and data.
+# cores: 8
+out=$(mktemp -d)
+go build -o "$out/verdict" ./cmd/verdict
+
+scripted=()
+for workload in old-disk rolled-back-machine split long-cut; do
+	"$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
+	scripted+=($!)
+done
+status=0
+for run in "${scripted[@]}"; do wait "$run" || status=1; done
+cat "$out"/*.txt
+
+# Three rounds of as many seeds as the machine has room for.
+parallel=$(($(nproc) / 4))
+"$out/verdict" chaos --runs $((3 * parallel)) --parallel $parallel --duration 15s --out "$out" || status=1
+
+((status == 0)) && rm -rf "$out"

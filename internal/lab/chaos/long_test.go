@@ -1,0 +1,29 @@
+//go:build long
+
+package chaos_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+)
+
+func TestEveryPlantedBugIsCaught(t *testing.T) {
+	for _, planted := range plantedBugs {
+		t.Run(planted.name, func(t *testing.T) {
+			t.Parallel()
+			binary, err := plantedBug(t, planted.name).Build(t.Context(), t.TempDir())
+			if err != nil {
+				t.Fatal(err)
+			}
+			report := run(t, chaos.Config{Workload: builtIn(t, planted.workload), Binary: binary})
+			if !slices.Contains(report.Findings.Broken(), planted.breaks) {
+				t.Errorf("not found broken: %s\n%s", planted.breaks, report)
+			}
+			for _, p := range report.Findings.Broken() {
+				t.Logf("broken %d times: %s", report.Findings[p].Broken, p)
+			}
+		})
+	}
+}

@@ -1,0 +1,83 @@
+package chaos_test
+
+import (
+	"encoding/xml"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/lab/plant"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+func builtIn(t *testing.T, name string) *workload.Workload {
+	w, err := workload.Open(name)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+func run(t *testing.T, cfg chaos.Config) *chaos.Report {
+	t.Helper()
+	cfg.Dir = t.TempDir()
+	report, err := chaos.Run(t.Context(), cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func TestNoConfirmedDecisionIsLostInABlackout(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the nodes are processes of their own, which the race detector does not see")
+	}
+	report := run(t, chaos.Config{Workload: builtIn(t, "blackout"), Binary: localtest.Binary(t)})
+	if !report.Kept() || report.Decisions == 0 || report.Findings[history.Durable].Tested != 5*report.Decisions {
+		t.Error(report)
+	}
+	picture, err := os.ReadFile(report.Timeline)
+	if err != nil || xml.Unmarshal(picture, new(any)) != nil || !strings.Contains(string(picture), "power-loss") {
+		t.Errorf("the timeline is no picture of the run: %v\n%.500s", err, picture)
+	}
+}
+
+// plantedBugs lists, for each file in testdata, a workload that exposes the bug
+// and a promise that it must be found to break.
+var plantedBugs = []struct {
+	name, workload string
+	breaks         history.Promise
+}{
+	{"never-redial", "long-cut", history.Progress},
+	{"trust-any-disk", "old-disk", history.OneDecision},
+	{"three-unknown-suffice", "rolled-back-machine", history.OneDecision},
+	{"log-not-synced", "blackout", history.Durable},
+	{"undecided-alone", "split", history.Linearizable},
+	{"won-by-value", "split", history.OneWinner},
+	{"slow-refusal", "split", history.Prompt},
+}
+
+func plantedBug(t *testing.T, name string) plant.Bug {
+	text, err := os.ReadFile("testdata/" + name + ".diff")
+	if err != nil {
+		t.Fatal(err)
+	}
+	bug, err := plant.Parse(name, string(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return bug
+}
+
+func TestEveryPlantedBugStillFitsTheSource(t *testing.T) {
+	for _, planted := range plantedBugs {
+		if _, err := plantedBug(t, planted.name).Overlay(t.Context(), t.TempDir()); err != nil {
+			t.Error(err)
+		}
+	}
+}
