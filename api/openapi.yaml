@@ -107,6 +107,45 @@ paths:
           content:
             application/json: {schema: {type: object}}
 
+  /v1/members:
+    post:
+      operationId: changeMembers
+      summary: Add a node, remove one, or replace one by doing both
+      description: >-
+        Begins the change unless that has been done, and says how far it has come. Repeat the request,
+        at any node, until `done`. A change that has begun goes on without further requests.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add: {type: string, example: "f=10.0.0.6:7400@east"}
+                remove: {type: string, example: c}
+      responses:
+        "200":
+          description: How far the change has come, or the earlier one for which it waits.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [version, begun, done, seats, seated, copied]
+                properties:
+                  version: {type: integer, description: Of the cluster's map.}
+                  begun: {type: boolean, description: False while an earlier change must end first.}
+                  done: {type: boolean}
+                  seats: {type: integer, description: How many are being handed over.}
+                  seated: {type: integer, description: In how many of those the new holder votes.}
+                  copied: {type: integer, description: Records that the new holders have fetched since they started.}
+                  silent: {type: array, items: {type: string}, description: New holders that do not answer.}
+                  warnings: {type: array, items: {type: string}, description: About the placement when done.}
+        "400":
+          description: The change makes no sense for this cluster. Nothing has changed.
+          content:
+            application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/nodes/{node}/vouch:
     parameters: [{$ref: "#/components/parameters/Node"}]
     post:
@@ -155,6 +194,7 @@ components:
             - urn:verdict:problem:bad-wait
             - urn:verdict:problem:value-too-large
             - urn:verdict:problem:bad-request
+            - urn:verdict:problem:bad-change
             - urn:verdict:problem:misdirected
             - urn:verdict:problem:forbidden
             - urn:verdict:problem:no-such-route

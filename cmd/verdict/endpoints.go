@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -24,6 +25,7 @@ import (
 type endpoints struct {
 	flag    string
 	timeout time.Duration
+	next    int // which address callAny tries first
 }
 
 func (e *endpoints) addFlags(cmd *cobra.Command) {
@@ -125,7 +127,39 @@ func (e *endpoints) call(ctx context.Context, method, address, path string, body
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		json.NewDecoder(resp.Body).Decode(&problem)
-		return nil, fmt.Errorf("%s says %s: %s", address, resp.Status, problem.Detail)
+		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
 	}
 	return io.ReadAll(resp.Body)
+}
+
+// refusal is a node's answer with an error status.
+type refusal struct {
+	status int
+	text   string
+}
+
+func (r *refusal) Error() string { return r.text }
+
+// retryGap is the rest between two tries of a request.
+const retryGap = 100 * time.Millisecond
+
+// callAny is call for a request that is safe to repeat and that any node can
+// answer. It goes round the nodes until the timeout, starting with the last that
+// answered, and gives each at least one try.
+func (e *endpoints) callAny(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	addresses, err := e.addresses()
+	if err != nil {
+		return nil, err
+	}
+	for began, tries := time.Now(), 1; ; tries++ {
+		answer, err := e.call(ctx, method, addresses[e.next%len(addresses)], path, bytes.NewReader(body))
+		if r, refused := errors.AsType[*refusal](err); err == nil || refused && r.status < http.StatusInternalServerError {
+			return answer, err
+		}
+		if ctx.Err() != nil || tries >= len(addresses) && time.Since(began) > e.timeout {
+			return nil, exit(exitUnknown, e.unreachable(err))
+		}
+		e.next++
+		time.Sleep(retryGap)
+	}
 }

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -30,6 +31,7 @@ type member struct {
 	disk       *vfs.MemFS
 	fs         vfs.FS // disk, or a wrapper of it
 	markDir    string
+	file       *topology.Map // its cluster file, if it is no founder
 }
 
 // newCluster describes a cluster, and starts none of its nodes.
@@ -82,11 +84,13 @@ func (roomy) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func (c *cluster) start(nodes ...int) {
 	c.t.Helper()
 	for _, i := range nodes {
-		m, self := c.members[i], c.layout.Nodes[i]
+		m := c.members[i]
+		file := cmp.Or(m.file, c.layout)
+		self, _ := file.NodeNamed("n" + strconv.Itoa(i))
 		listener, err := net.Listen("tcp", self.PeerAddress())
 		if err == nil {
 			m.Node, err = node.Start(node.Config{
-				Map: c.layout, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir,
+				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir,
 			})
 		}
 		if err != nil {

@@ -30,6 +30,8 @@ type flusher struct {
 	backlog atomic.Int64 // bytes taken in since the last flush began
 	full    atomic.Bool
 
+	flushing sync.Mutex // held throughout a flush
+
 	mu    sync.Mutex
 	queue []*group
 }
@@ -91,7 +93,16 @@ func (f *flusher) run(ctx context.Context) {
 	}
 }
 
+// between calls change when no flush is in progress, and starts none meanwhile.
+func (f *flusher) between(change func()) {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
+	change()
+}
+
 func (f *flusher) flush(ctx context.Context) error {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
 	f.backlog.Store(0)
 	f.mu.Lock()
 	queue := f.queue

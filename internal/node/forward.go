@@ -58,5 +58,9 @@ func (f forwarder) answered(t *turn, outcome replica.Outcome, value string) {
 
 // serveForward never forwards again, so a request cannot go round in circles.
 func (n *Node) serveForward(t *turn, from forwarder, req *Request) {
-	n.serve(t, n.Map().Locate(req.Slot).Group, req, from)
+	group := n.Map().Locate(req.Slot).Group
+	if n.group(group) == nil {
+		t.sendVersion(from.node) // one of the two may have a stale map
+	}
+	n.serve(t, group, req, from)
 }

@@ -33,14 +33,17 @@ type host struct {
 }
 
 func openHost(n *Node) (*host, error) {
-	layout := n.Map()
 	s, err := store.Open(store.Options{
-		Dir: n.cfg.Dir, Cluster: layout.Cluster, Node: n.id, NodeName: n.cfg.Name,
+		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
 		FS: n.cfg.FS, MarkDir: n.cfg.MarkDir, SyncMark: n.cfg.SyncMark, Logger: n.log,
 	})
 	if err != nil {
 		return nil, err
 	}
+	if err := n.recallMap(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	layout := n.Map()
 	h := &host{node: n, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	for _, id := range layout.GroupsOf(n.id) {
@@ -56,18 +59,16 @@ func (h *host) startReplica(layout *topology.Map, id uint32) error {
 	if err != nil {
 		return err
 	}
-	cfg := replica.Config{Self: h.node.id, Boot: rand.Uint64() | 1}
-	cfg.Seat, _ = layout.SeatOf(id, h.node.id)
-	cfg.Term = layout.Groups[id][cfg.Seat].Term
-	for i, seat := range layout.Groups[id] {
-		cfg.Holders[i] = replica.Life{Term: seat.Term, Holder: seat.Node}
-	}
+	cfg, _ := seating(layout, id, h.node.id)
+	cfg.Boot = rand.Uint64() | 1
 	saved, evidence := disk.Saved()
 	r := replica.Start(cfg, disk, saved, evidence)
 	if h.node.cfg.TrustDisk {
 		r.Vouch()
 	}
 	g := newGroup(h, id, disk, r)
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	h.flusher.enqueue(g)
 	h.groups[id].Store(g)
 	return nil
@@ -97,6 +98,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	tasks.Go(func() { h.flusher.run(ctx) })
 	tasks.Go(func() { h.repair.run(ctx) })
 	tasks.Go(func() { h.scrub(ctx) })
+	tasks.Go(func() { h.followMap(ctx) })
 	select {
 	case <-ctx.Done():
 	case err = <-h.fault:

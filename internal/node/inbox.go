@@ -19,6 +19,10 @@ const (
 	tagWake               // slot
 	tagPing               // the sender's time
 	tagPong               // that time
+	tagVersion            // the version of the sender's map
+	tagMap                // that, and the map's cluster file
+	tagSurvey             // version, id
+	tagReport             // version, id, seats taken over, records copied
 )
 
 func (t *turn) sendReplica(group uint32, m *replica.Message) {
@@ -66,8 +70,13 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 }
 
 // Changed implements peer.Handler.
-func (n inbox) Changed(_ uint32, up bool) {
-	if h := n.host.Load(); up && h != nil {
+func (n inbox) Changed(node uint32, up bool) {
+	if !up {
+		return
+	}
+	<-n.started
+	n.announce(node)
+	if h := n.host.Load(); h != nil {
 		h.repair.wake()
 	}
 }
@@ -111,6 +120,8 @@ func (n *Node) handle(t *turn, from uint32, message []byte) error {
 		if stamp := r.Word(); r.Finish() == nil {
 			n.health.pong(t, from, stamp)
 		}
+	case tagVersion, tagMap, tagSurvey, tagReport:
+		return n.handleMembers(t, from, tag, &r)
 	default:
 		r.Fail()
 	}
@@ -127,6 +138,7 @@ func (n *Node) handleReplica(t *turn, from uint32, b []byte) error {
 	}
 	g := n.group(uint32(binary.LittleEndian.Uint16(b)))
 	if !g.enter() {
+		t.sendVersion(from) // one of the two may have a stale map
 		return nil
 	}
 	defer g.leave(t)

@@ -60,6 +60,8 @@ type Node struct {
 	health   health
 	forwards forwards
 	watchers watchers
+	gossip   gossip
+	surveys  surveys
 	inFlight atomic.Int64
 
 	// started is closed once peers is set; the network may call in before that.
@@ -85,6 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.layout.Store(cfg.Map)
 	n.forwards.init()
+	n.gossip.init()
 	n.metrics = newMetrics(n, cfg.Metrics)
 
 	h, err := openHost(n)
@@ -104,8 +107,9 @@ func Start(cfg Config) (*Node, error) {
 	})
 	n.host.Store(h)
 	close(n.started)
-	n.peers.Keep(cfg.Map.Neighbours(n.id))
+	n.peers.Keep(n.Map().Neighbours(n.id))
 	n.tasks.Go(func() { n.supervise(h, err) })
+	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	return n, nil
 }
 

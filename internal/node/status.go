@@ -63,8 +63,11 @@ func (n *Node) Ready() error {
 	if n.host.Load() == nil {
 		return errors.New("the store is not open")
 	}
+	if _, member := n.Map().Node(n.id); !member {
+		return errors.New("this node has been removed from the cluster; stop it for good")
+	}
 	for _, s := range n.Status().Replicas {
-		if s.Trouble != "" && s.State != Retired {
+		if s.Trouble != "" && s.State != Retired && !n.standsBy(s) {
 			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
 		}
 	}

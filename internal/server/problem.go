@@ -29,6 +29,7 @@ var (
 	badWait       = problemType{"bad-wait", "Bad wait", http.StatusBadRequest, codes.InvalidArgument}
 	valueTooLarge = problemType{"value-too-large", "The value is too large", http.StatusRequestEntityTooLarge, codes.InvalidArgument}
 	badRequest    = problemType{"bad-request", "The request cannot be read", http.StatusBadRequest, codes.InvalidArgument}
+	badChange     = problemType{"bad-change", "The members cannot be changed in this way", http.StatusBadRequest, codes.InvalidArgument}
 	misdirected   = problemType{"misdirected", "The request is meant for another node", http.StatusMisdirectedRequest, codes.FailedPrecondition}
 	forbidden     = problemType{"forbidden", "Forbidden", http.StatusForbidden, codes.PermissionDenied}
 	noSuchRoute   = problemType{"no-such-route", "No such route", http.StatusNotFound, codes.Unimplemented}

@@ -1,0 +1,182 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+const aboutChanges = `
+
+The cluster goes on deciding meanwhile. The command is safe to interrupt, to
+repeat and to run twice at once: once begun, a change ends without it.`
+
+const aboutNewNodes = `
+
+Run this first, and then on the new machine:
+
+  verdict node map --endpoints HOST:PORT > cluster.yaml
+  verdict serve --cluster cluster.yaml --node NAME --data DIR`
+
+func init() {
+	nodeCommand.AddCommand(
+		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes,
+			func(args []string) server.MemberChange { return server.MemberChange{Add: args[0]} }),
+		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
+			func(args []string) server.MemberChange { return server.MemberChange{Remove: args[0]} }),
+		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
+			func(args []string) server.MemberChange { return server.MemberChange{Remove: args[0], Add: args[1]} }),
+		newMapCommand(),
+	)
+}
+
+func newChangeCommand(use, short, more string, parse func(args []string) server.MemberChange) *cobra.Command {
+	var cluster endpoints
+	var detach bool
+	cmd := &cobra.Command{
+		Use:               use,
+		Short:             short,
+		Long:              short + "." + aboutChanges + more,
+		Args:              cobra.ExactArgs(strings.Count(use, " ")),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			change := parse(args)
+			if slices.Contains(args, "") {
+				return usagef("an argument is empty")
+			}
+			if _, err := topology.ParseNode(change.Add); change.Add != "" && err != nil {
+				return usagef("%v", err)
+			}
+			return changeMembers(cmd, &cluster, change, detach)
+		},
+	}
+	cmd.Flags().BoolVar(&detach, "detach", false, "return as soon as the change has begun")
+	cluster.addFlags(cmd)
+	return cmd
+}
+
+// changeMembers repeats the request until the change is done.
+func changeMembers(cmd *cobra.Command, cluster *endpoints, change server.MemberChange, detach bool) error {
+	request, _ := json.Marshal(change) // strings always encode
+	view := newChangeView(cmd)
+	for {
+		var progress node.Progress
+		answer, err := cluster.callAny(cmd.Context(), http.MethodPost, "/v1/members", request)
+		if err == nil {
+			err = json.Unmarshal(answer, &progress)
+		}
+		if err != nil {
+			view.clear()
+			if status, ok := errors.AsType[*exitStatus](err); ok && status.code == exitUnknown {
+				cmd.PrintErrln("If the change has begun, it goes on. Run the same command to follow it.")
+			}
+			return err
+		}
+		if progress.Done || progress.Begun && detach {
+			view.finish(progress, change)
+			return nil
+		}
+		view.show(progress)
+		time.Sleep(retryGap)
+	}
+}
+
+// changeView shows the progress of a change: as a bar on a terminal, and
+// otherwise as a line now and then.
+type changeView struct {
+	cmd     *cobra.Command
+	bar     *progressbar.ProgressBar // nil if not on a terminal
+	printed time.Time
+	hint    string
+}
+
+func newChangeView(cmd *cobra.Command) *changeView {
+	v := &changeView{cmd: cmd}
+	if out := cmd.ErrOrStderr(); isTerminal(out) {
+		v.bar = progressbar.NewOptions(1, progressbar.OptionSetWriter(out), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
+	}
+	return v
+}
+
+func (v *changeView) show(p node.Progress) {
+	if hint := waitingFor(p); hint != v.hint {
+		v.clear()
+		v.cmd.PrintErr(hint)
+		v.hint = hint
+	}
+	line := fmt.Sprintf("%d of %d replicas moved, %d records copied", p.Seated, p.Seats, p.Copied)
+	if v.bar != nil {
+		v.bar.ChangeMax(p.Seats + 1) // the last step is the map that says so
+		v.bar.Describe(line)
+		v.bar.Set(p.Seated)
+	} else if time.Since(v.printed) > 5*time.Second {
+		v.cmd.PrintErrln(line)
+		v.printed = time.Now()
+	}
+}
+
+func waitingFor(p node.Progress) (hint string) {
+	if !p.Begun {
+		hint = "Waiting for an earlier change to end.\n"
+	}
+	for _, name := range p.Silent {
+		hint += fmt.Sprintf(`Waiting for node %s, which does not answer. If it is new, run there:
+  verdict node map --endpoints HOST:PORT > cluster.yaml
+  verdict serve --cluster cluster.yaml --node %[1]s --data DIR
+If it will not come, remove or replace it.
+`, name)
+	}
+	return hint
+}
+
+func (v *changeView) clear() {
+	if v.bar != nil {
+		v.bar.Clear()
+	}
+}
+
+func (v *changeView) finish(p node.Progress, change server.MemberChange) {
+	v.clear()
+	out := v.cmd.OutOrStdout()
+	if !p.Done {
+		fmt.Fprintf(out, "Begun in version %d of the map: %d replicas are to move.\n", p.Version, p.Seats)
+		return
+	}
+	for _, warning := range p.Warnings {
+		v.cmd.PrintErrln("warning:", warning)
+	}
+	fmt.Fprintf(out, "Done; the map is at version %d.\n", p.Version)
+	if change.Remove != "" {
+		fmt.Fprintf(out, "Node %s holds nothing now; stop it for good.\n", change.Remove)
+	}
+}
+
+func newMapCommand() *cobra.Command {
+	var cluster endpoints
+	cmd := &cobra.Command{
+		Use:               "map",
+		Short:             "Print the cluster file as it is now, as a new node needs it",
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			file, err := cluster.callAny(cmd.Context(), http.MethodGet, "/v1/cluster", nil)
+			if err == nil {
+				_, err = cmd.OutOrStdout().Write(file)
+			}
+			return err
+		},
+	}
+	cluster.addFlags(cmd)
+	return cmd
+}

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+// A node runs a replica wherever its map names it, as a seat's holder or as the
+// one handing it over. To stop one is, to the protocol, a crash. Its records
+// stay on the disk.
+
+// storedMap is the key under which the store keeps the newest map.
+const storedMap = "map"
+
+// reseatRetry is how soon a host tries again to follow its map.
+const reseatRetry = 250 * time.Millisecond
+
+// recallMap learns the map that the store holds, which may be newer than the file.
+func (n *Node) recallMap(s *store.Store) error {
+	file, err := s.Meta(storedMap)
+	if err != nil || file == nil {
+		return err
+	}
+	return n.learn(file)
+}
+
+// seating returns the replica that the map gives a node in a group, if any.
+func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok bool) {
+	cfg.Self = node
+	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
+		return cfg, false
+	}
+	seats := layout.Groups[group]
+	if cfg.Term = seats[cfg.Seat].Term; seats[cfg.Seat].Node != node {
+		cfg.Term = seats[cfg.Seat].FromTerm
+	}
+	for i, seat := range seats {
+		// To name a new holder here would fence the old one before the copy.
+		cfg.Holders[i] = replica.Life{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
+	}
+	return cfg, true
+}
+
+// followMap stores each new map, and starts and stops replicas to match it.
+func (h *host) followMap(ctx context.Context) {
+	for stored := uint32(0); ; {
+		layout, err := h.node.Map(), error(nil)
+		if layout.Version > stored {
+			if err = h.store.SetMeta(storedMap, layout.Marshal()); err == nil {
+				stored = layout.Version
+			}
+		}
+		if err == nil {
+			err = h.reseat(layout)
+		}
+		var retry <-chan time.Time
+		if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
+			retry = time.After(reseatRetry)
+		} else if err != nil {
+			h.fail(err)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-h.node.gossip.seat:
+		}
+	}
+}
+
+var errNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
+
+func (h *host) reseat(layout *topology.Map) (err error) {
+	var missing []uint32
+	var surplus []*group
+	for id := range uint32(len(h.groups)) {
+		want, wanted := seating(layout, id, h.node.id)
+		g := h.groups[id].Load()
+		has, running := g.status()
+		switch {
+		case running && wanted && has.Term >= want.Term:
+			continue
+		case running && wanted && has.State == Voting && has.Voters <= paxos.Majority(len(layout.Groups[id])):
+			// It takes back a seat that it was handing over. It could not catch
+			// up now, and the group would stop with it.
+			err = errNeeded
+			continue
+		case running:
+			surplus = append(surplus, g)
+		}
+		if wanted {
+			missing = append(missing, id)
+		}
+	}
+	// Or a flush could still change the disk under a replica's successor.
+	h.flusher.between(func() {
+		for _, g := range surplus {
+			h.stopReplica(g)
+		}
+	})
+	for _, id := range missing {
+		if err := h.startReplica(layout, id); err != nil {
+			return err
+		}
+	}
+	h.flusher.wake()
+	h.repair.wake()
+	return err
+}
+
+func (h *host) stopReplica(g *group) {
+	h.groups[g.id].Store(nil)
+	g.close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stopFetching()
+}
+
+// standsBy reports whether the replica is an addition to a node that has work
+// already. Such a node stays ready, or the removal of one node would take all
+// its heirs out of a load balancer at once.
+func (n *Node) standsBy(s ReplicaStatus) bool {
+	layout := n.Map()
+	seat := layout.Groups[s.Group][s.Seat]
+	return seat.Moving() && seat.Node == n.id && len(layout.GroupsOf(n.id)) > len(layout.Arrivals()[n.id])
+}
