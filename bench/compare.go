@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/bench/results"
+)
+
+// contender is a system, and a way to talk to it.
+type contender struct {
+	name    string
+	command []string // takes a workload and the flags of `verdict bench`
+}
+
+type comparison struct {
+	workloads []string
+	only      []string
+	binaries  map[string]string
+	rounds    int
+	duration  time.Duration
+	cpus, dir string
+}
+
+func newCompareCommand() *cobra.Command {
+	var c comparison
+	cmd := &cobra.Command{
+		Use:   "compare",
+		Short: "Run etcd and Verdict in turn on this machine, and report",
+		Long: `Run each workload on etcd and on Verdict in turn, each time on a fresh cluster,
+and then print the table of ratios and draw the plots. Runs add to those that are
+already in the directory. With the defaults it takes about twenty minutes.`,
+		Example: `  go run . compare --cpus 0-11
+  go run . compare --workloads peak --binary baseline=/tmp/verdict-baseline`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := c.run(cmd); err != nil {
+				return err
+			}
+			return report(cmd, c.dir)
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringSliceVar(&c.workloads, "workloads", []string{"peak", "peak-kill", "peak-pause", "flat-out"}, "built-in workloads, or files")
+	flags.StringToStringVar(&c.binaries, "binary", nil, "also run another Verdict, as `NAME=PATH`; the name verdict replaces the build of this tree")
+	flags.StringSliceVar(&c.only, "only", nil, "run only these of etcd, verdict-http, verdict-go, NAME-http and NAME-go")
+	flags.IntVar(&c.rounds, "rounds", 3, "how many times to run each")
+	flags.DurationVar(&c.duration, "duration", 0, "stretch each workload to this length")
+	flags.StringVar(&c.cpus, "cpus", "", "pin the nodes and the load generator together to these cores, as taskset's `LIST`")
+	flags.StringVar(&c.dir, "dir", "out", "where the results go, and the clusters' data meanwhile")
+	return cmd
+}
+
+func (c *comparison) run(cmd *cobra.Command) error {
+	ctx, stop := untilInterrupted(cmd)
+	defer stop()
+	if err := os.MkdirAll(c.dir, 0o755); err != nil {
+		return err
+	}
+	contenders, err := c.contenders(ctx)
+	if err != nil {
+		return err
+	}
+	for round := 1; round <= c.rounds; round++ {
+		for _, workload := range c.workloads {
+			for _, who := range contenders {
+				output, err := c.measure(ctx, who, workload)
+				if err != nil {
+					return fmt.Errorf("%s on %s: %w", workload, who.name, err)
+				}
+				r, err := results.Save(c.dir, who.name, output)
+				if err != nil {
+					return err
+				}
+				cmd.PrintErrf("round %d of %d, %s on %s: %.0f decisions a second, p99 %v ms\n",
+					round, c.rounds, r.Workload, who.name, r.DecisionsPerSecond, r.Proposals.P99)
+			}
+		}
+		// Nobody always runs in the wake of the same other.
+		slices.Reverse(contenders)
+	}
+	return nil
+}
+
+func (c *comparison) contenders(ctx context.Context) ([]contender, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	binaries := map[string]string{}
+	maps.Copy(binaries, c.binaries)
+	if binaries[results.Verdict] == "" {
+		if binaries[results.Verdict], err = buildVerdict(ctx, c.dir); err != nil {
+			return nil, err
+		}
+	}
+	all := []contender{{results.Etcd, []string{self, "drive-etcd"}}}
+	for _, name := range slices.Sorted(maps.Keys(binaries)) {
+		all = append(all,
+			contender{name + results.OverHTTP, []string{binaries[name], "bench"}},
+			contender{name + results.OverGo, []string{binaries[name], "bench", "--go-client"}})
+	}
+	for _, name := range c.only {
+		if !slices.ContainsFunc(all, func(who contender) bool { return who.name == name }) {
+			return nil, fmt.Errorf("--only: nobody is called %s; see --help", name)
+		}
+	}
+	return slices.DeleteFunc(all, func(who contender) bool { return len(c.only) > 0 && !slices.Contains(c.only, who.name) }), nil
+}
+
+// buildVerdict builds in Verdict's own module, so that etcd has no say in the
+// versions of its dependencies.
+func buildVerdict(ctx context.Context, dir string) (string, error) {
+	binary, err := filepath.Abs(filepath.Join(dir, "verdict"))
+	if err != nil {
+		return "", err
+	}
+	if output, err := exec.CommandContext(ctx, "go", "build", "-C", "..", "-o", binary, "./cmd/verdict").CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build Verdict: %w\n%sRun this in bench/, or give --binary verdict=PATH", err, output)
+	}
+	return binary, nil
+}
+
+// measure makes one run in a process of its own, and returns its report.
+func (c *comparison) measure(ctx context.Context, who contender, workload string) ([]byte, error) {
+	args := slices.Concat(who.command, []string{workload, "--json", "--data", c.dir, "--duration", c.duration.String()})
+	if c.cpus != "" {
+		args = slices.Concat([]string{"taskset", "--cpu-list", c.cpus}, args)
+	}
+	syscall.Sync() // or this run's flushes would wait behind the last one's writes
+	var stderr strings.Builder
+	run := exec.CommandContext(ctx, args[0], args[1:]...)
+	run.Stderr = &stderr
+	run.Cancel = func() error { return run.Process.Signal(syscall.SIGTERM) }
+	output, err := run.Output()
+	if err == nil {
+		err = ctx.Err()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w\n%s", err, &stderr)
+	}
+	return output, nil
+}

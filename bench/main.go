@@ -1,0 +1,29 @@
+// Command bench compares Verdict with etcd. README.md says how.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	root := &cobra.Command{
+		Use:               "bench",
+		Short:             "Compare Verdict with etcd",
+		SilenceUsage:      true,
+		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+	}
+	root.AddCommand(newCompareCommand(), newReportCommand(), newServeEtcdCommand(), newDriveEtcdCommand())
+	if root.Execute() != nil {
+		os.Exit(1)
+	}
+}
+
+// untilInterrupted is not for serve-etcd, which handles signals itself.
+func untilInterrupted(cmd *cobra.Command) (context.Context, context.CancelFunc) {
+	return signal.NotifyContext(cmd.Context(), os.Interrupt, syscall.SIGTERM)
+}

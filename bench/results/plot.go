@@ -1,0 +1,148 @@
+package results
+
+import (
+	"errors"
+	"fmt"
+	"image/color"
+	"math"
+	"path/filepath"
+	"strconv"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/font"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+
+	"github.com/verdict-project/verdict/internal/lab/load"
+)
+
+// palette is Okabe and Ito's, which the colour-blind can tell apart.
+var palette = []color.RGBA{{213, 94, 0, 255}, {0, 114, 178, 255}, {0, 158, 115, 255}, {204, 121, 167, 255}, {230, 159, 0, 255}, {86, 180, 233, 255}}
+
+var grey = color.Gray{Y: 110}
+
+// Plot draws WORKLOAD.svg in dir for each workload.
+func (s *Set) Plot(dir string) error {
+	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
+	plotter.DefaultFont = plot.DefaultFont
+	for _, workload := range s.workloads {
+		draw := s.drawPercentiles
+		if sample := s.sample(workload); sample.Clients > 0 {
+			draw = s.drawThroughput
+		} else if len(sample.Faults) > 0 {
+			draw = s.drawTimeline
+		}
+		p := plot.New()
+		p.Title.Padding, p.Legend.Top, p.Legend.Left, p.Legend.XOffs = 8, true, true, 8
+		if err := draw(p, workload); err != nil {
+			return fmt.Errorf("plot %s: %w", workload, err)
+		}
+		if err := p.Save(20*vg.Centimeter, 10*vg.Centimeter, filepath.Join(dir, workload+".svg")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Set) drawPercentiles(p *plot.Plot, workload string) error {
+	p.Title.Text = workload + ": how long a proposal waits (the median run)"
+	p.NominalX("p50", "p90", "p99", "p99.9", "longest")
+	return s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
+		w := r.Proposals
+		for i, wait := range []load.Millis{w.P50, w.P90, w.P99, w.P999, w.Max} {
+			points = append(points, plotter.XY{X: float64(i), Y: float64(wait)})
+		}
+		return points
+	})
+}
+
+func (s *Set) drawTimeline(p *plot.Plot, workload string) error {
+	p.Title.Text, p.X.Label.Text = workload+": proposal p99 in each second (the median run)", "seconds"
+	errs := []error{s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
+		for _, second := range r.Timeline {
+			// The last rivals spill into a second that has too few for a p99.
+			if second.Proposals.Count >= 100 {
+				points = append(points, plotter.XY{X: second.AtSeconds + 0.5, Y: float64(second.Proposals.P99)})
+			}
+		}
+		return points
+	})}
+	for _, f := range s.sample(workload).Faults {
+		ends := plotter.XYs{{X: f.Fault.AtSeconds, Y: p.Y.Min}, {X: f.Fault.AtSeconds, Y: p.Y.Max}}
+		mark := &plotter.Line{XYs: ends, LineStyle: draw.LineStyle{Color: grey, Width: 0.7, Dashes: []vg.Length{3, 3}}}
+		p.Add(mark)
+		errs = append(errs, label(p, ends[1], f.Fault.Do, vg.Point{X: 3, Y: -9}))
+	}
+	return errors.Join(errs...)
+}
+
+// drawWaits draws a line for each contender, on a logarithmic scale.
+func (s *Set) drawWaits(p *plot.Plot, workload string, points func(*load.Report) plotter.XYs) error {
+	p.Y.Label.Text, p.Y.Scale, p.Y.Tick.Marker = "ms", plot.LogScale{}, plot.TickerFunc(roundTicks)
+	p.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 225}, Width: 0.5}})
+	for i, contender := range s.contenders {
+		runs, ran := s.spread(contender, workload, proposalP99)
+		if !ran {
+			continue
+		}
+		line, dots, err := plotter.NewLinePoints(points(runs.typical))
+		if err != nil {
+			return err
+		}
+		line.Color, line.Width = palette[i%len(palette)], 1.5
+		dots.GlyphStyle = draw.GlyphStyle{Color: line.Color, Radius: 2, Shape: draw.CircleGlyph{}}
+		p.Add(line, dots)
+		p.Legend.Add(contender, line)
+	}
+	if p.Y.Min > p.Y.Max {
+		return errors.New("the runs have too few proposals")
+	}
+	p.Y.Min, p.Y.Max = p.Y.Min/1.5, p.Y.Max*2
+	return nil
+}
+
+// roundTicks marks 1, 3, 10, 30 and so on.
+func roundTicks(least, most float64) (ticks []plot.Tick) {
+	for power := int(math.Floor(math.Log10(least))); math.Pow10(power) <= most; power++ {
+		for _, digit := range []float64{1, 3} {
+			value := digit * math.Pow10(power)
+			ticks = append(ticks, plot.Tick{Value: value, Label: strconv.FormatFloat(value, 'f', max(0, -power), 64)})
+		}
+	}
+	return ticks
+}
+
+func (s *Set) drawThroughput(p *plot.Plot, workload string) error {
+	p.Title.Text = fmt.Sprintf("%s: thousands of decisions a second from %d clients (median)", workload, s.sample(workload).Clients)
+	var names []string
+	for i, contender := range s.contenders {
+		runs, ran := s.spread(contender, workload, throughput)
+		if !ran {
+			continue
+		}
+		end := plotter.XY{X: runs.median / 1000, Y: float64(len(names))}
+		bar, err := plotter.NewBarChart(plotter.Values{end.X}, 28)
+		if err != nil {
+			return err
+		}
+		bar.Horizontal, bar.XMin, bar.Color, bar.LineStyle.Width = true, end.Y, palette[i%len(palette)], 0
+		p.Add(bar)
+		if err := label(p, end, fmt.Sprintf("%.1f", end.X), vg.Point{X: 4, Y: -3}); err != nil {
+			return err
+		}
+		names = append(names, contender)
+	}
+	p.NominalY(names...)
+	p.X.Max, p.Y.Min, p.Y.Max = p.X.Max*1.1, -0.5, float64(len(names))-0.5
+	return nil
+}
+
+func label(p *plot.Plot, at plotter.XY, text string, offset vg.Point) error {
+	labels, err := plotter.NewLabels(plotter.XYLabels{XYs: plotter.XYs{at}, Labels: []string{text}})
+	if err == nil {
+		labels.Offset = offset
+		p.Add(labels)
+	}
+	return err
+}
