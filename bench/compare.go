@@ -106,8 +106,9 @@ func (c *comparison) contenders(ctx context.Context) ([]contender, error) {
 	}
 	all := []contender{{results.Etcd, []string{self, "drive-etcd"}}}
 	for _, name := range slices.Sorted(maps.Keys(binaries)) {
+		// Over HTTP all versions meet one generator. The Go client is part of a version.
 		all = append(all,
-			contender{name + results.OverHTTP, []string{binaries[name], "bench"}},
+			contender{name + results.OverHTTP, []string{binaries[results.Verdict], "bench", "--binary", binaries[name]}},
 			contender{name + results.OverGo, []string{binaries[name], "bench", "--go-client"}})
 	}
 	for _, name := range c.only {

@@ -34,7 +34,7 @@ func (s *Set) Plot(dir string) error {
 			draw = s.drawTimeline
 		}
 		p := plot.New()
-		p.Title.Padding, p.Legend.Top, p.Legend.Left, p.Legend.XOffs = 8, true, true, 8
+		p.Title.Padding, p.Legend.Top, p.Legend.Left, p.Legend.XOffs, p.Legend.Padding = 8, true, true, 8, 3
 		if err := draw(p, workload); err != nil {
 			return fmt.Errorf("plot %s: %w", workload, err)
 		}
@@ -134,6 +134,7 @@ func (s *Set) drawThroughput(p *plot.Plot, workload string) error {
 		names = append(names, contender)
 	}
 	p.NominalY(names...)
+	p.HideX() // each bar has its figure
 	p.X.Max, p.Y.Min, p.Y.Max = p.X.Max*1.1, -0.5, float64(len(names))-0.5
 	return nil
 }

@@ -73,6 +73,7 @@ func newBenchCommand() *cobra.Command {
 	flags.BoolVar(&b.json, "json", false, "print the report as JSON")
 	flags.StringVar(&b.local.Dir, "data", ".", "the `DIR` under which a local cluster lives; put it on a real disk")
 	flags.IntVar(&b.local.Groups, "groups", 0, "how many groups a local cluster has (default that of init)")
+	flags.StringVar(&b.local.Binary, "binary", "", "the `PATH` of the verdict that a local cluster runs (default this one)")
 	b.overrides.AddFlags(flags)
 	return b.Command
 }
@@ -117,8 +118,10 @@ func (b *benchCommand) run(name string) error {
 
 // runLocal keeps the cluster's files if they may explain a wrong answer.
 func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err error) {
-	if b.local.Binary, err = os.Executable(); err != nil {
-		return nil, err
+	if b.local.Binary == "" {
+		if b.local.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
 	}
 	if b.local.Dir, err = os.MkdirTemp(b.local.Dir, ".verdict-bench-"); err != nil {
 		return nil, fmt.Errorf("%w; choose another place with --data", err)

@@ -11,7 +11,11 @@ var ballast []byte
 // SpareTheCollector makes garbage collections rare in this process. A program
 // that measures should call it: the generator's live heap is a few megabytes,
 // so that it would otherwise collect several times a second.
-func SpareTheCollector() { ballast = make([]byte, 256<<20) }
+func SpareTheCollector() {
+	if ballast == nil {
+		ballast = make([]byte, 256<<20)
+	}
+}
 
 // processTime returns the processor time that this process has used.
 func processTime() time.Duration {

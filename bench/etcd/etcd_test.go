@@ -1,0 +1,37 @@
+package etcd_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/bench/etcd"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// TestMain lets the test binary be a member.
+func TestMain(m *testing.M) {
+	if args := os.Args; len(args) == 7 && args[1] == "--endpoints" {
+		panic(etcd.Serve(strings.Split(args[2], ","), args[4], args[6]))
+	}
+	m.Run()
+}
+
+// The load driver holds etcd to the same promises as Verdict.
+func TestEtcdDoesVerdictsJobWhileItsLeaderDies(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"nodes": 3, "faults": [{"at_s": 0.5, "do": "kill", "nodes": "leader"}],
+		"phases": [{"seconds": 1, "rate": 200, "racers": {"1": 1, "3": 1}, "same_value_share": 0.5, "reads_per_slot": 1, "undecided_reads_per_slot": 1}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := etcd.RunLocal(t.Context(), os.Args[:1], t.TempDir(),
+		load.Config{Workload: w, ReadBack: true, Policy: load.Policy{Timeout: time.Minute}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Wrong.Count+report.Missed.Count > 0 || report.Retries == 0 || report.ReadBack.Unchanged != report.Decisions {
+		t.Fatal(report)
+	}
+}
