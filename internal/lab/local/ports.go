@@ -9,10 +9,10 @@ import (
 )
 
 // Ports come from below the ephemeral range, or an outgoing connection could
-// take a node's port while the node is down.
+// take a node's port while the node is down. On some systems it begins at 16384.
 const (
-	lowestPort  = 15000
-	highestPort = 32000
+	lowestPort  = 9000
+	highestPort = 16384
 )
 
 // Ports is a run of loopback TCP ports that Reserve gives to nobody else, in
