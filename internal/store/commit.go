@@ -35,6 +35,9 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	for _, u := range updates {
+		u.Group.remember(u.Batch.Writes)
+	}
+	for _, u := range updates {
 		u.Group.publish()
 	}
 	return nil

@@ -37,7 +37,7 @@ type fuse struct {
 const roomPollInterval = 100 * time.Millisecond
 
 func newFuse(dir *directory, path string) *fuse {
-	return &fuse{FS: dir.fs, dir: dir, path: path, blown: make(chan error, 1)}
+	return &fuse{FS: zeroedLogs{dir.fs}, dir: dir, path: path, blown: make(chan error, 1)}
 }
 
 func (f *fuse) err() error {
@@ -115,6 +115,11 @@ func (f *fuse) open(name string, open func() (vfs.File, error)) (vfs.File, error
 }
 
 func (f *fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names a new manifest in a marker file and syncs the directory only
+	// after both. A power loss could keep the marker alone, which reads as damage.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		f.do(func() error { return syncDir(f.FS, f.path) })
+	}
 	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/replica"
 	"github.com/verdict-project/verdict/internal/wire"
 )
@@ -23,9 +22,10 @@ type Group struct {
 	// staged runs ahead of synced during a commit. Guarded by store.writing.
 	staged groupState
 
-	mu     sync.Mutex
-	synced groupState
-	recent []point // where the last commits ended, oldest first
+	mu      sync.Mutex
+	synced  groupState
+	recent  []point // where the last commits ended, oldest first
+	written writeCache
 }
 
 var _ replica.Disk = (*Group)(nil)
@@ -118,6 +118,16 @@ func (s *groupState) decodeHeader(b []byte) (err error) {
 	return err
 }
 
+// remember caches writes that are synced. All of a commit's must be cached
+// before it is published, or a page could name it and hold an older record.
+func (g *Group) remember(writes []replica.Write) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for i := range writes {
+		g.written.put(&writes[i])
+	}
+}
+
 // publish shows what was staged, once it is synced.
 func (g *Group) publish() {
 	g.mu.Lock()
@@ -150,27 +160,3 @@ func (g *Group) Count() uint64 { return g.state().head.count }
 
 // Digest identifies the records held as of the last commit.
 func (g *Group) Digest() replica.Digest { return g.state().head.digest }
-
-// Record returns the slot's record, or the zero Record if there is none.
-func (g *Group) Record(slot string) (record paxos.Record, err error) {
-	err = g.store.use(func() (err error) {
-		record, err = g.lookUp(slot)
-		return err
-	})
-	return record, err
-}
-
-func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
-	key := recordKey(make([]byte, 0, groupKeyLen+len(slot)), g.id, slot)
-	err = g.store.get(key, func(value []byte) (err error) {
-		record, err = decodeRecord(value)
-		return err
-	})
-	return record, err
-}
-
-func decodeRecord(b []byte) (paxos.Record, error) {
-	r := wire.NewReader(b)
-	record := paxos.ReadRecord(&r)
-	return record, r.Finish()
-}

@@ -56,6 +56,18 @@ func TestDigestDependsOnTheRecordsAndNotOnHowTheyCame(t *testing.T) {
 	}
 }
 
+func TestALookUpSeesTheLastWriteWhateverItsSize(t *testing.T) {
+	n := newNode(t)
+	for round, size := range []int{0, 64 << 10, 10} {
+		ballot := paxos.Ballot{Round: uint64(round + 1)}
+		vote, _ := paxos.Record{}.Accept(ballot, paxos.Proposal{Value: strings.Repeat("v", size)})
+		n.merge(0, replica.Entry{Slot: "slot", Record: vote})
+		if got := n.record(0, "slot"); got != vote {
+			t.Errorf("after the vote in %v, read the vote in %v", ballot, got.Voted)
+		}
+	}
+}
+
 func TestADirectoryThatIsNotOursIsRefusedAndLeftAlone(t *testing.T) {
 	for want, change := range map[string]func(*node){
 		`belongs to node "a"`:   func(n *node) { n.opts.Node, n.opts.NodeName = 2, "b" },
