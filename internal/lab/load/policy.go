@@ -26,7 +26,7 @@ type Policy struct {
 
 // The defaults of a Policy.
 const (
-	DefaultPatience = 250 * time.Millisecond
+	DefaultPatience = time.Second
 	DefaultTimeout  = 5 * time.Second
 )
 
