@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ const (
 	clientPatience = 90 * time.Second
 	// loadPatience is less, so that an outage does not pile up all of the load.
 	loadPatience = 10 * time.Second
+	// loadConnections is the most that the load opens to one node. In an outage
+	// every request holds one until it is refused, and files would run out.
+	loadConnections = 1500
 )
 
 // clients are the ways of asking the cluster, and the record of what it said.
@@ -60,10 +64,14 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	cfg := load.Config{
 		Workload: &w, Prefix: prefix,
 		Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2},
-		Record: func(a load.Attempt) { c.record(a.Target, a) },
+		Record: func(a load.Attempt) {
+			if a.Answer.Err != errNotSent {
+				c.record(a.Target, a)
+			}
+		},
 	}
 	for _, node := range c.nodes {
-		cfg.Targets = append(cfg.Targets, node)
+		cfg.Targets = append(cfg.Targets, rationed{node, make(chan struct{}, loadConnections)})
 	}
 	if throughGoClient {
 		cfg.Targets, cfg.Policy.Attempts = []load.Target{load.Client(c.goClient)}, 1
@@ -73,19 +81,37 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	return err
 }
 
+// rationed is a Target that sends nothing while too much is in flight.
+type rationed struct {
+	load.Target
+	inFlight chan struct{}
+}
+
+var errNotSent = errors.New("not sent: too many requests are in flight")
+
+func (t rationed) Ask(ctx context.Context, r *workload.Request) load.Answer {
+	select {
+	case t.inFlight <- struct{}{}:
+		defer func() { <-t.inFlight }()
+		return t.Target.Ask(ctx, r)
+	default:
+		return load.Answer{Outcome: load.Silent, Err: errNotSent}
+	}
+}
+
 // ask makes one request, and records it.
-func (c *clients) ask(node int, r workload.Request) load.Answer {
-	a := c.attempt(node, r)
+func (c *clients) ask(ctx context.Context, node int, r workload.Request) load.Answer {
+	a := c.attempt(ctx, node, r)
 	c.record(node, a)
 	return a.Answer
 }
 
-func (c *clients) attempt(node int, r workload.Request) load.Attempt {
+func (c *clients) attempt(ctx context.Context, node int, r workload.Request) load.Attempt {
 	target, patience := load.Client(c.goClient), clientPatience
 	if node != history.AnyNode {
 		target, patience = c.nodes[node], httpPatience+r.Wait
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	a := load.Attempt{Request: &r, Sent: time.Now()}
 	a.Answer = target.Ask(ctx, &r)

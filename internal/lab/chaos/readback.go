@@ -25,7 +25,7 @@ func (r *run) readBack(ctx context.Context, confirmed []string, nodes []int) {
 	}
 	all.Wait()
 	proposals := r.witnesses.proposals
-	inParallel(ctx, len(proposals), func(i int) { r.ask(nodes[i%len(nodes)], proposals[i]) })
+	inParallel(ctx, len(proposals), func(i int) { r.ask(ctx, nodes[i%len(nodes)], proposals[i]) })
 }
 
 func (r *run) readBackFrom(ctx context.Context, node int, slots []string) {
@@ -51,7 +51,7 @@ func (r *run) readBackFrom(ctx context.Context, node int, slots []string) {
 // insist asks until there is an answer, since this is no test of speed.
 func (c *clients) insist(ctx context.Context, node int, r workload.Request) load.Attempt {
 	for began := time.Now(); ; sleep(ctx, 100*time.Millisecond) {
-		a := c.attempt(node, r)
+		a := c.attempt(ctx, node, r)
 		if a.Answer.Err == nil || ctx.Err() != nil || time.Since(began) > fault.RecoveryTime {
 			return a
 		}

@@ -37,8 +37,8 @@ func (w *witnesses) testify(ctx context.Context) {
 		for node := history.AnyNode; node < len(w.nodes); node++ {
 			count++
 			proposal := w.newProposal(count)
-			out.Go(func() { w.propose(node, proposal) })
-			out.Go(func() { w.revisit(node) })
+			out.Go(func() { w.propose(ctx, node, proposal) })
+			out.Go(func() { w.revisit(ctx, node) })
 		}
 	})
 }
@@ -61,7 +61,7 @@ func (w *witnesses) newProposal(count int) workload.Request {
 }
 
 // propose races a reader, and then straight away asks others what became of it.
-func (w *witnesses) propose(node int, p workload.Request) {
+func (w *witnesses) propose(ctx context.Context, node int, p workload.Request) {
 	w.mu.Lock()
 	w.proposals = append(w.proposals, p)
 	w.mu.Unlock()
@@ -71,19 +71,19 @@ func (w *witnesses) propose(node int, p workload.Request) {
 	reader.Go(func() {
 		waiting := read(p.Slot)
 		waiting.Wait = time.Duration(rand.IntN(2)) * 200 * time.Millisecond
-		w.ask(rand.IntN(len(w.nodes)), waiting)
+		w.ask(ctx, rand.IntN(len(w.nodes)), waiting)
 	})
-	answer := w.ask(node, p)
-	w.ask(w.anyone(), read(p.Slot))
+	answer := w.ask(ctx, node, p)
+	w.ask(ctx, w.anyone(), read(p.Slot))
 	// Half of the proposals that got no answer are left open.
 	if answer.Outcome == load.Won || rand.IntN(2) == 0 {
-		w.ask(w.anyone(), p)
+		w.ask(ctx, w.anyone(), p)
 	}
 }
 
 // revisit questions an earlier proposal: mostly one of the last few seconds,
 // which is what a disk would have forgotten.
-func (w *witnesses) revisit(node int) {
+func (w *witnesses) revisit(ctx context.Context, node int) {
 	const recent = 300
 	w.mu.Lock()
 	among := w.proposals
@@ -105,7 +105,7 @@ func (w *witnesses) revisit(node int) {
 	case 3, 4:
 		p.Key, p.Value = rival, []byte(rival)
 	}
-	w.ask(node, p)
+	w.ask(ctx, node, p)
 }
 
 // anyone picks a node, or the Go client.

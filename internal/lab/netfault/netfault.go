@@ -62,10 +62,11 @@ func (n *Network) Attach(node int, public, private string) error {
 	}
 	context.AfterFunc(n.ctx, func() { listener.Close() })
 	n.running.Go(func() {
-		for {
+		for n.ctx.Err() == nil {
 			conn, err := listener.Accept()
 			if err != nil {
-				return
+				sleep(n.ctx, 10*time.Millisecond) // closed, or out of files for the moment
+				continue
 			}
 			n.running.Go(func() { n.connect(conn, node, private) })
 		}
