@@ -63,6 +63,36 @@ paths:
         "429": {$ref: "#/components/responses/Overloaded"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
+  /v1/batch:
+    post:
+      operationId: batch
+      summary: Make up to 1,000 proposals and reads at once
+      description: |
+        Much cheaper than one request each, but no transaction: each call is answered as if it had come alone,
+        and they run in no order. After a broken connection any proposal may still win, so give each a key.
+      requestBody:
+        required: true
+        description: At most 4 MiB.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BatchCall"}}
+            example: {calls: [{propose: {slot: batch/42/owner, value: YWxpY2U=, key: azE=}}, {read: {slot: batch/41/owner}}]}
+      responses:
+        "200":
+          description: One result for each call, in the same order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
+        "400": {$ref: "#/components/responses/Invalid"}
+
   /readyz:
     get:
       operationId: ready
@@ -177,6 +207,39 @@ components:
 
   schemas:
     Value: {type: string, format: binary, maxLength: 65536}
+    BatchCall:
+      type: object
+      description: Exactly one of the two.
+      properties:
+        propose:
+          type: object
+          required: [slot]
+          properties:
+            slot: {type: string}
+            value: {type: string, format: byte}
+            key: {type: string, format: byte, description: "As Idempotency-Key, but in base64."}
+        read:
+          type: object
+          required: [slot]
+          properties:
+            slot: {type: string}
+    BatchResult:
+      type: object
+      description: Exactly one of the three. After a problem of status 429 or 503, a proposal may still win.
+      properties:
+        propose:
+          type: object
+          required: [value, won]
+          properties:
+            value: {type: string, format: byte, description: The decided value.}
+            won: {type: boolean}
+        read:
+          type: object
+          required: [value, decided]
+          properties:
+            value: {type: string, format: byte}
+            decided: {type: boolean}
+        problem: {$ref: "#/components/schemas/Problem"}
     Problem:
       type: object
       description: RFC 9457.

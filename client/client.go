@@ -6,30 +6,39 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 )
+
+const defaultMaxConnections = 256
 
 // Client is a connection to one cluster. It is safe for concurrent use, and a
 // program needs only one.
 type Client struct {
-	pool   *pool
-	router *router
+	options
+	links *links
+	pace  pace
 
-	open       context.Context // ends with Close
-	close      context.CancelFunc
-	background sync.WaitGroup
+	open  context.Context // ends with Close
+	close context.CancelFunc
 }
 
 // Option configures a Client.
 type Option func(*options)
 
 type options struct {
-	tls *tls.Config
+	tls            *tls.Config
+	maxConnections int
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
 func WithTLS(config *tls.Config) Option {
 	return func(o *options) { o.tls = config }
+}
+
+// WithMaxConnections sets how many nodes the client stays connected to, besides
+// two endpoints; by default 256. A call for which it has no connection takes one
+// hop more, so a busy client of a larger cluster does well to allow one a node.
+func WithMaxConnections(n int) Option {
+	return func(o *options) { o.maxConnections = max(n, 0) }
 }
 
 // New returns a client of the cluster behind the endpoints, each of which is the
@@ -44,20 +53,18 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, because(ErrInvalid, fmt.Errorf("bad endpoint %q; write HOST:PORT", endpoint))
 		}
 	}
-	var o options
+	c := &Client{options: options{maxConnections: defaultMaxConnections}}
 	for _, opt := range opts {
-		opt(&o)
+		opt(&c.options)
 	}
-	c := &Client{pool: newPool(o), router: newRouter(endpoints)}
+	c.links = newLinks(c, endpoints)
 	c.open, c.close = context.WithCancel(context.Background())
-	c.background.Go(c.keepMap)
 	return c, nil
 }
 
 // Close ends the calls in progress and closes the connections.
 func (c *Client) Close() error {
 	c.close()
-	c.pool.close()
-	c.background.Wait()
+	c.links.wait()
 	return nil
 }

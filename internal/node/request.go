@@ -76,6 +76,12 @@ var stopping = Result{Outcome: Unavailable, Reason: "the node is stopping; ask a
 // Submit is Do without a goroutine. It calls done once, perhaps before it
 // returns. done runs on a goroutine that others wait for, and must not block.
 func (n *Node) Submit(req Request, done func(Result)) {
+	t := n.begin()
+	n.submit(t, req, done)
+	t.end()
+}
+
+func (n *Node) submit(t *turn, req Request, done func(Result)) {
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
@@ -89,9 +95,7 @@ func (n *Node) Submit(req Request, done func(Result)) {
 		req.Proposal.Key = randomKey()
 	}
 	c := &call{node: n, req: req, done: done, route: n.Map().Locate(req.Slot), began: time.Now()}
-	t := n.begin()
 	c.start(t)
-	t.end()
 }
 
 // randomKey draws on a generator that the runtime seeds from the system.

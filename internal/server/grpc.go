@@ -12,11 +12,13 @@ import (
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/paxos"
+	"github.com/verdict-project/verdict/internal/stream"
 )
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	rpc := grpc.NewServer(
 		grpc.ConnectionTimeout(stopGrace), // stopping waits for handshakes
+		grpc.StaticStreamWindowSize(stream.Window), grpc.StaticConnWindowSize(stream.Window),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 		// By default gRPC hangs up on a client that pings more than every five minutes.
@@ -35,30 +37,52 @@ type service struct {
 }
 
 func (s *service) Propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
-	proposal := paxos.Proposal{Key: string(in.GetKey()), Value: string(in.GetValue())}
-	result, p := s.askRouted(ctx, in.GetRoute(), node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
-	if p != nil {
-		return nil, p.grpc()
-	}
-	return &verdictv1.ProposeResponse{Value: []byte(result.Value), Won: result.Outcome == node.Won}, nil
+	req, p := s.proposeRequest(in)
+	return unary(ctx, s.Server, req, p, proposeResponse)
 }
 
 func (s *service) Read(ctx context.Context, in *verdictv1.ReadRequest) (*verdictv1.ReadResponse, error) {
-	result, p := s.askRouted(ctx, in.GetRoute(), node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
-	if p != nil {
-		return nil, p.grpc()
-	}
-	return &verdictv1.ReadResponse{Value: []byte(result.Value), Decided: result.Outcome == node.Decided}, nil
+	req, p := s.readRequest(in)
+	return unary(ctx, s.Server, req, p, readResponse)
 }
 
 func (s *service) GetCluster(context.Context, *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
 	return &verdictv1.GetClusterResponse{ClusterFile: s.node.Map().Marshal()}, nil
 }
 
-func (s *service) askRouted(ctx context.Context, route *verdictv1.Route, req node.Request) (node.Result, *problem) {
-	if meant, own := route.GetClusterId(), s.node.Map().Cluster.String(); meant != "" && meant != own {
-		return node.Result{}, s.reject(req, misdirected.because("this node belongs to cluster %s, not %s; check the endpoints", own, meant))
+// unary answers one request, unless p has already refused it.
+func unary[T any](ctx context.Context, s *Server, req node.Request, p *problem, respond func(node.Result) *T) (*T, error) {
+	if p != nil {
+		return nil, s.reject(req, p).grpc()
+	}
+	result, p := s.ask(ctx, req)
+	if p != nil {
+		return nil, p.grpc()
+	}
+	return respond(result), nil
+}
+
+func (s *Server) proposeRequest(in *verdictv1.ProposeRequest) (node.Request, *problem) {
+	proposal := paxos.Proposal{Key: string(in.GetKey()), Value: string(in.GetValue())}
+	return s.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
+}
+
+func (s *Server) readRequest(in *verdictv1.ReadRequest) (node.Request, *problem) {
+	return s.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
+}
+
+func (s *Server) routed(route *verdictv1.Route, req node.Request) (node.Request, *problem) {
+	if meant, own := route.GetClusterId(), s.node.Map().Cluster; meant != "" && meant != own.String() {
+		return req, misdirected.because("this node belongs to cluster %s, not %s; check the endpoints", own, meant)
 	}
 	req.Direct = route.GetDirect()
-	return s.ask(ctx, req)
+	return req, nil
+}
+
+func proposeResponse(result node.Result) *verdictv1.ProposeResponse {
+	return &verdictv1.ProposeResponse{Value: []byte(result.Value), Won: result.Outcome == node.Won}
+}
+
+func readResponse(result node.Result) *verdictv1.ReadResponse {
+	return &verdictv1.ReadResponse{Value: []byte(result.Value), Decided: result.Outcome == node.Decided}
 }

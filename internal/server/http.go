@@ -24,7 +24,9 @@ func (s *Server) routes() map[string]http.HandlerFunc {
 		"GET /v1/cluster": s.serveCluster,
 		"GET /v1/status":  s.serveStatus,
 
-		"POST /v1/members":                  s.serveMembers,
+		"POST /v1/members": s.serveMembers,
+
+		"POST /v1/batch":                    s.serveBatch,
 		"POST /v1/nodes/{node}/vouch":       s.overrule(s.node.Vouch),
 		"POST /v1/nodes/{node}/accept-loss": s.overrule(s.node.AcceptLoss),
 	}

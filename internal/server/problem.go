@@ -36,6 +36,8 @@ var (
 	wrongMethod   = problemType{"wrong-method", "Wrong method", http.StatusMethodNotAllowed, codes.Unimplemented}
 )
 
+func (t problemType) uri() string { return "urn:verdict:problem:" + t.name }
+
 // problem is an error to tell a client. Its detail says what to do next, and
 // never holds a value or a key.
 type problem struct {
@@ -57,7 +59,7 @@ func (p *problem) render(header http.Header) []byte {
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Detail string `json:"detail"`
-	}{"urn:verdict:problem:" + p.name, p.title, p.status, p.detail})
+	}{p.uri(), p.title, p.status, p.detail})
 	body = append(body, '\n')
 
 	header.Set("Content-Type", "application/problem+json")

@@ -11,7 +11,7 @@ import (
 // maxWait is the longest that one read may wait for a decision.
 const maxWait = 24 * time.Hour
 
-// ask is the one way from either protocol to the node. It returns a problem
+// ask takes one request to the node, and waits for its end. It returns a problem
 // unless the outcome is Won, Lost, Decided or Undecided.
 func (s *Server) ask(ctx context.Context, req node.Request) (node.Result, *problem) {
 	if p := check(req); p != nil {
@@ -28,7 +28,21 @@ func (s *Server) ask(ctx context.Context, req node.Request) (node.Result, *probl
 		ctx = context.WithoutCancel(ctx)
 	}
 	began := time.Now()
-	result := s.node.Do(ctx, req)
+	return s.conclude(req, began, s.node.Do(ctx, req))
+}
+
+// submit is ask for one of many requests, and does not wait. It calls done once,
+// which must not block.
+func (s *Server) submit(burst node.Burst, req node.Request, done func(node.Result, *problem)) {
+	if p := check(req); p != nil {
+		done(node.Result{}, s.reject(req, p))
+		return
+	}
+	began := time.Now()
+	burst.Submit(req, func(result node.Result) { done(s.conclude(req, began, result)) })
+}
+
+func (s *Server) conclude(req node.Request, began time.Time, result node.Result) (node.Result, *problem) {
 	s.metrics.of(req).observe(result.Outcome, time.Since(began))
 	return result, s.refusal(req, result)
 }

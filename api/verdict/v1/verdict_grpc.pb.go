@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	VerdictService_Propose_FullMethodName    = "/verdict.v1.VerdictService/Propose"
 	VerdictService_Read_FullMethodName       = "/verdict.v1.VerdictService/Read"
+	VerdictService_Batch_FullMethodName      = "/verdict.v1.VerdictService/Batch"
+	VerdictService_Stream_FullMethodName     = "/verdict.v1.VerdictService/Stream"
 	VerdictService_GetCluster_FullMethodName = "/verdict.v1.VerdictService/GetCluster"
 )
 
@@ -45,6 +47,12 @@ type VerdictServiceClient interface {
 	Propose(ctx context.Context, in *ProposeRequest, opts ...grpc.CallOption) (*ProposeResponse, error)
 	// Read returns a slot's decision, or says that it has none yet.
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadResponse, error)
+	// Batch makes up to 1,000 calls at once, which is much cheaper than one by one.
+	// It is no transaction: each call is answered as if it had come alone, and they
+	// run in no order. The response may hold 64 KiB for each call.
+	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
+	// Stream carries the Go client's calls, in batches, answered in any order.
+	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error)
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
@@ -78,6 +86,29 @@ func (c *verdictServiceClient) Read(ctx context.Context, in *ReadRequest, opts .
 	return out, nil
 }
 
+func (c *verdictServiceClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BatchResponse)
+	err := c.cc.Invoke(ctx, VerdictService_Batch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *verdictServiceClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &VerdictService_ServiceDesc.Streams[0], VerdictService_Stream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[StreamRequest, StreamResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type VerdictService_StreamClient = grpc.BidiStreamingClient[StreamRequest, StreamResponse]
+
 func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetClusterResponse)
@@ -109,6 +140,12 @@ type VerdictServiceServer interface {
 	Propose(context.Context, *ProposeRequest) (*ProposeResponse, error)
 	// Read returns a slot's decision, or says that it has none yet.
 	Read(context.Context, *ReadRequest) (*ReadResponse, error)
+	// Batch makes up to 1,000 calls at once, which is much cheaper than one by one.
+	// It is no transaction: each call is answered as if it had come alone, and they
+	// run in no order. The response may hold 64 KiB for each call.
+	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
+	// Stream carries the Go client's calls, in batches, answered in any order.
+	Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
@@ -127,6 +164,12 @@ func (UnimplementedVerdictServiceServer) Propose(context.Context, *ProposeReques
 }
 func (UnimplementedVerdictServiceServer) Read(context.Context, *ReadRequest) (*ReadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedVerdictServiceServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedVerdictServiceServer) Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error {
+	return status.Error(codes.Unimplemented, "method Stream not implemented")
 }
 func (UnimplementedVerdictServiceServer) GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCluster not implemented")
@@ -188,6 +231,31 @@ func _VerdictService_Read_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _VerdictService_Batch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(VerdictServiceServer).Batch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: VerdictService_Batch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(VerdictServiceServer).Batch(ctx, req.(*BatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _VerdictService_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(VerdictServiceServer).Stream(&grpc.GenericServerStream[StreamRequest, StreamResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type VerdictService_StreamServer = grpc.BidiStreamingServer[StreamRequest, StreamResponse]
+
 func _VerdictService_GetCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetClusterRequest)
 	if err := dec(in); err != nil {
@@ -222,10 +290,21 @@ var VerdictService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _VerdictService_Read_Handler,
 		},
 		{
+			MethodName: "Batch",
+			Handler:    _VerdictService_Batch_Handler,
+		},
+		{
 			MethodName: "GetCluster",
 			Handler:    _VerdictService_GetCluster_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Stream",
+			Handler:       _VerdictService_Stream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "verdict/v1/verdict.proto",
 }

@@ -7,14 +7,14 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/stream"
 	"github.com/verdict-project/verdict/internal/topology"
 )
 
 // DefaultTimeout limits a Propose or Read whose context has no deadline.
 const DefaultTimeout = 10 * time.Second
 
-// longPoll is how long Wait lets one node hold its request. It bounds the time
-// lost to a node that fails meanwhile without a sign.
+// longPoll is how long Wait lets one node hold its request before it asks again.
 const longPoll = 5 * time.Second
 
 // Decision is a slot's decision, as one of its proposers sees it.
@@ -25,14 +25,14 @@ type Decision struct {
 }
 
 // ProposeOption configures one proposal.
-type ProposeOption func(*request)
+type ProposeOption func(*stream.Call)
 
 // WithKey names the proposal, in up to 128 bytes. The winner's key and value win
 // again whenever they are proposed, so a worker that keeps its key across a
 // crash can learn that it had won. Rivals must not share a key. Without one, or
 // with an empty one, each call of Propose draws its own at random.
 func WithKey(key string) ProposeOption {
-	return func(r *request) { r.key = key }
+	return func(r *stream.Call) { r.Key = key }
 }
 
 // Propose offers a value of up to 64 KiB for a slot, and returns the slot's one
@@ -40,20 +40,23 @@ func WithKey(key string) ProposeOption {
 //
 // It fails with [ErrInvalid], [ErrUnavailable] or an [UnknownOutcomeError].
 func (c *Client) Propose(ctx context.Context, slot string, value []byte, opts ...ProposeOption) (Decision, error) {
-	r := request{slot: slot, value: value, propose: true}
+	r := stream.Call{Kind: stream.Propose, Slot: slot, Value: string(value)}
 	for _, opt := range opts {
 		opt(&r)
 	}
-	if r.key == "" {
-		r.key = rand.Text()
+	if r.Key == "" {
+		r.Key = rand.Text()
 	}
-	if err := r.check(); err != nil {
+	if err := check(r); err != nil {
 		return Decision{}, because(ErrInvalid, err)
 	}
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	a, err := c.ask(ctx, r)
-	return Decision{Value: a.value, Won: a.won}, err
+	reply, err := c.ask(ctx, r)
+	if err != nil {
+		return Decision{}, err
+	}
+	return Decision{Value: []byte(reply.Value), Won: reply.Outcome == stream.Won}, nil
 }
 
 // Read returns a slot's decided value.
@@ -82,15 +85,18 @@ func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
 }
 
 func (c *Client) read(ctx context.Context, slot string, wait time.Duration) ([]byte, error) {
-	r := request{slot: slot, wait: wait}
-	if err := r.check(); err != nil {
+	r := stream.Call{Kind: stream.Read, Slot: slot, Wait: wait}
+	if err := check(r); err != nil {
 		return nil, because(ErrInvalid, err)
 	}
-	a, err := c.ask(ctx, r)
-	if err == nil && !a.decided {
+	reply, err := c.ask(ctx, r)
+	switch {
+	case err != nil:
+		return nil, err
+	case reply.Outcome == stream.Undecided:
 		return nil, ErrUndecided
 	}
-	return a.value, err
+	return []byte(reply.Value), nil
 }
 
 func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
@@ -100,28 +106,12 @@ func withDefaultTimeout(ctx context.Context) (context.Context, context.CancelFun
 	return context.WithTimeout(ctx, DefaultTimeout)
 }
 
-// request is a proposal or a read.
-type request struct {
-	slot    string
-	propose bool
-	key     string
-	value   []byte
-	wait    time.Duration
-}
-
-// answer is what a node says of a slot.
-type answer struct {
-	value   []byte
-	decided bool
-	won     bool
-}
-
-func (r request) check() error {
+func check(r stream.Call) error {
 	switch {
-	case len(r.value) > topology.MaxValue:
-		return fmt.Errorf("the value has %d bytes; use at most %d, or propose a reference to it", len(r.value), topology.MaxValue)
-	case len(r.key) > topology.MaxKey:
-		return fmt.Errorf("the key has %d bytes; use at most %d", len(r.key), topology.MaxKey)
+	case len(r.Value) > topology.MaxValue:
+		return fmt.Errorf("the value has %d bytes; use at most %d, or propose a reference to it", len(r.Value), topology.MaxValue)
+	case len(r.Key) > topology.MaxKey:
+		return fmt.Errorf("the key has %d bytes; use at most %d", len(r.Key), topology.MaxKey)
 	}
-	return topology.CheckName(r.slot)
+	return topology.CheckName(r.Slot)
 }

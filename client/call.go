@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/stream"
+)
+
+const (
+	// maxInFlight attempts of one call are enough to get past two failed replicas.
+	maxInFlight = 3
+
+	// A call pauses when it has run out of nodes, or meets an overloaded one.
+	firstPause = 20 * time.Millisecond
+	maxPause   = 500 * time.Millisecond
+)
+
+// call is the course of one request over the nodes. It belongs to the caller's
+// goroutine, and links reach it only through events.
+type call struct {
+	client  *Client
+	request stream.Call
+	// events has room for all that the attempts in flight can send, which is
+	// two each, so a link never waits for a caller.
+	events chan event
+
+	attempts []*attempt // of this pass over the nodes, and older ones still in flight
+	inFlight int
+	wanted   bool // another attempt is called for
+	shed     bool // but not before the pause ends, for a node is overloaded
+
+	pause    time.Duration
+	pauseEnd <-chan time.Time // nil unless pausing
+
+	sent  bool  // some node may have received the request
+	cause error // the latest failure
+}
+
+// attempt is one sending of a request to one node.
+type attempt struct {
+	link   *link
+	events chan<- event
+	// hedged says whether the link is to report the attempt when it is late.
+	hedged bool
+
+	// The link sets these as it sends.
+	id     uint64
+	sentAt time.Time
+
+	// The link sets one of these before it sends the last event.
+	reply stream.Reply
+	err   error
+
+	ended bool // the call has seen the last event
+}
+
+// event says that an attempt has ended, or else that it is late.
+type event struct {
+	*attempt
+	late bool
+}
+
+// ask sends the request to one node after another, until one answers or ctx
+// ends. The reply's outcome is Won, Decided or Undecided.
+func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, error) {
+	call := call{client: c, request: request, events: make(chan event, 2*maxInFlight), wanted: true, pause: firstPause}
+	defer call.withdraw()
+	for {
+		dialled := c.links.nextDial()
+		if c.open.Err() != nil {
+			return stream.Reply{}, call.giveUp(ErrClosed)
+		}
+		if err := ctx.Err(); err != nil {
+			return stream.Reply{}, call.giveUp(err)
+		}
+		if !call.advance() {
+			call.startPause()
+		} else {
+			dialled = nil
+		}
+		select {
+		case e := <-call.events:
+			if call.handle(e) {
+				return call.finish(e.attempt)
+			}
+		case <-call.pauseEnd:
+			call.endPause()
+		case <-dialled:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// advance makes another attempt if one is due. It returns false if the call has
+// to wait before it can.
+func (call *call) advance() bool {
+	if !call.wanted || call.inFlight == maxInFlight {
+		return true
+	}
+	if call.shed {
+		return false
+	}
+	for {
+		l, direct := call.choose()
+		if l == nil {
+			return false
+		}
+		a := &attempt{link: l, events: call.events, hedged: call.request.Wait == 0}
+		call.request.Direct = direct
+		if l.send(a, call.request) {
+			call.attempts = append(call.attempts, a)
+			call.inFlight++
+			call.sent, call.wanted, call.pauseEnd = true, false, nil
+			return true
+		}
+	}
+}
+
+// choose returns the first link in the slot's order that is open, untried and
+// not suspect; failing that a suspect; failing that nil. All clients rank a
+// slot's replicas alike, so rivals meet at one replica, which merges them.
+//
+// No call waits for a connection while another will do. It makes a detour by the
+// next node, and lets that one forward it unless a node passed over is sick.
+func (call *call) choose() (_ *link, direct bool) {
+	var lastResort *link
+	var dialling, detour, sick bool
+	for l, isEndpoint := range call.client.links.candidates(call.request.Slot) {
+		if slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.link == l }) {
+			sick = true
+			continue
+		}
+		open, suspect, fault := l.status()
+		switch {
+		case open && !suspect:
+			return l, sick || !detour && !isEndpoint
+		case open:
+			l.probeIfDue(call.request.Slot)
+			if lastResort == nil {
+				lastResort = l
+			}
+		case !dialling:
+			dialling = l.dial(isEndpoint)
+		}
+		detour, sick = true, sick || suspect
+		if !call.sent && fault != nil {
+			call.cause = fault
+		}
+	}
+	return lastResort, true
+}
+
+// handle reports whether the event answers the call.
+func (call *call) handle(e event) bool {
+	if e.late {
+		call.wanted = true
+		return false
+	}
+	e.ended = true
+	call.inFlight--
+	if e.err == nil {
+		return true
+	}
+	call.cause = fmt.Errorf("%s: %w", e.link.address, e.err)
+	// The other replicas do much the same work, so rushing to them would not help.
+	call.shed = call.shed || errors.Is(e.err, ErrOverloaded)
+	call.wanted = call.wanted || call.inFlight == 0 || e.attempt == call.attempts[len(call.attempts)-1]
+	return false
+}
+
+// startPause draws the pause at random, so that callers who failed together do
+// not return together.
+func (call *call) startPause() {
+	if call.pauseEnd == nil {
+		call.pauseEnd = time.After(call.pause/2 + rand.N(call.pause/2))
+	}
+}
+
+func (call *call) endPause() {
+	if !call.shed { // the call had run out of nodes, so a new pass begins
+		call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool { return a.ended })
+	}
+	call.shed, call.pauseEnd, call.pause = false, nil, min(2*call.pause, maxPause)
+}
+
+// finish returns the answer that an attempt brought, and learns from the race.
+//
+// Being late is no proof of sickness: the whole cluster may be slow. But a node
+// is sick if it refused what another could do, or if another did it in less than
+// half the time that the first has had.
+func (call *call) finish(winner *attempt) (stream.Reply, error) {
+	if winner.reply.Outcome == stream.Invalid {
+		return stream.Reply{}, because(ErrInvalid, errors.New(winner.reply.Value))
+	}
+	if !winner.hedged {
+		return winner.reply, nil // its time says nothing about the nodes
+	}
+	took := time.Since(winner.sentAt)
+	call.client.pace.observe(winner.reply.Outcome, took)
+	for _, a := range call.attempts[:slices.Index(call.attempts, winner)] {
+		refused := a.ended && errors.Is(a.err, errRefused)
+		overtaken := !a.ended && winner.sentAt.Sub(a.sentAt) > took
+		if refused || overtaken {
+			a.link.convict()
+		}
+	}
+	return winner.reply, nil
+}
+
+// withdraw tells the links that nobody waits for the attempts still in flight.
+func (call *call) withdraw() {
+	for _, a := range call.attempts {
+		if !a.ended {
+			a.link.forget(a)
+		}
+	}
+}
+
+// giveUp returns the error of a call that was ended, for the given reason,
+// before it had an answer.
+func (call *call) giveUp(reason error) error {
+	if call.cause != nil {
+		reason = fmt.Errorf("%w, after %w", reason, call.cause)
+	}
+	if call.request.Kind == stream.Propose && call.sent {
+		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}
+	}
+	return because(ErrUnavailable, reason)
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/stream"
+)
+
+// The gap between the probes of a suspect starts at a few hedge delays, so that
+// a hiccup is soon forgiven, and doubles while it stays sick or relapses.
+const (
+	firstProbeDelays = 4
+	maxProbeGap      = time.Second
+)
+
+var errOutpaced = errors.New("other replicas answer sooner")
+
+// health is what the client thinks of a node. Calls pass over a suspect, and
+// only a probe clears it, so no caller pays for finding out.
+type health struct {
+	suspect   bool
+	clearedAt time.Time
+
+	probing  bool
+	probeGap time.Duration
+	probeAt  time.Time
+}
+
+// convict makes the node a suspect, on the evidence of one call.
+func (l *link) convict() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.health.suspect {
+		l.suspect(errOutpaced)
+	}
+}
+
+// suspect makes calls pass the node over, those in flight included.
+func (l *link) suspect(cause error) {
+	h := &l.health
+	if !h.suspect && time.Since(h.clearedAt) > 2*h.probeGap {
+		h.probeGap = 0
+	}
+	h.suspect = true
+	l.deferProbe()
+	l.abandon(cause)
+}
+
+func (l *link) deferProbe() {
+	h := &l.health
+	h.probeGap = min(max(2*h.probeGap, firstProbeDelays*l.client.pace.hedgeDelay()), maxProbeGap)
+	h.probeAt = time.Now().Add(h.probeGap)
+}
+
+// probeIfDue is called by each call that passes over the suspect, so an idle
+// client probes nothing.
+func (l *link) probeIfDue(slot string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Now().After(l.health.probeAt) {
+		l.probe(slot)
+	}
+}
+
+// probe has the node itself read an undecided slot of the given slot's group. A
+// ping would be answered by a node that is cut off from its peers; this takes a
+// majority, and writes nothing.
+func (l *link) probe(slot string) {
+	if l.health.probing {
+		return
+	}
+	l.health.probing = true
+	go func() {
+		request := stream.Call{Kind: stream.Read, Direct: true, Slot: l.client.links.unusedSlot(l, slot)}
+		began := time.Now()
+		_, err := l.exchange(request)
+		l.judge(time.Since(began), err)
+	}()
+}
+
+// judge takes the result of a probe.
+func (l *link) judge(took time.Duration, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	h := &l.health
+	h.probing = false
+	switch {
+	case !h.suspect && errors.Is(err, errRefused):
+		l.suspect(err)
+	case !h.suspect:
+	case err == nil && took < l.client.pace.hedgeDelay():
+		h.suspect, h.clearedAt = false, time.Now()
+	default:
+		l.deferProbe()
+	}
+}

@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/stream"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// redialGap is the mean time from a failed dial to the next.
+	redialGap = 200 * time.Millisecond
+)
+
+// errRefused is a node's word that it cannot reach a majority.
+var errRefused = errors.New("refused")
+
+// link is the client's tie to one address: a stream while one is open, the
+// attempts in flight on it, and an opinion of the node's health.
+type link struct {
+	client  *Client
+	address string
+
+	mu       sync.Mutex
+	conn     *stream.ClientEnd // nil unless open
+	dialling bool
+	redialAt time.Time
+	fault    error // why the link is not open, if it has failed
+
+	pending map[uint64]*attempt
+	lastID  uint64
+
+	watch  watch
+	health health
+}
+
+func (l *link) status() (open, suspect bool, fault error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.conn != nil, l.health.suspect, l.fault
+}
+
+// dial starts to open the link, and reports whether it did.
+func (l *link) dial(isEndpoint bool) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn != nil || l.dialling || time.Now().Before(l.redialAt) {
+		return false
+	}
+	l.dialling = l.client.links.start(isEndpoint, l.run)
+	return l.dialling
+}
+
+// run is the life of one connection.
+func (l *link) run() {
+	conn, err := l.connect()
+	l.opened(conn, err)
+	l.client.links.announceDial()
+	if err != nil {
+		return
+	}
+	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
+	for {
+		replies, err := conn.Receive()
+		if err != nil {
+			l.hangUp(conn, err)
+			return
+		}
+		for _, reply := range replies {
+			l.deliver(reply)
+		}
+		l.client.links.refreshMap(l, replies[0].MapVersion)
+	}
+}
+
+func (l *link) connect() (*stream.ClientEnd, error) {
+	ctx, cancel := context.WithTimeout(l.client.open, dialTimeout)
+	defer cancel()
+	conn, cluster, err := stream.Dial(ctx, l.address, l.client.tls)
+	if err != nil {
+		return nil, err
+	}
+	if err := l.client.links.admit(cluster); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func (l *link) opened(conn *stream.ClientEnd, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.conn, l.dialling, l.fault = conn, false, nil
+	if err != nil {
+		l.failed(err)
+		return
+	}
+	l.pending = map[uint64]*attempt{}
+	l.startWatch()
+}
+
+// failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
+func (l *link) failed(cause error) {
+	l.fault = fmt.Errorf("%s: %v", l.address, cause)
+	l.redialAt = time.Now().Add(redialGap/2 + rand.N(redialGap))
+}
+
+// hangUp ends conn for the given cause, unless it has ended already.
+func (l *link) hangUp(conn *stream.ClientEnd, cause error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == conn {
+		l.close(cause)
+	}
+}
+
+// close ends the open connection: for a cause, or if that is nil for idleness.
+func (l *link) close(cause error) {
+	go l.conn.Close() // TLS may block as it says goodbye
+	l.conn = nil
+	l.watch.timer.Stop()
+	if cause != nil {
+		l.failed(cause)
+		l.suspect(cause)
+	}
+}
+
+// send starts an attempt, unless the link has closed.
+func (l *link) send(a *attempt, request stream.Call) bool {
+	a.sentAt = time.Now()
+	l.mu.Lock()
+	conn := l.conn
+	if conn != nil {
+		l.lastID++
+		a.id, request.ID = l.lastID, l.lastID
+		l.pending[a.id] = a
+		l.watchAttempt(a)
+	}
+	l.mu.Unlock()
+	if conn != nil {
+		conn.Send(request)
+	}
+	return conn != nil
+}
+
+// exchange makes one attempt on the client's own behalf, and waits for its end.
+func (l *link) exchange(request stream.Call) (stream.Reply, error) {
+	events := make(chan event, 1)
+	a := &attempt{events: events}
+	if !l.send(a, request) {
+		return stream.Reply{}, ErrUnavailable
+	}
+	<-events
+	return a.reply, a.err
+}
+
+func (l *link) deliver(reply stream.Reply) {
+	l.mu.Lock()
+	a := l.pending[reply.ID]
+	delete(l.pending, reply.ID)
+	l.watch.heard = true
+	l.mu.Unlock()
+	if a == nil {
+		return
+	}
+	switch reply.Outcome {
+	case stream.Unavailable:
+		a.err = because(errRefused, errors.New(reply.Value))
+	case stream.Overloaded:
+		a.err = ErrOverloaded
+	default:
+		a.reply = reply
+	}
+	a.events <- event{attempt: a}
+}
+
+// abandon fails every attempt in flight, so that their calls move on.
+func (l *link) abandon(cause error) {
+	for _, a := range l.pending {
+		a.err = cause
+		a.events <- event{attempt: a}
+	}
+	clear(l.pending)
+}
+
+func (l *link) forget(a *attempt) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.pending, a.id)
+}

@@ -1,0 +1,107 @@
+package client
+
+import (
+	"errors"
+	"time"
+)
+
+const (
+	// A node that owes a reply and has been quiet for quietLimit is probed. Nodes
+	// answer within two seconds, so at silenceLimit the connection is given up:
+	// after a long cut, TCP's own back-off would take minutes to mend it.
+	quietLimit   = time.Second
+	silenceLimit = quietLimit + 2*time.Second
+
+	idleLimit = time.Minute
+)
+
+var errSilent = errors.New("the node has fallen silent")
+
+// watch is a link's one timer, which notices late attempts, silence and idleness.
+//
+// It reports at most one attempt as late in each hedge delay. That one scouts:
+// if another replica overtakes it, the node is convicted and all its calls move
+// at once. If not, the others are as slow, and hedging more would only add load.
+type watch struct {
+	timer *time.Timer
+	due   time.Time
+
+	cursor uint64 // no attempt before this id is left to report
+
+	heard    bool      // a reply has come since the timer last fired
+	owedFrom time.Time // since when a reply is owed and none has come; zero if none is
+	usedAt   time.Time
+}
+
+func (l *link) startWatch() {
+	now := time.Now()
+	l.watch = watch{timer: time.AfterFunc(idleLimit, l.look), due: now.Add(idleLimit), cursor: l.lastID + 1, usedAt: now}
+}
+
+// watchAttempt makes sure that the timer fires in time for a new attempt.
+func (l *link) watchAttempt(a *attempt) {
+	w := &l.watch
+	w.usedAt = a.sentAt
+	if w.owedFrom.IsZero() {
+		w.owedFrom = a.sentAt
+	}
+	patience := quietLimit
+	if a.hedged {
+		patience = l.client.pace.hedgeDelay()
+	}
+	if due := a.sentAt.Add(patience); due.Before(w.due) {
+		w.due = due
+		w.timer.Reset(patience)
+	}
+}
+
+// look runs when the timer fires.
+func (l *link) look() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return
+	}
+	w, now := &l.watch, time.Now()
+	if w.heard {
+		w.heard, w.owedFrom = false, time.Time{}
+		if len(l.pending) > 0 {
+			w.owedFrom = now
+		}
+	}
+	next := idleLimit
+	switch quiet := now.Sub(w.owedFrom); {
+	case w.owedFrom.IsZero() && now.Sub(w.usedAt) >= idleLimit:
+		l.close(nil)
+		return
+	case w.owedFrom.IsZero():
+	case quiet >= silenceLimit:
+		l.close(errSilent)
+		return
+	case quiet >= quietLimit:
+		l.probe("")
+		fallthrough
+	default:
+		next = min(quietLimit, l.reportLate(now))
+	}
+	w.due = now.Add(next)
+	w.timer.Reset(next)
+}
+
+// reportLate reports the oldest attempt that is late, and returns when to look again.
+func (l *link) reportLate(now time.Time) time.Duration {
+	delay := l.client.pace.hedgeDelay()
+	for w := &l.watch; w.cursor <= l.lastID; w.cursor++ {
+		a := l.pending[w.cursor]
+		if a == nil || !a.hedged {
+			continue
+		}
+		if age := now.Sub(a.sentAt); age < delay {
+			return delay - age
+		}
+		a.events <- event{attempt: a, late: true}
+		w.cursor++
+		return delay
+	}
+	return quietLimit
+}
