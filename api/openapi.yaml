@@ -93,6 +93,19 @@ paths:
                   results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
         "400": {$ref: "#/components/responses/Invalid"}
 
+  /v1/stream:
+    get:
+      operationId: stream
+      summary: The Go client's connection
+      description: |
+        It switches protocols as a WebSocket does, so a proxy must pass on `Upgrade`.
+        The format is private to the Go client; other languages use `/v1/batch`.
+      parameters:
+        - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [verdict/1]}}
+      responses:
+        "101": {description: The stream follows.}
+        "400": {$ref: "#/components/responses/Invalid"}
+
   /readyz:
     get:
       operationId: ready

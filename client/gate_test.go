@@ -15,7 +15,7 @@ type gate struct {
 	changed  sync.Cond
 	backend  string
 	held     direction
-	conns    map[net.Conn]struct{} // from clients
+	conns    map[net.Conn]bool // from clients, and whether each is stranded
 	received []byte
 }
 
@@ -32,7 +32,7 @@ func newGate(address, backend string) (*gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &gate{listener: listener, backend: backend, conns: map[net.Conn]struct{}{}}
+	g := &gate{listener: listener, backend: backend, conns: map[net.Conn]bool{}}
 	g.changed.L = &g.mu
 	go func() {
 		for {
@@ -50,7 +50,7 @@ func (g *gate) serve(front net.Conn) {
 	defer g.change(func() { delete(g.conns, front) })
 	defer front.Close()
 	var backend string
-	g.change(func() { g.conns[front], backend = struct{}{}, g.backend })
+	g.change(func() { g.conns[front], backend = false, g.backend })
 	back, err := net.Dial("tcp", backend)
 	if err != nil {
 		return
@@ -65,6 +65,9 @@ func (g *gate) pass(from, to net.Conn, d direction) {
 	for {
 		n, err := from.Read(buffer)
 		g.change(func() {
+			if g.conns[from] || g.conns[to] {
+				n = 0
+			}
 			if d == toNode {
 				g.received = append(g.received, buffer[:n]...)
 			}
@@ -100,10 +103,26 @@ func (g *gate) cut() {
 	})
 }
 
+// strand leaves the open connections open, but passes nothing on them ever again.
+func (g *gate) strand() {
+	g.change(func() {
+		for conn := range g.conns {
+			g.conns[conn] = true
+		}
+	})
+}
+
+func (g *gate) connections() (n int) {
+	g.change(func() { n = len(g.conns) })
+	return n
+}
+
 // saw reports whether a client has sent the text.
-func (g *gate) saw(text string) (seen bool) {
-	g.change(func() { seen = bytes.Contains(g.received, []byte(text)) })
-	return seen
+func (g *gate) saw(text string) bool { return g.count(text) > 0 }
+
+func (g *gate) count(text string) (n int) {
+	g.change(func() { n = bytes.Count(g.received, []byte(text)) })
+	return n
 }
 
 func (g *gate) close() {

@@ -1,6 +1,10 @@
 package client_test
 
 import (
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/verdict-project/verdict/client"
@@ -37,5 +41,32 @@ func TestAnotherClusterAtAnAddressInTheMapIsNeverAsked(t *testing.T) {
 		mustWin(t, cl, slot)
 		_, err := stranger.Read(within(t, patience), slot)
 		expectError(t, err, client.ErrUndecided)
+	}
+}
+
+func TestEverySlotIsInReachOfFewConnections(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 7)
+	cl := connect(t, c.endpoints(), client.WithMaxConnections(1))
+	for range 100 {
+		mustWin(t, cl, freshSlot())
+	}
+	open := 0
+	for _, m := range c.nodes {
+		open += m.connections()
+	}
+	if open > 3 {
+		t.Errorf("the client holds %d connections, and may hold one and two endpoints", open)
+	}
+}
+
+func TestCallsPassThroughAProxyThatEndsTLS(t *testing.T) {
+	t.Parallel()
+	proxy := httptest.NewTLSServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoints[0]}))
+	t.Cleanup(proxy.Close)
+	trust := proxy.Client().Transport.(*http.Transport).TLSClientConfig
+	c := connect(t, []string{proxy.Listener.Addr().String()}, client.WithTLS(trust))
+	for range 10 {
+		mustWin(t, c, freshSlot())
 	}
 }

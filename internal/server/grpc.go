@@ -12,13 +12,11 @@ import (
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/stream"
 )
 
 func (s *Server) newGRPCServer() *grpc.Server {
 	rpc := grpc.NewServer(
 		grpc.ConnectionTimeout(stopGrace), // stopping waits for handshakes
-		grpc.StaticStreamWindowSize(stream.Window), grpc.StaticConnWindowSize(stream.Window),
 		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
 		// By default gRPC hangs up on a client that pings more than every five minutes.

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/verdict-project/verdict/internal/stream"
 )
 
 // maxHeaderBytes has room for the longest name with every byte escaped, and for
@@ -26,7 +28,9 @@ func (s *Server) routes() map[string]http.HandlerFunc {
 
 		"POST /v1/members": s.serveMembers,
 
-		"POST /v1/batch":                    s.serveBatch,
+		"POST /v1/batch":     s.serveBatch,
+		"GET " + stream.Path: s.serveStream,
+
 		"POST /v1/nodes/{node}/vouch":       s.overrule(s.node.Vouch),
 		"POST /v1/nodes/{node}/accept-loss": s.overrule(s.node.AcceptLoss),
 	}

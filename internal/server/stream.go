@@ -2,30 +2,27 @@ package server
 
 import (
 	"context"
+	"net/http"
 
-	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/stream"
 )
 
-// Stream serves a Go client until it hangs up or the server stops.
-func (s *service) Stream(rpc verdictv1.VerdictService_StreamServer) error {
-	conn, err := stream.Accept(rpc, s.node.Map().Cluster.String())
+// serveStream serves a Go client until it hangs up or the server stops. A stop
+// cuts it off at once: the client then takes its calls to other nodes, which is
+// quicker than any grace.
+func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
+	if !stream.Requested(r) {
+		badRequest.because("this is the Go client's stream, in the format %s; use a client of this release, or /v1/batch", stream.Protocol).ServeHTTP(w, r)
+		return
+	}
+	conn, err := stream.Accept(w, s.node.Map().Cluster.String())
 	if err != nil {
-		return err
+		return // the client has gone
 	}
 	defer conn.Close()
-	ctx, cancel := context.WithCancel(s.stopping)
-	go func() {
-		defer cancel()
-		s.serveStream(conn)
-	}()
-	<-ctx.Done()
-	return nil
-}
-
-func (s *Server) serveStream(conn *stream.NodeEnd) {
+	defer context.AfterFunc(s.stopping, conn.Close)()
 	for {
 		conn.AwaitRoom()
 		calls, err := conn.Receive()

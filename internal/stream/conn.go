@@ -1,41 +1,50 @@
 package stream
 
 import (
-	"context"
-	"crypto/tls"
+	"bufio"
+	"encoding/binary"
 	"errors"
+	"io"
+	"net"
 	"sync"
-	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/metadata"
-
-	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/wire"
 )
 
 const (
-	// Window is fixed, which spares the pings by which gRPC would size it.
-	Window = 4 << 20
+	headerBytes = 4
 
-	clusterHeader = "verdict-cluster"
-	maxBatch      = 48 // of the largest messages, these fit gRPC's 4 MiB
-	maxBacklog    = 4096
+	maxCallBytes  = 128 << 10 // room for the largest name, key and value
+	maxReplyBytes = 16 << 20  // room for the largest cluster file
+
+	// maxBurst bounds the work that one Receive brings.
+	maxBurst = 128
+
+	// maxBacklogBytes is how much may wait to be written before AwaitRoom blocks.
+	maxBacklogBytes = 1 << 20
+	// keptBytes is the largest buffer kept for the next write: a node may hold
+	// ten thousand streams.
+	keptBytes = 32 << 10
 )
+
+type message interface{ append([]byte) []byte }
 
 // Conn is one end of a stream, which sends Outs and receives Ins.
 //
-// It batches by itself and never waits for a batch to fill.
-type Conn[Out, In any] struct {
-	// Receive waits for a batch. Only one goroutine may call it.
-	Receive func() ([]In, error)
-	hangUp  func()
+// It batches by itself and never waits for a batch to fill: one write takes all
+// that has been sent since the last began, be that one message or a thousand.
+type Conn[Out, In message] struct {
+	socket   net.Conn
+	reader   *bufio.Reader
+	decode   func([]byte) (In, error)
+	maxBytes uint32 // of a frame received
+	received []In
 
-	mu              sync.Mutex
-	backlog         []Out
-	closed          bool
-	filled, drained sync.Cond
+	mu      sync.Mutex
+	backlog []byte
+	closed  bool
+	filled  sync.Cond // the backlog has something in it
+	drained sync.Cond // the writer has taken the backlog
 }
 
 // The two ends of a stream.
@@ -44,42 +53,54 @@ type (
 	NodeEnd   = Conn[Reply, Call]
 )
 
-func newConn[Out, In any](send func([]Out) error, receive func() ([]In, error), hangUp func()) *Conn[Out, In] {
-	c := &Conn[Out, In]{Receive: receive, hangUp: hangUp}
+func newConn[Out, In message](socket net.Conn, reader *bufio.Reader, decode func([]byte) (In, error), maxBytes uint32) *Conn[Out, In] {
+	c := &Conn[Out, In]{socket: socket, reader: reader, decode: decode, maxBytes: maxBytes}
 	c.filled.L, c.drained.L = &c.mu, &c.mu
-	go func() {
-		defer c.Close()
-		for batch := c.take(nil); batch != nil; batch = c.take(batch[:0]) {
-			for i := 0; i < len(batch); i += maxBatch {
-				if send(batch[i:min(i+maxBatch, len(batch))]) != nil {
-					return
-				}
-			}
-		}
-	}()
+	go c.write()
 	return c
 }
 
-// Send queues m and never blocks.
+// Send queues m and never blocks, so a frozen peer holds up no caller. If m
+// cannot be written, the stream closes and Receive fails.
 func (c *Conn[Out, In]) Send(m Out) {
 	c.mu.Lock()
 	if !c.closed {
-		c.backlog = append(c.backlog, m)
+		start := len(c.backlog)
+		c.backlog = m.append(append(c.backlog, make([]byte, headerBytes)...))
+		binary.BigEndian.PutUint32(c.backlog[start:], uint32(len(c.backlog)-start-headerBytes))
 	}
 	c.mu.Unlock()
 	c.filled.Signal()
 }
 
-// AwaitRoom blocks while much is waiting to be written.
+// AwaitRoom blocks while much is waiting to be written. A node that calls it
+// before each Receive takes no more calls from a client that takes no replies.
 func (c *Conn[Out, In]) AwaitRoom() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.backlog) > maxBacklog && !c.closed {
+	for len(c.backlog) > maxBacklogBytes && !c.closed {
 		c.drained.Wait()
 	}
 }
 
-func (c *Conn[Out, In]) take(spare []Out) []Out {
+func (c *Conn[Out, In]) write() {
+	defer c.Close()
+	var batch []byte
+	for {
+		if cap(batch) > keptBytes {
+			batch = nil
+		}
+		if batch = c.take(batch[:0]); batch == nil {
+			return
+		}
+		if _, err := c.socket.Write(batch); err != nil {
+			return
+		}
+	}
+}
+
+// take waits for a backlog and swaps it for spare. It returns nil once closed.
+func (c *Conn[Out, In]) take(spare []byte) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.backlog) == 0 && !c.closed {
@@ -94,6 +115,57 @@ func (c *Conn[Out, In]) take(spare []Out) []Out {
 	return batch
 }
 
+// Receive waits for a message, and returns it with those that came along. They
+// are valid until the next call. Only one goroutine may call it.
+func (c *Conn[Out, In]) Receive() ([]In, error) {
+	clear(c.received)
+	c.received = c.received[:0]
+	for len(c.received) == 0 || len(c.received) < maxBurst && c.frameBuffered() {
+		m, err := c.receiveOne()
+		if err != nil {
+			return nil, err
+		}
+		c.received = append(c.received, m)
+	}
+	return c.received, nil
+}
+
+// frameBuffered reports whether a message can be received without waiting.
+func (c *Conn[Out, In]) frameBuffered() bool {
+	b, _ := c.reader.Peek(c.reader.Buffered())
+	return len(b) >= headerBytes && binary.BigEndian.Uint32(b) <= uint32(len(b)-headerBytes)
+}
+
+func (c *Conn[Out, In]) receiveOne() (m In, err error) {
+	header, err := c.next(headerBytes)
+	if err != nil {
+		return m, err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > c.maxBytes {
+		return m, wire.ErrMalformed
+	}
+	body, err := c.next(int(size))
+	if err != nil {
+		return m, err
+	}
+	return c.decode(body)
+}
+
+// next returns the next size bytes, which are valid until its next call.
+func (c *Conn[Out, In]) next(size int) (b []byte, err error) {
+	if size > c.reader.Size() {
+		b = make([]byte, size)
+		_, err = io.ReadFull(c.reader, b)
+	} else if b, err = c.reader.Peek(size); err == nil {
+		_, err = c.reader.Discard(size)
+	}
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the connection was closed")
+	}
+	return b, err
+}
+
 // Close ends the stream at once, and drops what has not been written.
 func (c *Conn[Out, In]) Close() {
 	c.mu.Lock()
@@ -101,79 +173,5 @@ func (c *Conn[Out, In]) Close() {
 	c.mu.Unlock()
 	c.filled.Signal()
 	c.drained.Broadcast()
-	c.hangUp()
-}
-
-// Dial opens a stream to the node at address, over TLS unless config is nil. It
-// also returns the id of the node's cluster. The context limits only the opening.
-func Dial(ctx context.Context, address string, config *tls.Config) (conn *ClientEnd, cluster string, err error) {
-	security := insecure.NewCredentials()
-	if config != nil {
-		security = credentials.NewTLS(config)
-	}
-	channel, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(security),
-		grpc.WithStaticStreamWindowSize(Window), grpc.WithStaticConnWindowSize(Window), grpc.WithDisableRetry())
-	if err != nil {
-		return nil, "", err
-	}
-	hangUp := func() { channel.Close() }
-	defer context.AfterFunc(ctx, hangUp)()
-	rpc, err := verdictv1.NewVerdictServiceClient(channel).Stream(context.Background())
-	if err != nil {
-		hangUp()
-		return nil, "", err
-	}
-	header, _ := rpc.Header()
-	if len(header[clusterHeader]) != 1 {
-		hangUp()
-		return nil, "", errors.New("it did not answer as a Verdict node")
-	}
-	send := func(calls []Call) error {
-		items, batch := make([]verdictv1.StreamCall, len(calls)), make([]*verdictv1.StreamCall, len(calls))
-		for i, c := range calls {
-			p := &items[i]
-			p.Id, p.Kind, p.Direct, p.Slot, p.Key, p.Value, p.WaitNanos = c.ID, uint32(c.Kind), c.Direct, c.Slot, []byte(c.Key), []byte(c.Value), int64(c.Wait)
-			batch[i] = p
-		}
-		return rpc.Send(&verdictv1.StreamRequest{Calls: batch})
-	}
-	var replies []Reply
-	receive := func() ([]Reply, error) {
-		batch, err := rpc.Recv()
-		replies = replies[:0]
-		for _, p := range batch.GetReplies() {
-			replies = append(replies, Reply{ID: p.Id, Outcome: Outcome(p.Outcome), Value: string(p.Value), MapVersion: p.MapVersion})
-		}
-		return replies, err
-	}
-	return newConn(send, receive, hangUp), header[clusterHeader][0], nil
-}
-
-// Accept serves a stream on behalf of a node of the given cluster.
-func Accept(rpc verdictv1.VerdictService_StreamServer, cluster string) (*NodeEnd, error) {
-	if err := rpc.SendHeader(metadata.Pairs(clusterHeader, cluster)); err != nil {
-		return nil, err
-	}
-	send := func(replies []Reply) error {
-		items, batch := make([]verdictv1.StreamReply, len(replies)), make([]*verdictv1.StreamReply, len(replies))
-		for i, r := range replies {
-			p := &items[i]
-			p.Id, p.Outcome, p.Value, p.MapVersion = r.ID, uint32(r.Outcome), []byte(r.Value), r.MapVersion
-			batch[i] = p
-		}
-		return rpc.Send(&verdictv1.StreamResponse{Replies: batch})
-	}
-	var calls []Call
-	receive := func() ([]Call, error) {
-		batch, err := rpc.Recv()
-		calls = calls[:0]
-		for _, p := range batch.GetCalls() {
-			calls = append(calls, Call{
-				ID: p.Id, Kind: Kind(p.Kind), Direct: p.Direct, Slot: p.Slot, Key: string(p.Key), Value: string(p.Value),
-				Wait: min(time.Duration(p.WaitNanos), MaxWait),
-			})
-		}
-		return calls, err
-	}
-	return newConn(send, receive, func() {}), nil
+	c.socket.Close()
 }

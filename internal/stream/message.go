@@ -1,9 +1,15 @@
 // Package stream carries calls between the Go client and a node: any number at
 // once over one connection, answered in any order.
+//
+// A stream begins as an HTTP/1.1 request to switch protocols, so it shares the
+// node's port and passes through proxies as a WebSocket does. From then on each
+// side writes frames: a length, and one Call or Reply.
 package stream
 
 import (
 	"time"
+
+	"github.com/verdict-project/verdict/internal/wire"
 )
 
 // MaxWait is the longest that a read may wait. Calls cannot be withdrawn, so it
@@ -51,4 +57,46 @@ type Reply struct {
 	Value   string
 	// MapVersion lets a client see that its map is stale, without polling.
 	MapVersion uint32
+}
+
+func (c Call) append(b []byte) []byte {
+	b = wire.AppendUint(b, c.ID)
+	b = wire.AppendUint(b, uint64(c.Kind))
+	b = wire.AppendBool(b, c.Direct)
+	b = wire.AppendString(b, c.Slot)
+	b = wire.AppendString(b, c.Key)
+	b = wire.AppendString(b, c.Value)
+	return wire.AppendUint(b, uint64(c.Wait))
+}
+
+func decodeCall(b []byte) (Call, error) {
+	r := wire.NewReader(b)
+	c := Call{
+		ID:     r.Uint(),
+		Kind:   Kind(r.UpTo(uint64(GetMap))),
+		Direct: r.Bool(),
+		Slot:   r.Text(),
+		Key:    r.Text(),
+		Value:  r.Text(),
+		Wait:   time.Duration(r.UpTo(uint64(MaxWait))),
+	}
+	return c, r.Finish()
+}
+
+func (p Reply) append(b []byte) []byte {
+	b = wire.AppendUint(b, p.ID)
+	b = wire.AppendUint(b, uint64(p.Outcome))
+	b = wire.AppendString(b, p.Value)
+	return wire.AppendUint(b, uint64(p.MapVersion))
+}
+
+func decodeReply(b []byte) (Reply, error) {
+	r := wire.NewReader(b)
+	p := Reply{
+		ID:         r.Uint(),
+		Outcome:    Outcome(r.UpTo(uint64(Invalid))),
+		Value:      r.Text(),
+		MapVersion: r.Uint32(),
+	}
+	return p, r.Finish()
 }

@@ -665,254 +665,6 @@ func (x *Problem) GetDetail() string {
 	return ""
 }
 
-type StreamRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*StreamCall          `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamRequest) Reset() {
-	*x = StreamRequest{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamRequest) ProtoMessage() {}
-
-func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
-func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *StreamRequest) GetCalls() []*StreamCall {
-	if x != nil {
-		return x.Calls
-	}
-	return nil
-}
-
-type StreamCall struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Kind          uint32                 `protobuf:"varint,2,opt,name=kind,proto3" json:"kind,omitempty"`
-	Direct        bool                   `protobuf:"varint,3,opt,name=direct,proto3" json:"direct,omitempty"`
-	Slot          string                 `protobuf:"bytes,4,opt,name=slot,proto3" json:"slot,omitempty"`
-	Key           []byte                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
-	WaitNanos     int64                  `protobuf:"varint,7,opt,name=wait_nanos,json=waitNanos,proto3" json:"wait_nanos,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamCall) Reset() {
-	*x = StreamCall{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamCall) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamCall) ProtoMessage() {}
-
-func (x *StreamCall) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamCall.ProtoReflect.Descriptor instead.
-func (*StreamCall) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *StreamCall) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *StreamCall) GetKind() uint32 {
-	if x != nil {
-		return x.Kind
-	}
-	return 0
-}
-
-func (x *StreamCall) GetDirect() bool {
-	if x != nil {
-		return x.Direct
-	}
-	return false
-}
-
-func (x *StreamCall) GetSlot() string {
-	if x != nil {
-		return x.Slot
-	}
-	return ""
-}
-
-func (x *StreamCall) GetKey() []byte {
-	if x != nil {
-		return x.Key
-	}
-	return nil
-}
-
-func (x *StreamCall) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *StreamCall) GetWaitNanos() int64 {
-	if x != nil {
-		return x.WaitNanos
-	}
-	return 0
-}
-
-type StreamResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replies       []*StreamReply         `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamResponse) Reset() {
-	*x = StreamResponse{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamResponse) ProtoMessage() {}
-
-func (x *StreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamResponse.ProtoReflect.Descriptor instead.
-func (*StreamResponse) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *StreamResponse) GetReplies() []*StreamReply {
-	if x != nil {
-		return x.Replies
-	}
-	return nil
-}
-
-type StreamReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outcome       uint32                 `protobuf:"varint,2,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Value         []byte                 `protobuf:"bytes,3,opt,name=value,proto3" json:"value,omitempty"`
-	MapVersion    uint32                 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *StreamReply) Reset() {
-	*x = StreamReply{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *StreamReply) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*StreamReply) ProtoMessage() {}
-
-func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
-func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *StreamReply) GetId() uint64 {
-	if x != nil {
-		return x.Id
-	}
-	return 0
-}
-
-func (x *StreamReply) GetOutcome() uint32 {
-	if x != nil {
-		return x.Outcome
-	}
-	return 0
-}
-
-func (x *StreamReply) GetValue() []byte {
-	if x != nil {
-		return x.Value
-	}
-	return nil
-}
-
-func (x *StreamReply) GetMapVersion() uint32 {
-	if x != nil {
-		return x.MapVersion
-	}
-	return 0
-}
-
 type GetClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -921,7 +673,7 @@ type GetClusterRequest struct {
 
 func (x *GetClusterRequest) Reset() {
 	*x = GetClusterRequest{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[14]
+	mi := &file_verdict_v1_verdict_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +685,7 @@ func (x *GetClusterRequest) String() string {
 func (*GetClusterRequest) ProtoMessage() {}
 
 func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[14]
+	mi := &file_verdict_v1_verdict_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +698,7 @@ func (x *GetClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterRequest.ProtoReflect.Descriptor instead.
 func (*GetClusterRequest) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{14}
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{10}
 }
 
 type GetClusterResponse struct {
@@ -960,7 +712,7 @@ type GetClusterResponse struct {
 
 func (x *GetClusterResponse) Reset() {
 	*x = GetClusterResponse{}
-	mi := &file_verdict_v1_verdict_proto_msgTypes[15]
+	mi := &file_verdict_v1_verdict_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +724,7 @@ func (x *GetClusterResponse) String() string {
 func (*GetClusterResponse) ProtoMessage() {}
 
 func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_verdict_v1_verdict_proto_msgTypes[15]
+	mi := &file_verdict_v1_verdict_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +737,7 @@ func (x *GetClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetClusterResponse.ProtoReflect.Descriptor instead.
 func (*GetClusterResponse) Descriptor() ([]byte, []int) {
-	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{15}
+	return file_verdict_v1_verdict_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetClusterResponse) GetClusterFile() []byte {
@@ -1037,35 +789,14 @@ const file_verdict_v1_verdict_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\tR\x04type\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\x05R\x06status\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\"=\n" +
-	"\rStreamRequest\x12,\n" +
-	"\x05calls\x18\x01 \x03(\v2\x16.verdict.v1.StreamCallR\x05calls\"\xa3\x01\n" +
-	"\n" +
-	"StreamCall\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
-	"\x04kind\x18\x02 \x01(\rR\x04kind\x12\x16\n" +
-	"\x06direct\x18\x03 \x01(\bR\x06direct\x12\x12\n" +
-	"\x04slot\x18\x04 \x01(\tR\x04slot\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x06 \x01(\fR\x05value\x12\x1d\n" +
-	"\n" +
-	"wait_nanos\x18\a \x01(\x03R\twaitNanos\"C\n" +
-	"\x0eStreamResponse\x121\n" +
-	"\areplies\x18\x01 \x03(\v2\x17.verdict.v1.StreamReplyR\areplies\"n\n" +
-	"\vStreamReply\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
-	"\aoutcome\x18\x02 \x01(\rR\aoutcome\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\fR\x05value\x12\x1f\n" +
-	"\vmap_version\x18\x04 \x01(\rR\n" +
-	"mapVersion\"\x13\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\"\x13\n" +
 	"\x11GetClusterRequest\"7\n" +
 	"\x12GetClusterResponse\x12!\n" +
-	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile2\xe9\x02\n" +
+	"\fcluster_file\x18\x01 \x01(\fR\vclusterFile2\xa4\x02\n" +
 	"\x0eVerdictService\x12B\n" +
 	"\aPropose\x12\x1a.verdict.v1.ProposeRequest\x1a\x1b.verdict.v1.ProposeResponse\x12>\n" +
 	"\x04Read\x12\x17.verdict.v1.ReadRequest\x1a\x18.verdict.v1.ReadResponse\"\x03\x90\x02\x01\x12<\n" +
-	"\x05Batch\x12\x18.verdict.v1.BatchRequest\x1a\x19.verdict.v1.BatchResponse\x12C\n" +
-	"\x06Stream\x12\x19.verdict.v1.StreamRequest\x1a\x1a.verdict.v1.StreamResponse(\x010\x01\x12P\n" +
+	"\x05Batch\x12\x18.verdict.v1.BatchRequest\x1a\x19.verdict.v1.BatchResponse\x12P\n" +
 	"\n" +
 	"GetCluster\x12\x1d.verdict.v1.GetClusterRequest\x1a\x1e.verdict.v1.GetClusterResponse\"\x03\x90\x02\x01B=Z;github.com/verdict-project/verdict/api/verdict/v1;verdictv1b\x06proto3"
 
@@ -1081,7 +812,7 @@ func file_verdict_v1_verdict_proto_rawDescGZIP() []byte {
 	return file_verdict_v1_verdict_proto_rawDescData
 }
 
-var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_verdict_v1_verdict_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_verdict_v1_verdict_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: verdict.v1.ProposeRequest
 	(*ProposeResponse)(nil),     // 1: verdict.v1.ProposeResponse
@@ -1093,17 +824,13 @@ var file_verdict_v1_verdict_proto_goTypes = []any{
 	(*BatchResponse)(nil),       // 7: verdict.v1.BatchResponse
 	(*BatchResult)(nil),         // 8: verdict.v1.BatchResult
 	(*Problem)(nil),             // 9: verdict.v1.Problem
-	(*StreamRequest)(nil),       // 10: verdict.v1.StreamRequest
-	(*StreamCall)(nil),          // 11: verdict.v1.StreamCall
-	(*StreamResponse)(nil),      // 12: verdict.v1.StreamResponse
-	(*StreamReply)(nil),         // 13: verdict.v1.StreamReply
-	(*GetClusterRequest)(nil),   // 14: verdict.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),  // 15: verdict.v1.GetClusterResponse
-	(*durationpb.Duration)(nil), // 16: google.protobuf.Duration
+	(*GetClusterRequest)(nil),   // 10: verdict.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),  // 11: verdict.v1.GetClusterResponse
+	(*durationpb.Duration)(nil), // 12: google.protobuf.Duration
 }
 var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	4,  // 0: verdict.v1.ProposeRequest.route:type_name -> verdict.v1.Route
-	16, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
+	12, // 1: verdict.v1.ReadRequest.wait:type_name -> google.protobuf.Duration
 	4,  // 2: verdict.v1.ReadRequest.route:type_name -> verdict.v1.Route
 	6,  // 3: verdict.v1.BatchRequest.calls:type_name -> verdict.v1.BatchCall
 	0,  // 4: verdict.v1.BatchCall.propose:type_name -> verdict.v1.ProposeRequest
@@ -1112,23 +839,19 @@ var file_verdict_v1_verdict_proto_depIdxs = []int32{
 	1,  // 7: verdict.v1.BatchResult.propose:type_name -> verdict.v1.ProposeResponse
 	3,  // 8: verdict.v1.BatchResult.read:type_name -> verdict.v1.ReadResponse
 	9,  // 9: verdict.v1.BatchResult.problem:type_name -> verdict.v1.Problem
-	11, // 10: verdict.v1.StreamRequest.calls:type_name -> verdict.v1.StreamCall
-	13, // 11: verdict.v1.StreamResponse.replies:type_name -> verdict.v1.StreamReply
-	0,  // 12: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
-	2,  // 13: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
-	5,  // 14: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
-	10, // 15: verdict.v1.VerdictService.Stream:input_type -> verdict.v1.StreamRequest
-	14, // 16: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
-	1,  // 17: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
-	3,  // 18: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
-	7,  // 19: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
-	12, // 20: verdict.v1.VerdictService.Stream:output_type -> verdict.v1.StreamResponse
-	15, // 21: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
-	17, // [17:22] is the sub-list for method output_type
-	12, // [12:17] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	0,  // 10: verdict.v1.VerdictService.Propose:input_type -> verdict.v1.ProposeRequest
+	2,  // 11: verdict.v1.VerdictService.Read:input_type -> verdict.v1.ReadRequest
+	5,  // 12: verdict.v1.VerdictService.Batch:input_type -> verdict.v1.BatchRequest
+	10, // 13: verdict.v1.VerdictService.GetCluster:input_type -> verdict.v1.GetClusterRequest
+	1,  // 14: verdict.v1.VerdictService.Propose:output_type -> verdict.v1.ProposeResponse
+	3,  // 15: verdict.v1.VerdictService.Read:output_type -> verdict.v1.ReadResponse
+	7,  // 16: verdict.v1.VerdictService.Batch:output_type -> verdict.v1.BatchResponse
+	11, // 17: verdict.v1.VerdictService.GetCluster:output_type -> verdict.v1.GetClusterResponse
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_verdict_v1_verdict_proto_init() }
@@ -1151,7 +874,7 @@ func file_verdict_v1_verdict_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_verdict_v1_verdict_proto_rawDesc), len(file_verdict_v1_verdict_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

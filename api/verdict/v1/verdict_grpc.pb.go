@@ -22,7 +22,6 @@ const (
 	VerdictService_Propose_FullMethodName    = "/verdict.v1.VerdictService/Propose"
 	VerdictService_Read_FullMethodName       = "/verdict.v1.VerdictService/Read"
 	VerdictService_Batch_FullMethodName      = "/verdict.v1.VerdictService/Batch"
-	VerdictService_Stream_FullMethodName     = "/verdict.v1.VerdictService/Stream"
 	VerdictService_GetCluster_FullMethodName = "/verdict.v1.VerdictService/GetCluster"
 )
 
@@ -51,8 +50,6 @@ type VerdictServiceClient interface {
 	// It is no transaction: each call is answered as if it had come alone, and they
 	// run in no order. The response may hold 64 KiB for each call.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
-	// Stream carries the Go client's calls, in batches, answered in any order.
-	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error)
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error)
@@ -96,19 +93,6 @@ func (c *verdictServiceClient) Batch(ctx context.Context, in *BatchRequest, opts
 	return out, nil
 }
 
-func (c *verdictServiceClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StreamRequest, StreamResponse], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &VerdictService_ServiceDesc.Streams[0], VerdictService_Stream_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[StreamRequest, StreamResponse]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type VerdictService_StreamClient = grpc.BidiStreamingClient[StreamRequest, StreamResponse]
-
 func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterRequest, opts ...grpc.CallOption) (*GetClusterResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetClusterResponse)
@@ -144,8 +128,6 @@ type VerdictServiceServer interface {
 	// It is no transaction: each call is answered as if it had come alone, and they
 	// run in no order. The response may hold 64 KiB for each call.
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
-	// Stream carries the Go client's calls, in batches, answered in any order.
-	Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error
 	// GetCluster returns the cluster's map as this node knows it. A client needs
 	// it only to save a hop: a stale map loses nothing but time.
 	GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error)
@@ -167,9 +149,6 @@ func (UnimplementedVerdictServiceServer) Read(context.Context, *ReadRequest) (*R
 }
 func (UnimplementedVerdictServiceServer) Batch(context.Context, *BatchRequest) (*BatchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
-}
-func (UnimplementedVerdictServiceServer) Stream(grpc.BidiStreamingServer[StreamRequest, StreamResponse]) error {
-	return status.Error(codes.Unimplemented, "method Stream not implemented")
 }
 func (UnimplementedVerdictServiceServer) GetCluster(context.Context, *GetClusterRequest) (*GetClusterResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetCluster not implemented")
@@ -249,13 +228,6 @@ func _VerdictService_Batch_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
-func _VerdictService_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(VerdictServiceServer).Stream(&grpc.GenericServerStream[StreamRequest, StreamResponse]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type VerdictService_StreamServer = grpc.BidiStreamingServer[StreamRequest, StreamResponse]
-
 func _VerdictService_GetCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetClusterRequest)
 	if err := dec(in); err != nil {
@@ -298,13 +270,6 @@ var VerdictService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _VerdictService_GetCluster_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Stream",
-			Handler:       _VerdictService_Stream_Handler,
-			ServerStreams: true,
-			ClientStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "verdict/v1/verdict.proto",
 }

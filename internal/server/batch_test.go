@@ -1,0 +1,89 @@
+package server_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"strconv"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+
+	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+)
+
+func (m *member) batch(body string) answer {
+	m.t.Helper()
+	return m.ask(head("POST", "/v1/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
+}
+
+func TestEachCallOfABatchGetsItsOwnResult(t *testing.T) {
+	t.Parallel()
+	a, b, _ := startCluster(t)
+	a.propose("old", "alice", "Idempotency-Key: k1").is(201, "alice")
+
+	got := b.batch(`{"calls": [
+		{"propose": {"slot": "new", "value": "Ym9i"}},
+		{"propose": {"slot": "old", "value": "Ym9i"}},
+		{"propose": {"slot": "old", "value": "YWxpY2U=", "key": "azE="}},
+		{"read": {"slot": "old"}},
+		{"read": {"slot": "never"}},
+		{"read": {"slot": ""}}]}`)
+	want := `{"results": [
+		{"propose": {"value": "Ym9i", "won": true}},
+		{"propose": {"value": "YWxpY2U=", "won": false}},
+		{"propose": {"value": "YWxpY2U=", "won": true}},
+		{"read": {"value": "YWxpY2U=", "decided": true}},
+		{"read": {"value": "", "decided": false}},
+		{"problem": {"type": "urn:verdict:problem:bad-name", "title": "Bad slot name", "status": 400,
+			"detail": "the slot's name is empty; use 1 to 512 bytes"}}]}`
+	var gotJSON, wantJSON any
+	must(t, json.Unmarshal([]byte(got.body), &gotJSON))
+	must(t, json.Unmarshal([]byte(want), &wantJSON))
+	if !reflect.DeepEqual(gotJSON, wantJSON) {
+		t.Errorf("got %s\nwant %s", got.body, want)
+	}
+	a.read("new").is(200, "bob")
+
+	b.batch(`{"calls": [{"read": {"slot": "never", "wait": "5s"}}]}`).has("urn:verdict:problem:bad-wait")
+	b.batch(`{"calls": [{}]}`).has("urn:verdict:problem:bad-request")
+	b.batch(`{"calls": [{"propose": {"slot": "typo", "valeu": "Ym9i"}}]}`).isProblem(400, "bad-request")
+	a.read("typo").isProblem(404, "undecided")
+}
+
+func TestABatchHoldsAThousandCallsAndFailsThemOneByOne(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	rpc := verdictv1.NewVerdictServiceClient(a.dialGRPC())
+	proposals := func(count int) *verdictv1.BatchRequest {
+		var in verdictv1.BatchRequest
+		for i := range count {
+			slot := fmt.Sprint(count, "/", i)
+			propose := &verdictv1.ProposeRequest{Slot: slot, Value: []byte(strconv.Itoa(i)), Key: []byte("k")}
+			in.Calls = append(in.Calls, &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Propose{Propose: propose}})
+		}
+		return &in
+	}
+	fails(t, codes.InvalidArgument)(rpc.Batch(t.Context(), proposals(1001)))
+
+	eventually(t, "all have won", func() bool { // a busy machine may refuse some at first
+		out, err := rpc.Batch(t.Context(), proposals(1000))
+		must(t, err)
+		won := 0
+		for i, result := range out.GetResults() {
+			if got := result.GetPropose(); got.GetWon() && string(got.GetValue()) == strconv.Itoa(i) {
+				won++
+			} else if result.GetProblem() == nil {
+				t.Fatalf("call %d got {%v}", i, result)
+			}
+		}
+		return won == 1000
+	})
+
+	b.stop()
+	c.stop()
+	out, err := rpc.Batch(t.Context(), proposals(1))
+	if must(t, err); out.GetResults()[0].GetProblem().GetType() != "urn:verdict:problem:unavailable" {
+		t.Errorf("without a majority, got {%v}", out)
+	}
+}

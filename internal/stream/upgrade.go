@@ -1,0 +1,88 @@
+package stream
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+)
+
+const (
+	// Path is where a node serves streams.
+	Path = "/v1/stream"
+	// Protocol names the frames' format, and its version.
+	Protocol = "verdict/1"
+
+	clusterHeader   = "Verdict-Cluster"
+	maxProblemBytes = 4 << 10
+)
+
+// Dial opens a stream to the node at address, over TLS unless config is nil. It
+// also returns the id of the node's cluster. The context limits only the opening.
+func Dial(ctx context.Context, address string, config *tls.Config) (conn *ClientEnd, cluster string, err error) {
+	dial := new(net.Dialer).DialContext
+	if config != nil {
+		config = config.Clone()
+		config.NextProtos = []string{"http/1.1"}
+		dial = (&tls.Dialer{Config: config}).DialContext
+	}
+	socket, err := dial(ctx, "tcp", address)
+	if err != nil {
+		return nil, "", err
+	}
+	keep := context.AfterFunc(ctx, func() { socket.Close() })
+	reader := bufio.NewReader(socket)
+	cluster, err = upgrade(socket, reader, address)
+	if !keep() {
+		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
+	}
+	if err != nil {
+		socket.Close()
+		return nil, "", err
+	}
+	return newConn[Call](socket, reader, decodeReply, maxReplyBytes), cluster, nil
+}
+
+func upgrade(socket net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
+	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	if err := request.Write(socket); err != nil {
+		return "", err
+	}
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return "", fmt.Errorf("%w; is this the port on which a node serves HTTP?", err)
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
+		problem := struct{ Detail string }{}
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
+		return "", fmt.Errorf("%s: %s", response.Status, cmp.Or(problem.Detail, "is this a Verdict node, or a proxy that passes on Upgrade?"))
+	}
+	return response.Header.Get(clusterHeader), nil
+}
+
+// Requested reports whether r asks for a stream of this version.
+func Requested(r *http.Request) bool { return r.Header.Get("Upgrade") == Protocol }
+
+// Accept takes over the connection of a request for a stream, on behalf of a
+// node of the given cluster.
+func Accept(w http.ResponseWriter, cluster string) (*NodeEnd, error) {
+	socket, buffers, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	_, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", Protocol, clusterHeader, cluster)
+	if err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return newConn[Reply](socket, buffers.Reader, decodeCall, maxCallBytes), nil
+}
