@@ -31,8 +31,19 @@
 // key, until it has an answer or its context ends. Propose and Read give up after
 // [DefaultTimeout] if their context has no deadline.
 //
+// There are no timeouts to tune. The client learns how long answers take, and
+// when one is late it asks the next replica as well. A node that is overtaken in
+// this way, be it dead, frozen or cut off, is passed over until a probe in the
+// background finds it well. An overloaded node makes calls pause.
+//
+// # Speed
+//
+// Share one Client. It keeps one connection to each node that it uses, and
+// concurrent calls travel on it together, without ever waiting for each other.
+//
 // The client learns the cluster's map from any endpoint, and then goes straight
 // to the replica that is best placed to answer. That only saves a hop: where the
 // map is stale, or its addresses cannot be reached, as from behind a load
-// balancer, the endpoints answer for every slot.
+// balancer, the endpoints answer for every slot. An HTTP proxy in front of them
+// must pass on the Upgrade header, as it would for a WebSocket.
 package client

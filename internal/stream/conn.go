@@ -6,7 +6,9 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
 	"sync"
+	"sync/atomic"
 
 	"github.com/verdict-project/verdict/internal/wire"
 )
@@ -19,6 +21,9 @@ const (
 
 	// maxBurst bounds the work that one Receive brings.
 	maxBurst = 128
+
+	// busyCalls in flight make it likely that one message has others behind it.
+	busyCalls = 8
 
 	// maxBacklogBytes is how much may wait to be written before AwaitRoom blocks.
 	maxBacklogBytes = 1 << 20
@@ -39,6 +44,9 @@ type Conn[Out, In message] struct {
 	decode   func([]byte) (In, error)
 	maxBytes uint32 // of a frame received
 	received []In
+	// balance is messages sent less those received: the calls in flight, with a
+	// minus sign at the node's end.
+	balance atomic.Int64
 
 	mu      sync.Mutex
 	backlog []byte
@@ -63,6 +71,7 @@ func newConn[Out, In message](socket net.Conn, reader *bufio.Reader, decode func
 // Send queues m and never blocks, so a frozen peer holds up no caller. If m
 // cannot be written, the stream closes and Receive fails.
 func (c *Conn[Out, In]) Send(m Out) {
+	c.balance.Add(1)
 	c.mu.Lock()
 	if !c.closed {
 		start := len(c.backlog)
@@ -106,6 +115,13 @@ func (c *Conn[Out, In]) take(spare []byte) []byte {
 	for len(c.backlog) == 0 && !c.closed {
 		c.filled.Wait()
 	}
+	if n := c.balance.Load(); max(n, -n) > busyCalls {
+		// Go runs a woken goroutine next, so the writer would take each message
+		// alone. It lets those that are ready to run add theirs first.
+		c.mu.Unlock()
+		runtime.Gosched()
+		c.mu.Lock()
+	}
 	if c.closed {
 		return nil
 	}
@@ -127,6 +143,7 @@ func (c *Conn[Out, In]) Receive() ([]In, error) {
 		}
 		c.received = append(c.received, m)
 	}
+	c.balance.Add(-int64(len(c.received)))
 	return c.received, nil
 }
 
