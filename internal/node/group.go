@@ -201,6 +201,7 @@ func (g *group) reachesMajority() bool {
 			reached++
 		}
 	}
+	g.replica.Reaches(reached)
 	return reached >= paxos.Majority(size)
 }
 
