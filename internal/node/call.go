@@ -32,13 +32,6 @@ type call struct {
 func (c *call) start(t *turn) {
 	if g := c.node.group(c.route.Group); g.enter() {
 		known := g.replica.Knows(c.req.Slot)
-		if !known && c.req.Propose && g.reachesMajority() && g.replica.MayGoFast(c.req.Slot) {
-			known = true // no hop to the home
-			c.mu.Lock()
-			c.target = c.node.id
-			c.setTimer()
-			c.mu.Unlock()
-		}
 		if known {
 			g.ask(&c.req, c)
 		}
@@ -163,6 +156,8 @@ func (c *call) answered(t *turn, outcome replica.Outcome, value string) {
 		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && outcome == replica.Won && c.timer != nil {
 			c.node.pace.observe(time.Since(c.began))
 		}
+	case c.req.Direct && c.node.group(c.route.Group) != nil:
+		c.finish(c.node.unavailable(c.route.Group))
 	default:
 		c.advance(t)
 	}

@@ -201,7 +201,6 @@ func (g *group) reachesMajority() bool {
 			reached++
 		}
 	}
-	g.replica.Reaches(reached)
 	return reached >= paxos.Majority(size)
 }
 

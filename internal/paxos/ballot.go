@@ -53,13 +53,6 @@ func (b Ballot) Less(other Ballot) bool {
 	) < 0
 }
 
-// IsFast reports whether b is of round 0, which any seat may use without phase one.
-// An acceptor votes once in that round, and it takes a FastQuorum to choose.
-func (b Ballot) IsFast() bool { return b.Round == 0 && !b.IsZero() }
-
-// FastQuorum is large enough to be more than half of any majority.
-func FastQuorum(size int) int { return (3*size + 3) / 4 }
-
 // IsZero reports whether b means "none".
 func (b Ballot) IsZero() bool { return b == Ballot{} }
 

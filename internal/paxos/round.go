@@ -12,10 +12,6 @@ type Round struct {
 	Proposal Proposal
 	// Rival is the highest round that an acceptor preferred to this ballot, or 0.
 	Rival uint64
-	// Lead is how far Voted, if it is fast, is ahead of the other fast votes reported.
-	Lead uint8
-	// Refusals holds the seats that have rejected a fast ballot.
-	Refusals Seats
 }
 
 // Phase says which replies a Round is waiting for.
@@ -34,23 +30,11 @@ func Prepare(b Ballot) Round { return Round{Ballot: b, Phase: Preparing} }
 // Promised counts a promise for ballot b, which reported the given vote. It
 // returns true once a majority has promised.
 func (r *Round) Promised(from Seat, b, voted Ballot, p Proposal, size int) bool {
-	if r.Phase != Preparing || r.Ballot != b || r.Acks.Has(from) {
+	if r.Phase != Preparing || r.Ballot != b {
 		return false
 	}
-	switch {
-	case !voted.IsFast():
-		if r.Voted.Less(voted) {
-			r.Voted, r.Proposal, r.Lead = voted, p, 0
-		}
-	case r.Voted.Round > 0:
-	// A fast ballot that was chosen has most of a majority's votes, and this is
-	// Boyer and Moore's way to find it.
-	case r.Lead == 0:
-		r.Voted, r.Proposal, r.Lead = voted, p, 1
-	case r.Voted == voted:
-		r.Lead++
-	default:
-		r.Lead--
+	if r.Voted.Less(voted) {
+		r.Voted, r.Proposal = voted, p
 	}
 	r.Acks = r.Acks.With(from)
 	return r.Acks.Len() >= Majority(size)
@@ -65,7 +49,7 @@ func (r *Round) Accept(own Proposal) {
 	if !r.Bound() {
 		r.Proposal = own
 	}
-	r.Phase, r.Acks, r.Voted, r.Lead = Accepting, 0, Ballot{}, 0
+	r.Phase, r.Acks, r.Voted = Accepting, 0, Ballot{}
 }
 
 // Accepted counts a vote for ballot b. It returns true once a majority has
@@ -75,20 +59,7 @@ func (r *Round) Accepted(from Seat, b Ballot, size int) bool {
 		return false
 	}
 	r.Acks = r.Acks.With(from)
-	if b.IsFast() {
-		return r.Acks.Len() >= FastQuorum(size)
-	}
 	return r.Acks.Len() >= Majority(size)
-}
-
-// Collided counts a rejection of the fast ballot b, and reports whether there
-// are now too many for it to be chosen.
-func (r *Round) Collided(from Seat, b Ballot, size int) bool {
-	if r.Ballot != b || !b.IsFast() {
-		return false
-	}
-	r.Refusals = r.Refusals.With(from)
-	return r.Refusals.Len() > size-FastQuorum(size)
 }
 
 // Rejected notes that an acceptor refused ballot b, having promised a higher
@@ -99,5 +70,5 @@ func (r *Round) Rejected(b, promised Ballot) {
 	}
 }
 
-// Preempted reports whether the ballot is not worth another try.
-func (r *Round) Preempted() bool { return r.Rival != 0 || r.Ballot.IsFast() }
+// Preempted reports whether any acceptor has refused the ballot.
+func (r *Round) Preempted() bool { return r.Rival != 0 }

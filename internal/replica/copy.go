@@ -51,11 +51,6 @@ func (r *Replica) takePage(m *Message) {
 		return
 	}
 	for _, entry := range m.Page.Entries {
-		if entry.Record.Voted.IsFast() {
-			// A copy would be counted twice in phase one. Leaving it out is wrong
-			// for a replica that has forgotten its own vote; see the journal.
-			continue
-		}
 		if !r.merge(entry.Slot, entry.Record) {
 			return
 		}

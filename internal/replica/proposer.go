@@ -29,33 +29,7 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	}
 	q := r.open(slot)
 	q.proposers = append(q.proposers, request)
-	switch {
-	case q.round.Phase != paxos.Idle:
-	case record == paxos.Record{} && !r.shortHanded:
-		b := paxos.Ballot{Seat: r.header.Seat, Boot: r.boot}
-		r.write(slot, record, paxos.Record{Promised: b, Voted: b, Proposal: p})
-		q.round = paxos.Round{Ballot: b, Phase: paxos.Accepting, Proposal: p}
-		r.effects.Ballots++
-		r.solicit(slot, q)
-	default:
-		r.prepare(slot, q, record)
-	}
-}
-
-// Reaches tells the replica how many seats, its own included, seem to be up.
-func (r *Replica) Reaches(seats int) { r.shortHanded = seats < paxos.FastQuorum(r.size()) }
-
-// MayGoFast reports whether a proposal here would start a fast round.
-func (r *Replica) MayGoFast(slot string) bool {
-	record, ok := r.record(slot)
-	return ok && record == paxos.Record{} && !r.shortHanded && r.Voting()
-}
-
-// collided leaves the classic round to the home, so that the rivals do not duel.
-func (r *Replica) collided(slot string, q *question) {
-	if paxos.Order(slot, r.size())[0] != r.header.Seat {
-		r.close(slot, Refused, paxos.Proposal{})
-	} else if record, ok := r.record(slot); ok {
+	if q.round.Phase == paxos.Idle {
 		r.prepare(slot, q, record)
 	}
 }

@@ -152,9 +152,6 @@ func (r *Replica) count(m *Message) {
 		r.accepted(q, m)
 	case Reject:
 		q.round.Rejected(m.Ballot, m.Other)
-		if q.round.Collided(m.Seat, m.Ballot, r.size()) {
-			r.collided(m.Slot, q)
-		}
 	case NoVote, HasVote:
 		r.queried(q, m)
 	}

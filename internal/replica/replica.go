@@ -42,8 +42,6 @@ type Replica struct {
 	// sources holds the seats copied to their end in the present epoch.
 	sources [paxos.MaxSeats]source
 
-	shortHanded bool
-
 	questions map[string]*question
 
 	// Writes pass from waiting to flushing to the disk.
