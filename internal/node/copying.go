@@ -59,7 +59,7 @@ func (g *group) tick(now time.Time) (busy bool) {
 	if c.since.IsZero() {
 		c.since = now
 	}
-	catchingUp, patient := !g.replica.Voting(), false
+	catchingUp, patient := g.replica.CatchingUp(), false
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if seat == header.Seat {
 			continue
@@ -94,7 +94,7 @@ func (g *group) tick(now time.Time) (busy bool) {
 // pull fetches from the seat if it has been found to differ and there is room,
 // and otherwise probes it.
 func (g *group) pull(seat paxos.Seat, now time.Time) {
-	c, repair, urgent := &g.copying, g.host.repair, !g.replica.Voting()
+	c, repair, urgent := &g.copying, g.host.repair, g.replica.CatchingUp()
 	s := &c.seats[seat]
 	if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch() {
 		c.fetching = s
@@ -132,7 +132,7 @@ func (g *group) takePage(t *turn, m *replica.Message) {
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)
 		repair.copied.Add(entries)
-		if g.replica.Voting() {
+		if !g.replica.CatchingUp() {
 			repair.waste.Add(entries - int64(learned))
 		}
 	}
@@ -157,7 +157,7 @@ func (g *group) takePage(t *turn, m *replica.Message) {
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c := &g.copying
 	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
-	if !g.replica.Voting() || !s.voting() {
+	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
 	if c.fetching == s {

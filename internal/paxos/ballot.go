@@ -37,8 +37,11 @@ func Majority(size int) int { return size/2 + 1 }
 // Ballot names one attempt to decide a slot. The zero Ballot is below all
 // others and means "none".
 type Ballot struct {
+	// Round is 0 for a home ballot, and from 1 for the others.
 	Round uint64
 	Seat  Seat
+	// Era orders the home ballots of a seat's successive lives. It is 0 for the others.
+	Era uint64
 	// Boot is the random id of the process that made the ballot. A process
 	// that lost its memory, or its disk too, cannot make the same one again.
 	Boot uint64
@@ -49,6 +52,7 @@ func (b Ballot) Less(other Ballot) bool {
 	return cmp.Or(
 		cmp.Compare(b.Round, other.Round),
 		cmp.Compare(b.Seat, other.Seat),
+		cmp.Compare(b.Era, other.Era),
 		cmp.Compare(b.Boot, other.Boot),
 	) < 0
 }
@@ -56,9 +60,15 @@ func (b Ballot) Less(other Ballot) bool {
 // IsZero reports whether b means "none".
 func (b Ballot) IsZero() bool { return b == Ballot{} }
 
+// IsHome reports whether b is a home ballot.
+func (b Ballot) IsHome() bool { return b.Round == 0 && !b.IsZero() }
+
 func (b Ballot) String() string {
 	if b.IsZero() {
 		return "none"
+	}
+	if b.IsHome() {
+		return fmt.Sprintf("home.%x.%x", b.Era, b.Boot)
 	}
 	return fmt.Sprintf("%d.%d.%x", b.Round, b.Seat, b.Boot)
 }

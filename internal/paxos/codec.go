@@ -6,12 +6,20 @@ import "github.com/verdict-project/verdict/internal/wire"
 func (b Ballot) Append(to []byte) []byte {
 	to = wire.AppendUint(to, b.Round)
 	to = wire.AppendUint(to, uint64(b.Seat))
-	return wire.AppendWord(to, b.Boot)
+	to = wire.AppendWord(to, b.Boot)
+	if b.IsHome() {
+		to = wire.AppendUint(to, b.Era)
+	}
+	return to
 }
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *wire.Reader) Ballot {
-	return Ballot{Round: r.Uint(), Seat: ReadSeat(r), Boot: r.Word()}
+	b := Ballot{Round: r.Uint(), Seat: ReadSeat(r), Boot: r.Word()}
+	if b.IsHome() {
+		b.Era = r.Uint()
+	}
+	return b
 }
 
 // ReadSeat decodes a seat that was written as a varint.

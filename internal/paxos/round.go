@@ -27,6 +27,10 @@ const (
 // Prepare starts phase one of ballot b.
 func Prepare(b Ballot) Round { return Round{Ballot: b, Phase: Preparing} }
 
+// Skip starts ballot b in phase two. The caller must already know what phase one
+// would show: that no lower ballot has chosen anything, or ever will.
+func Skip(b Ballot, p Proposal) Round { return Round{Ballot: b, Phase: Accepting, Proposal: p} }
+
 // Promised counts a promise for ballot b, which reported the given vote. It
 // returns true once a majority has promised.
 func (r *Round) Promised(from Seat, b, voted Ballot, p Proposal, size int) bool {
@@ -66,7 +70,7 @@ func (r *Round) Accepted(from Seat, b Ballot, size int) bool {
 // one. The round goes on, since the other acceptors may still be a majority.
 func (r *Round) Rejected(b, promised Ballot) {
 	if r.Phase != Idle && r.Ballot == b {
-		r.Rival = max(r.Rival, promised.Round)
+		r.Rival = max(r.Rival, promised.Round, 1)
 	}
 }
 

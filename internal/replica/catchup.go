@@ -6,6 +6,10 @@ import "github.com/verdict-project/verdict/internal/paxos"
 // and then copied to the end from enough seats, all in one epoch. A page of
 // another epoch may come from a life that has since forgotten the claim.
 
+// CatchingUp reports whether the replica still has such a copy to make. After a
+// plain restart it has, for the sake of its home ballot, and votes meanwhile.
+func (r *Replica) CatchingUp() bool { return !r.fresh && !r.Retired() }
+
 // source is a seat that has been copied to its end.
 type source struct {
 	copied   bool
@@ -121,9 +125,11 @@ func (r *Replica) caughtUp() {
 		r.claim()
 		return
 	}
-	r.header.Joined, r.header.Standing = true, Current
-	r.sources = [paxos.MaxSeats]source{}
-	r.saveHeader()
+	r.fresh, r.sources = true, [paxos.MaxSeats]source{}
+	if !r.Voting() {
+		r.header.Joined, r.header.Standing = true, Current
+		r.saveHeader()
+	}
 }
 
 // found joins a group that forms in the given epoch: one in which every seat
@@ -132,7 +138,7 @@ func (r *Replica) caughtUp() {
 func (r *Replica) found(founders Epoch) {
 	r.header.Joined, r.header.Founders = true, founders
 	if r.claimed() {
-		r.header.Standing = Current
+		r.header.Standing, r.fresh = Current, true
 	}
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()

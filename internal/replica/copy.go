@@ -59,7 +59,7 @@ func (r *Replica) takePage(m *Message) {
 		// The cursor is flushed with the records that it stands for, never before.
 		*cursor, r.waiting.header = m.Page.Next, true
 	}
-	if !r.Voting() && !r.Retired() {
+	if r.CatchingUp() {
 		r.progress(m)
 	}
 }

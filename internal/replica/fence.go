@@ -65,6 +65,7 @@ func (r *Replica) epochChanged(seats paxos.Seats) {
 			q.readers[i].noVotes &^= seats
 		}
 	}
+	r.fresh = r.fresh && !seats.Has(r.header.Seat)
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()
 }

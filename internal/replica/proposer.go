@@ -29,19 +29,30 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	}
 	q := r.open(slot)
 	q.proposers = append(q.proposers, request)
-	if q.round.Phase == paxos.Idle {
+	switch {
+	case q.round.Phase != paxos.Idle:
+	case r.maySkipPrepare(slot, record):
+		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
+	default:
 		r.prepare(slot, q, record)
 	}
 }
 
-// prepare starts a round above all that this replica has seen. Its own acceptor
-// takes part at once, so the next ballot that it makes is higher again.
+// prepare starts a round above all that this replica has seen.
 func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
-	q.round = paxos.Prepare(paxos.Ballot{
+	r.begin(slot, q, record, paxos.Prepare(paxos.Ballot{
 		Round: max(record.Promised.Round, q.round.Rival) + 1,
 		Seat:  r.header.Seat,
 		Boot:  r.boot,
-	})
+	}))
+}
+
+// begin enters the ballot in this replica's own record before anything is sent,
+// so that it cannot be made again even if the round is cancelled at once.
+func (r *Replica) begin(slot string, q *question, record paxos.Record, round paxos.Round) {
+	promised, _ := record.Prepare(round.Ballot)
+	r.write(slot, record, promised)
+	q.round = round
 	r.effects.Ballots++
 	r.solicit(slot, q)
 }

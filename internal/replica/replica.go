@@ -4,6 +4,7 @@
 // drive the very same code, and every rule that safety rests on lives here:
 //
 //   - acceptor.go, proposer.go, reader.go: Paxos, for each slot
+//   - home.go: when phase one may be skipped
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - catchup.go: when a disk that may have forgotten can vote again
@@ -41,6 +42,8 @@ type Replica struct {
 	header Header
 	// sources holds the seats copied to their end in the present epoch.
 	sources [paxos.MaxSeats]source
+	// fresh is set while the present life both began and caught up in this boot.
+	fresh bool
 
 	questions map[string]*question
 

@@ -41,7 +41,7 @@ func TestStories(t *testing.T) {
 
 const (
 	names = "abcde"
-	slot  = "batch/7" // its home is a
+	slot  = "batch/3" // its home is a
 )
 
 type group struct {
