@@ -2,7 +2,6 @@ package snapshot
 
 import (
 	"reflect"
-	"slices"
 	"unsafe"
 )
 
@@ -10,8 +9,8 @@ import (
 //
 // It reports false if v holds a func or a channel: a closure would go on using
 // the original. Such a value has to be rebuilt from its inputs. Clone cannot
-// see two slices or maps that share their storage, nor a pointer into the
-// middle of something else, so a search also compares copies with rebuilds.
+// see two slices or maps that share their storage, nor a pointer into a slice,
+// so a search also compares copies with rebuilds.
 func Clone[T any](v T) (T, bool) {
 	c := copier{ok: true}
 	c.unshare(planOf(reflect.TypeFor[T]()), unsafe.Pointer(&v))
@@ -50,9 +49,17 @@ func (c *copier) unshare(p *plan, base unsafe.Pointer) {
 	}
 }
 
+// pointer returns the copy of what original points to, which may be a field of
+// something that was copied before.
 func (c *copier) pointer(elem *plan, original unsafe.Pointer) unsafe.Pointer {
-	if i := slices.Index(c.originals, target{original, elem.typ}); i >= 0 {
-		return c.copies[i]
+	for i, old := range c.originals {
+		offset := uintptr(original) - uintptr(old.at)
+		if offset < old.typ.Size() && offset+elem.typ.Size() <= old.typ.Size() {
+			return unsafe.Add(c.copies[i], offset)
+		}
+		if uintptr(old.at)-uintptr(original) < elem.typ.Size() {
+			c.ok = false // a part was copied before the whole
+		}
 	}
 	duplicate := address(addressable(reflect.NewAt(elem.typ, original).Elem()))
 	c.originals, c.copies = append(c.originals, target{original, elem.typ}), append(c.copies, duplicate)

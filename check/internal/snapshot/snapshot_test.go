@@ -73,3 +73,16 @@ func TestAClosureCannotBeCloned(t *testing.T) {
 		t.Error("Clone claims to have copied a func")
 	}
 }
+
+func TestAPointerToAFieldFollowsItsCopy(t *testing.T) {
+	type machine struct {
+		id   int
+		disk ring
+		seen *ring
+	}
+	original := &machine{id: 1}
+	original.seen = &original.disk
+	if duplicate, ok := snapshot.Clone(original); !ok || duplicate.seen != &duplicate.disk {
+		t.Error("the copy does not point to its own field")
+	}
+}

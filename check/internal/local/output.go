@@ -1,0 +1,113 @@
+package local
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
+)
+
+// Output is the number of one thing that a step does outside its node.
+type Output uint32
+
+// Kind says which fields of an OutputInfo are set.
+type Kind uint8
+
+// The kinds of output.
+const (
+	Message Kind = iota // Message, Input
+	Events              // Node, Events: all those of one step
+	Goal                // Goal
+	Panic               // Panic
+)
+
+// OutputInfo describes an Output.
+type OutputInfo struct {
+	Kind    Kind
+	Message check.Message
+	Node    int
+	Events  []any
+	Goal    string
+	Panic   *check.Violation
+
+	// Input is the message's number at its receiver.
+	Input Input `check:"-"`
+	// Hash identifies the content, in any process.
+	Hash snapshot.Hash `check:"-"`
+	// Origin is the first step that was seen to have this output.
+	Origin Step `check:"-"`
+}
+
+// Effect is the number of a set of outputs: all those of one step.
+type Effect uint32
+
+// NoEffect is the empty set.
+const NoEffect Effect = 0
+
+// Output describes an output.
+func (g *Graph) Output(o Output) *OutputInfo { return g.outputs.At(uint32(o)) }
+
+// FindOutput returns the output with that hash, if any step has had it.
+func (g *Graph) FindOutput(hash snapshot.Hash) (Output, bool) {
+	id, ok := g.outputs.Find(hash)
+	return Output(id), ok
+}
+
+// Outputs returns the members of an effect.
+func (g *Graph) Outputs(e Effect) []Output { return *g.effects.At(uint32(e)) }
+
+// EffectOf returns the effect that has the given members.
+func (g *Graph) EffectOf(outputs []Output) Effect {
+	slices.SortFunc(outputs, g.CompareOutputs)
+	outputs = slices.Compact(outputs)
+	return Effect(g.effects.Intern(string(AppendKey(nil, outputs)), func(_ uint32, e *[]Output) { *e = outputs }))
+}
+
+// CompareOutputs orders outputs by their content.
+func (g *Graph) CompareOutputs(a, b Output) int {
+	return slices.Compare(g.Output(a).Hash[:], g.Output(b).Hash[:])
+}
+
+// AppendKey appends a list of numbers to a key.
+func AppendKey[T ~uint32](key []byte, list []T) []byte {
+	key = binary.AppendUvarint(key, uint64(len(list)))
+	for _, n := range list {
+		key = binary.AppendUvarint(key, uint64(n))
+	}
+	return key
+}
+
+// record returns the effect of a step that a real handler took.
+func (g *Graph) record(step Step, effects check.Effects) Effect {
+	var outputs []Output
+	add := func(info OutputInfo) {
+		info.Hash, info.Origin = snapshot.Sum(&info), step
+		outputs = append(outputs, g.internOutput(&info))
+	}
+	for _, m := range effects.Sent {
+		add(OutputInfo{Kind: Message, Message: m})
+	}
+	if len(effects.Events) > 0 {
+		add(OutputInfo{Kind: Events, Node: g.Node(step.From), Events: effects.Events})
+	}
+	for _, goal := range effects.Goals {
+		add(OutputInfo{Kind: Goal, Goal: goal})
+	}
+	if effects.Panic != nil {
+		add(OutputInfo{Kind: Panic, Panic: effects.Panic})
+	}
+	if outputs == nil {
+		return NoEffect
+	}
+	return g.EffectOf(outputs)
+}
+
+func (g *Graph) internOutput(info *OutputInfo) Output {
+	return Output(g.outputs.Intern(info.Hash, func(id uint32, stored *OutputInfo) {
+		if *stored = *info; info.Kind == Message {
+			inputs := &g.inputs[info.Message.To]
+			stored.Input = Input(inputs.Intern(inputKey{message: info.Hash}, func(_ uint32, in *input) { in.message = Output(id) }))
+		}
+	}))
+}

@@ -1,0 +1,62 @@
+package table
+
+import (
+	"iter"
+	"math/bits"
+)
+
+// Bits is a set of small numbers. It is not safe for concurrent change.
+type Bits []uint64
+
+// Has reports whether i is in the set.
+func (b Bits) Has(i uint32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%64)) != 0 }
+
+// Add puts i in the set.
+func (b *Bits) Add(i uint32) {
+	for int(i/64) >= len(*b) {
+		*b = append(*b, 0)
+	}
+	(*b)[i/64] |= 1 << (i % 64)
+}
+
+// AddAll puts the members of other in the set.
+func (b *Bits) AddAll(other Bits) {
+	*b = append(*b, make(Bits, max(len(other)-len(*b), 0))...)
+	for i, word := range other {
+		(*b)[i] |= word
+	}
+}
+
+// Within reports whether b is a subset of other.
+func (b Bits) Within(other Bits) bool {
+	for i, word := range b {
+		if i < len(other) {
+			word &^= other[i]
+		}
+		if word != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// All yields the members in rising order.
+func (b Bits) All() iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		for i, word := range b {
+			for ; word != 0; word &= word - 1 {
+				if !yield(uint32(i*64 + bits.TrailingZeros64(word))) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// BitsOf returns the set of the given numbers.
+func BitsOf[T ~uint32](members []T) (b Bits) {
+	for _, i := range members {
+		b.Add(uint32(i))
+	}
+	return b
+}

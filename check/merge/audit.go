@@ -1,0 +1,156 @@
+package merge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/proof"
+	"github.com/verdict-project/verdict/check/internal/table"
+)
+
+// audit hands the verifier what has been found, with every message that was set
+// aside put back. It sets s.proof if that is whole and holds, and adds to
+// s.mistakes if a guess was wrong.
+func (s *search) audit(whole bool) error {
+	p, used := s.draft()
+	var flaws []*proof.Flaw
+	if whole {
+		flaws = p.Check(s.ctx, s.opts.Workers)
+	} else {
+		flaws = p.CheckViews(s.ctx, s.opts.Workers, used)
+	}
+	table.Parallel(s.ctx, s.opts.Workers, 0, len(flaws), func() func(uint32) {
+		return func(i uint32) { s.blame(p, flaws[i].Views) }
+	})
+	// Any flaw must have someone to blame: with all messages kept, nothing is guessed.
+	switch {
+	case s.ctx.Err() != nil:
+	case len(flaws) > 0 && len(s.mistakes) == 0:
+		return fmt.Errorf("the verifier rejects the search's result, which is a bug in the checker: %w", flaws[0])
+	case len(flaws) == 0 && whole:
+		s.proof = p
+	}
+	return nil
+}
+
+// draft returns the search's result as a proof, and the views in expanded boxes.
+func (s *search) draft() (p *proof.Proof, used []uint32) {
+	p = &proof.Proof{Graph: s.graph, Folded: s.uses(Fold), Views: make([]proof.View, s.views.Len()),
+		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next}
+	inboxes := s.fullInboxes()
+	include := func(id uint32) *proof.View {
+		v, c, drafted := s.views.At(id), s.coreOf(id), &p.Views[id]
+		drafted.Roots, drafted.Spent, drafted.Inbox, drafted.Muted = c.roots, c.spent, inboxes[v.core], v.heard
+		return drafted
+	}
+	for id := range uint32(len(p.Views)) {
+		if !s.views.At(id).used.Load() {
+			continue
+		}
+		used = append(used, id)
+		drafted := include(id)
+		for _, x := range s.views.At(id).exits {
+			to := uint32(proof.Nowhere)
+			if target := s.views.At(x.to); target.summary != nil {
+				to = target.same
+				include(to)
+			}
+			drafted.Exits = append(drafted.Exits, proof.Exit{Effect: x.effect, Spent: x.spent, To: to})
+		}
+	}
+	return p, used
+}
+
+// fullInboxes returns, for each core, every message that was sent to it or to a
+// core that leads to it, whether it was kept or set aside.
+func (s *search) fullInboxes() []table.Bits {
+	inboxes, next := make([]table.Bits, s.cores.Len()), make([][]uint32, s.cores.Len())
+	for id := range uint32(len(inboxes)) {
+		for in, arrival := range s.cores.At(id).plus.All() {
+			if inboxes[arrival.core].Add(uint32(in)); !arrival.news {
+				inboxes[id].Add(uint32(in)) // its sender may have been muted
+			}
+			next[id] = append(next[id], arrival.core)
+		}
+	}
+	for id := range uint32(s.views.Len()) {
+		if v := s.views.At(id); v.used.Load() {
+			for _, x := range v.exits {
+				next[v.core] = append(next[v.core], s.views.At(x.to).core)
+			}
+		}
+	}
+	for changed := true; changed; {
+		changed = false
+		for from, successors := range next {
+			for _, to := range successors {
+				if !inboxes[from].Within(inboxes[to]) {
+					inboxes[to].AddAll(inboxes[from])
+					changed = true
+				}
+			}
+		}
+	}
+	return inboxes
+}
+
+// blame notes the messages whose absence may have made some views wrong. It takes
+// the narrowest kind of suspect of which there is any.
+func (s *search) blame(p *proof.Proof, views []uint32) {
+	var aside, distinct, unexpected []*local.OutputInfo
+	accuse := func(id uint32) {
+		behave := s.distinctInputs(id, p.Views[id].Inbox)
+		for in := range p.Views[id].Inbox.All() {
+			_, o := s.graph.Input(s.coreOf(id).node, local.Input(in))
+			if message := s.graph.Output(o); !s.kept[message] {
+				aside = append(aside, message)
+				if behave.Has(in) {
+					distinct = append(distinct, message)
+				}
+				if behave.Has(in) && !s.isNoise(message) {
+					unexpected = append(unexpected, message)
+				}
+			}
+		}
+	}
+	for _, id := range views {
+		accuse(id)
+	}
+	for _, id := range views {
+		for _, x := range p.Views[id].Exits {
+			if x.To != proof.Nowhere && len(unexpected) == 0 {
+				accuse(x.To)
+			}
+		}
+	}
+	for _, suspects := range [][]*local.OutputInfo{unexpected, distinct, aside} {
+		if len(suspects) > 0 {
+			s.note(func() {
+				for _, message := range suspects {
+					s.mistakes[message] = true
+				}
+			})
+			return
+		}
+	}
+}
+
+// distinctInputs returns the messages in full that were set aside in a view, and
+// yet do something in one of its states that no message in its inbox does.
+func (s *search) distinctInputs(view uint32, full table.Bits) (distinct table.Bits) {
+	w := s.newWalk(s.views.At(view))
+	defer w.release()
+	for _, p := range w.reached.Points {
+		edges, _ := s.graph.Edges(p.State, full, p.Spent)
+		for _, e := range edges {
+			same := func(kept local.Edge) bool {
+				return kept.To == e.To && kept.Effect == e.Effect && w.inbox.Has(uint32(kept.Input))
+			}
+			if full.Has(uint32(e.Input)) && !distinct.Has(uint32(e.Input)) && !slices.ContainsFunc(edges, same) {
+				distinct.Add(uint32(e.Input))
+			}
+		}
+	}
+	return distinct
+}

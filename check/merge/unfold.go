@@ -1,0 +1,92 @@
+package merge
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/local"
+)
+
+// parents returns, for each box but the first, the earliest one that leads to it.
+// It is worked out only when it is needed, which saves the search a column.
+func (s *search) parents() []uint32 {
+	parents := make([]uint32, s.boxes.Len())
+	for id := uint32(s.expanded.Load()); id > 0; {
+		id--
+		at := *s.first.At(id)
+		for range s.moves(id) {
+			parents[*s.next.At(at)] = id
+			at++
+		}
+	}
+	return parents
+}
+
+// moveBetween returns the move from one box to another.
+func (s *search) moveBetween(from, to uint32) move {
+	at := *s.first.At(from)
+	for m := range s.moves(from) {
+		if *s.next.At(at) == to {
+			return m
+		}
+		at++
+	}
+	panic("check: a box is not a successor of its parent")
+}
+
+// unfold returns the steps of a run from the start that ends with the given move.
+//
+// It goes backwards, because only a node's next move says in which of its roots
+// it has to be. Each node takes its silent steps just before its own next move.
+func (s *search) unfold(last move) []check.Step {
+	var steps []check.Step
+	parents, needed := s.parents(), map[int]local.State{}
+	for m := last; ; m = s.moveBetween(parents[m.box], m.box) {
+		to, ok := needed[m.node]
+		if !ok {
+			to = s.coreOf(m.exit.to).roots[0]
+		}
+		w := s.newWalk(s.views.At(s.boxes.Row(m.box)[m.node]))
+		ways := w.effects[m.exit.effect].all
+		i := slices.IndexFunc(ways, func(way step) bool { return way.to == local.Point{State: to, Spent: m.exit.spent} })
+		for way := ways[i].way; way.from >= 0; way = w.ways[way.from] {
+			steps = append(steps, s.stepOf(m.node, way.input))
+			needed[m.node] = w.reached.Points[way.from].State
+		}
+		if w.release(); m.box == 0 {
+			slices.Reverse(steps)
+			return steps
+		}
+	}
+}
+
+func (s *search) stepOf(node int, in local.Input) check.Step {
+	action, message := s.graph.Input(node, in)
+	if action != "" {
+		return check.Step{Node: node, Action: action}
+	}
+	return s.graph.Output(message).Message.Delivery()
+}
+
+// mostInFlight runs the real handlers, with no cache, to one of the deepest boxes,
+// delivers everything once more, and counts the messages that are then deliverable.
+func (s *search) mostInFlight() (int, error) {
+	run, last := s.graph.System.Start(), uint32(s.boxes.Len()-1)
+	var steps []check.Step
+	if last > 0 {
+		steps = s.unfold(s.moveBetween(s.parents()[last], last))
+	}
+	deliveries := func() []check.Step {
+		return slices.DeleteFunc(run.Enabled(), func(step check.Step) bool { return step.Action != "" })
+	}
+	for range 2 {
+		for _, step := range steps {
+			if _, err := run.Do(step); err != nil {
+				return 0, fmt.Errorf("%w: a run that the search found safe does not repeat: %v", check.ErrNondeterministic, err)
+			}
+		}
+		steps = deliveries()
+	}
+	return len(steps), nil
+}
