@@ -77,11 +77,11 @@ func RunLocal(ctx context.Context, shape local.Config, cfg Config) (*load.Report
 	defer rig.Close()
 	starting, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	if err := cluster.Start(starting); err != nil {
+	if err := rig.Start(starting); err != nil {
 		return nil, err
 	}
 	cfg.Inject = func(f workload.Fault) error { return rig.Apply(ctx, f) }
-	report, err := Run(ctx, layout, cluster.Endpoints(), cfg)
+	report, err := Run(ctx, layout, cluster.Endpoints()[:shape.Nodes], cfg)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -28,16 +29,16 @@ type period struct {
 	situations []situation
 }
 
-func newChronicle(nodes int, now func() time.Duration) *chronicle {
-	return &chronicle{now: now, periods: []period{{0, []situation{healthy(nodes)}}}}
+func newChronicle(healthy fault.State, now func() time.Duration) *chronicle {
+	return &chronicle{now: now, periods: []period{{0, []situation{firstSituation(healthy)}}}}
 }
 
 func (p period) latest() situation { return p.situations[len(p.situations)-1] }
 
 func (c *chronicle) last() period { return c.periods[len(c.periods)-1] }
 
-// present returns the situation, and a number that changes with each fault.
-func (c *chronicle) present() (s situation, version int) {
+// current returns the situation, and a number that changes with each fault.
+func (c *chronicle) current() (s situation, version int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.last().latest(), len(c.faults)
@@ -106,13 +107,12 @@ func (c *chronicle) reach(end time.Duration) map[int]history.Reach {
 		// A span is about one set of nodes throughout: replies can be gathered from
 		// a majority that was never there all at once.
 		for _, few := range first.minorities() {
-			served := c.spans(end, func(s situation) bool { return s.served(node, few) })
-			r.Served = append(r.Served, without(served, c.hiccups)...)
+			r.Served = append(r.Served, c.spans(end, func(s situation) bool { return s.served(node, few) })...)
 			if slices.Contains(few, node) {
 				r.Stranded = append(r.Stranded, c.spans(end, func(s situation) bool { return s.stranded(few) })...)
 			}
 		}
-		r.Served = slices.DeleteFunc(r.Served, func(s history.Span) bool { return s.To-s.From < history.Settling })
+		r.Served = without(history.Outermost(r.Served), c.hiccups)
 		if node != history.AnyNode {
 			r.Awake = without(c.spans(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -15,7 +16,7 @@ import (
 // fault takes a second. "ready" is a node's own word, and "hiccup" the machine's.
 func tell(lines ...string) map[int]history.Reach {
 	var now time.Duration
-	c := newChronicle(5, func() time.Duration { return now })
+	c := newChronicle(fault.Healthy(5, []workload.Fault{{Do: "replace", To: []int{5}}}), func() time.Duration { return now })
 	for _, line := range lines {
 		words := strings.Fields(line)
 		now, _ = time.ParseDuration(words[0] + "s")
@@ -24,7 +25,7 @@ func tell(lines ...string) map[int]history.Reach {
 			node, _ := strconv.Atoi(word)
 			f.Nodes.Numbers = append(f.Nodes.Numbers, node)
 		}
-		switch _, version := c.present(); f.Do {
+		switch _, version := c.current(); f.Do {
 		case "ready":
 			c.recovered(f.Nodes.Numbers[0], version)
 		case "hiccup":
@@ -40,11 +41,8 @@ func tell(lines ...string) map[int]history.Reach {
 
 // longest gives, as pairs of seconds, those spans that lie inside no other.
 func longest(spans []history.Span) (ends []int) {
-	slices.SortFunc(spans, func(a, b history.Span) int { return int(1000*(a.From-b.From) + b.To - a.To) })
-	for _, s := range spans {
-		if to := int(s.To.Seconds()); len(ends) == 0 || to > ends[len(ends)-1] {
-			ends = append(ends, int(s.From.Seconds()), to)
-		}
+	for _, s := range history.Outermost(spans) {
+		ends = append(ends, int(s.From.Seconds()), int(s.To.Seconds()))
 	}
 	return ends
 }
@@ -58,7 +56,7 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 	}{
 		{"two down cost nothing", 0, []string{"10 kill 3 4"}, []int{0, 100}, nil},
 		{"three down, and one back", 0, []string{"10 kill 2 3 4", "20 start 2"}, []int{0, 10, 21, 100}, []int{11, 20}},
-		{"a frozen node owes nothing", 0, []string{"10 pause 0", "20 resume 0"}, []int{0, 10, 21, 100}, nil},
+		{"a frozen node owes nothing", 0, []string{"10 pause 0", "20 resume 0"}, []int{0, 10, 21, 100}, []int{11, 20}},
 		{"the small side of a cut", 0, []string{"10 isolate 0 1", "20 heal"}, []int{0, 10, 21, 100}, []int{11, 20}},
 		{"the large side of a cut", 2, []string{"10 isolate 0 1"}, []int{0, 100}, nil},
 		{"the Go client finds the large side", history.AnyNode, []string{"10 isolate 0 1"}, []int{0, 100}, nil},
@@ -66,8 +64,10 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 		{"a minority that changes is two", 0, []string{"10 kill 2 3 4", "20 kill 1", "30 start 2"}, []int{0, 10}, []int{11, 30, 21, 100}},
 		{"another majority starts its own clock", 0, []string{"10 kill 3 4", "20 start 3", "30 kill 2"}, []int{0, 30, 21, 100}, nil},
 		{"an empty disk counts once it is ready", 0, []string{"10 kill 2 3 4", "11 wipe 2", "20 start 2", "40 ready 2"}, []int{0, 10, 40, 100}, []int{11, 20}},
-		{"a node that catches up still passes requests on", 0, []string{"10 reboot 0", "20 start 0"}, []int{0, 10, 21, 100}, nil},
+		{"a node that catches up still passes requests on", 0, []string{"10 reboot 0", "20 start 0"}, []int{0, 10, 21, 100}, []int{11, 20}},
 		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
+		{"a seat that is changing hands may not vote", 0, []string{"10 kill 3 4", "20 add 5", "30 start 4"}, []int{0, 20, 31, 100}, nil},
+		{"a removed node is not missed", 0, []string{"10 add 5", "11 settle", "12 remove 4", "13 settle", "20 kill 2 3 4"}, []int{0, 20, 14, 100}, nil},
 		{"the machine itself stalls", 0, []string{"50 hiccup"}, []int{0, 50, 51, 100}, nil},
 	} {
 		t.Run(story.name, func(t *testing.T) {

@@ -32,7 +32,12 @@ type clients struct {
 	requests atomic.Int64
 	nodes    []*load.HTTP
 	goClient *client.Client
+	inUse    atomic.Pointer[[]int]
 }
+
+// turnTo says which nodes to ask from now on, and asked returns them.
+func (c *clients) turnTo(nodes []int) { c.inUse.Store(&nodes) }
+func (c *clients) asked() []int       { return *c.inUse.Load() }
 
 func newClients(endpoints []string, origin time.Time) (c *clients, err error) {
 	c = &clients{history: history.New(origin)}
@@ -61,42 +66,40 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	last := w.Phases[len(w.Phases)-1]
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
-	cfg := load.Config{
-		Workload: &w, Prefix: prefix,
-		Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2},
-		Record: func(a load.Attempt) {
-			if a.Answer.Err != errNotSent {
-				c.record(a.Target, a)
-			}
-		},
-	}
-	for _, node := range c.nodes {
-		cfg.Targets = append(cfg.Targets, rationed{node, make(chan struct{}, loadConnections)})
+	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2}}
+	for line := range c.asked() {
+		cfg.Targets = append(cfg.Targets, httpLine{c, line, make(chan struct{}, loadConnections)})
 	}
 	if throughGoClient {
-		cfg.Targets, cfg.Policy.Attempts = []load.Target{load.Client(c.goClient)}, 1
-		cfg.Record = func(a load.Attempt) { c.record(history.AnyNode, a) }
+		cfg.Targets, cfg.Policy.Attempts = []load.Target{goLine{c}}, 1
 	}
 	_, err := load.Run(ctx, cfg)
 	return err
 }
 
-// rationed is a Target that sends nothing while too much is in flight.
-type rationed struct {
-	load.Target
+// httpLine takes a share of the load to one of the nodes that are being asked.
+type httpLine struct {
+	*clients
+	number   int
 	inFlight chan struct{}
 }
 
-var errNotSent = errors.New("not sent: too many requests are in flight")
-
-func (t rationed) Ask(ctx context.Context, r *workload.Request) load.Answer {
+func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
 	select {
-	case t.inFlight <- struct{}{}:
-		defer func() { <-t.inFlight }()
-		return t.Target.Ask(ctx, r)
+	case l.inFlight <- struct{}{}:
+		defer func() { <-l.inFlight }()
+		nodes := l.asked()
+		return l.ask(ctx, nodes[len(nodes)-1-l.number%len(nodes)], *r)
 	default:
-		return load.Answer{Outcome: load.Silent, Err: errNotSent}
+		return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
 	}
+}
+
+// goLine takes all of the load to the Go client.
+type goLine struct{ *clients }
+
+func (l goLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
+	return l.ask(ctx, history.AnyNode, *r)
 }
 
 // ask makes one request, and records it.

@@ -26,6 +26,8 @@ var episodes = []episode{
 	{"earlier-life", 2, 0, (*script).earlierLife},
 	{"voice-from-the-grave", 2, 0, (*script).voiceFromTheGrave},
 	{"rot", 3, 0, (*script).rot},
+	{"replace", 3, 0, (*script).replace},
+	{"grow-and-shrink", 2, 0, (*script).growAndShrink},
 	{"long-cut", 1, 120, (*script).longCut},
 }
 
@@ -270,4 +272,62 @@ func (s *script) longCut(n cast) {
 	s.do("kill", n.d, n.e)
 	s.wait(8, 9)
 	s.do("start", n.d, n.e)
+}
+
+// replace hands a's seats over while b is away. Then a comes back, to b and to
+// an emptied c, and all three go by the old map. They must decide nothing.
+func (s *script) replace(n cast) {
+	s.do("kill", n.b)
+	if s.coin() {
+		s.do("kill", n.a)
+	}
+	s.wait(0, 1)
+	heir := s.newcomer()
+	s.do("replace", n.a).To = []int{heir}
+	s.members = s.except(n.a)
+	s.harass(heir, n.c)
+	s.do("settle")
+	s.wait(0.5, 2)
+	s.do("kill", n.a, n.c, n.d, n.e, heir)
+	s.do("wipe", n.c)
+	s.do("start", n.a, n.b, n.c)
+	s.wait(1, 3)
+	s.do("start", n.d, heir)
+	s.hold()
+	s.do("start", n.e)
+	s.do("kill", n.a)
+}
+
+// growAndShrink goes through six nodes, where groups differ in their members.
+func (s *script) growAndShrink(n cast) {
+	sixth := s.newcomer()
+	s.do("add", sixth)
+	s.harass(sixth, n.b)
+	s.do("settle")
+	s.do("isolate", n.b, n.c)
+	s.hold()
+	s.do("heal")
+	s.do("remove", n.a)
+	s.members = s.except(n.a)
+	s.harass(n.d, n.a)
+	s.do("settle")
+	s.wait(0, 1)
+	s.do("kill", n.a)
+}
+
+func (s *script) newcomer() int {
+	s.members = append(s.members, s.nodes)
+	s.nodes++
+	return s.nodes - 1
+}
+
+// harass interrupts a node that is taking seats over, and one that it copies.
+func (s *script) harass(taker, source int) {
+	for range s.IntN(4) {
+		s.wait(0.1, 1.5)
+		s.do(s.oneOf("kill", "power-loss", "pause"), taker)
+		s.do(s.oneOf("kill", "pause", "reset"), source)
+		s.wait(0, 0.5)
+		s.revive(taker, source)
+	}
 }

@@ -94,17 +94,17 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 		return nil, err
 	}
 	defer r.cluster.Close()
+	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Faults, mending([]int{0}))); err != nil {
+		return nil, err
+	}
+	defer r.rig.Close()
 	for _, n := range r.cluster.Nodes {
 		n.Log = filepath.Join(r.Dir, n.Name+".log")
 	}
 	r.Endpoints = r.cluster.Endpoints()
-	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Faults, mending(r.members()))); err != nil {
-		return nil, err
-	}
-	defer r.rig.Close()
 	forming, cancel := context.WithTimeout(ctx, fault.RecoveryTime)
 	defer cancel()
-	if err := r.cluster.Start(forming); err != nil {
+	if err := r.rig.Start(forming); err != nil {
 		return nil, err
 	}
 	return r.observe(ctx)
@@ -113,14 +113,15 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 // observe is the run proper, on a cluster that is up.
 func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	r.origin = time.Now()
-	r.chronicle = newChronicle(0, r.now)
-	if r.cluster != nil {
-		r.chronicle = newChronicle(len(r.cluster.Nodes), r.now)
+	r.chronicle = newChronicle(nil, r.now)
+	if r.rig != nil {
+		r.chronicle = newChronicle(r.rig.State(), r.now)
 	}
 	if r.clients, err = newClients(r.Endpoints, r.origin); err != nil {
 		return nil, err
 	}
 	defer r.clients.close()
+	r.turnTo(r.members())
 	end, err := r.underLoad(ctx)
 	if err != nil {
 		return nil, err
@@ -186,10 +187,21 @@ func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }
 
-// members returns the numbers of the cluster's nodes.
-func (r *run) members() (nodes []int) {
-	for node := range r.Endpoints {
-		nodes = append(nodes, node)
+// members returns the numbers of the cluster's members.
+func (r *run) members() []int {
+	if r.rig == nil {
+		return fault.Healthy(len(r.Endpoints), nil).Members()
+	}
+	return r.rig.State().Members()
+}
+
+// present returns the members, and the removed nodes that still run.
+func (r *run) present() (nodes []int) {
+	s, _ := r.chronicle.current()
+	for node := range s.faults {
+		if s.present(node) {
+			nodes = append(nodes, node)
+		}
 	}
 	return nodes
 }

@@ -13,7 +13,7 @@ import (
 // Seeded returns five nodes' traffic, at so many new slots a second, and faults
 // that last for about d. It depends on nothing but its arguments.
 func Seeded(seed uint64, d time.Duration, rate float64) *workload.Workload {
-	s := &script{Rand: rand.New(rand.NewPCG(seed, 0xc4a05)), members: []int{0, 1, 2, 3, 4}}
+	s := &script{Rand: rand.New(rand.NewPCG(seed, 0xc4a05)), members: []int{0, 1, 2, 3, 4}, nodes: 5}
 	s.wait(0.5, 1.5)
 	for s.now < d.Seconds() {
 		s.play(s.drawEpisode(d.Seconds() - s.now))
@@ -37,6 +37,7 @@ type script struct {
 	now     float64
 	faults  []workload.Fault
 	members []int
+	nodes   int // how many there have been
 	played  string
 }
 

@@ -33,7 +33,7 @@ func TestSchedulesStayWithinWhatIsSurvivable(t *testing.T) {
 		if err := w.Validate(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		state, lost := fault.Healthy(w.Nodes), map[int]bool{}
+		state, lost := fault.Healthy(w.Nodes, w.Faults), map[int]bool{}
 		for _, f := range w.Faults {
 			for _, node := range f.Nodes.Numbers {
 				switch f.Do {
@@ -47,7 +47,9 @@ func TestSchedulesStayWithinWhatIsSurvivable(t *testing.T) {
 			}
 			state = state.After(f)
 		}
-		if !reflect.DeepEqual(state, fault.Healthy(w.Nodes)) || len(lost) > 0 {
+		well := fault.Healthy(len(state), nil)[0]
+		unwell := func(node int) bool { return lost[node] || !reflect.DeepEqual(state[node], well) }
+		if members := state.Members(); len(members) != 5 || slices.ContainsFunc(members, unwell) {
 			t.Fatalf("seed %d ends with %v, and %v lost", seed, state, lost)
 		}
 	}

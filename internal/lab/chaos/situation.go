@@ -31,14 +31,20 @@ const longestDelay = 50 * time.Millisecond
 type situation struct {
 	faults fault.State
 	memory []memory
+	// tolerance is how many of its replicas a group can do without.
+	tolerance int
 }
 
-func healthy(nodes int) situation {
-	return situation{fault.Healthy(nodes), make([]memory, nodes)}
+func firstSituation(healthy fault.State) situation {
+	s := situation{healthy, make([]memory, len(healthy)), 2}
+	if len(healthy.Members()) < 5 {
+		s.tolerance = 1
+	}
+	return s
 }
 
 func (s situation) after(f workload.Fault) situation {
-	next := situation{s.faults.After(f), slices.Clone(s.memory)}
+	next := situation{s.faults.After(f), slices.Clone(s.memory), s.tolerance}
 	for _, i := range f.Nodes.Numbers {
 		switch f.Do {
 		case "wipe":
@@ -73,8 +79,14 @@ func (s situation) catchingUp(node int) bool {
 
 func (s situation) awake(node int) bool { return s.faults[node].Process == fault.Running }
 
+// present reports whether a client might ask the node.
+func (s situation) present(node int) bool {
+	return s.faults[node].Role != fault.Outside || s.faults[node].Process != fault.Down
+}
+
 func (s situation) votes(node int) bool {
-	return s.awake(node) && s.memory[node] == sound && s.faults[node].Disk == diskfault.Condition{}
+	n := s.faults[node]
+	return s.awake(node) && n.Role == fault.Member && s.memory[node] == sound && n.Disk == diskfault.Condition{}
 }
 
 func (s situation) connected(a, b int) bool {
@@ -85,19 +97,24 @@ func (s situation) connected(a, b int) bool {
 	return clear(a, b) && clear(b, a)
 }
 
-// served reports whether the client's node is connected to all nodes but the
-// spare ones, and whether those all vote and are connected. If no more are
-// spare than a group can do without, every group then has its majority.
-func (s situation) served(client int, spare []int) bool {
+// served reports whether the client's node is connected to all members but a
+// few, and whether those all vote and are connected. If the few are no more than
+// a group can do without, every group then has its majority. A seat that is
+// changing hands counts as that of the node that joins or leaves.
+func (s situation) served(client int, few []int) bool {
+	needed := func(node int) bool { return s.faults[node].Role != fault.Outside && !slices.Contains(few, node) }
+	if client != history.AnyNode && !s.awake(client) {
+		return false
+	}
 	for a := range s.faults {
-		if slices.Contains(spare, a) {
+		if !needed(a) {
 			continue
 		}
-		if !s.votes(a) || client != history.AnyNode && !(s.awake(client) && s.connected(client, a)) {
+		if !s.votes(a) || client != history.AnyNode && !s.connected(client, a) {
 			return false
 		}
 		for b := range a {
-			if !slices.Contains(spare, b) && !s.connected(a, b) {
+			if needed(b) && !s.connected(a, b) {
 				return false
 			}
 		}
@@ -119,18 +136,10 @@ func (s situation) stranded(few []int) bool {
 	return true
 }
 
-// tolerance is how many of its replicas a group can do without.
-func (s situation) tolerance() int {
-	if len(s.faults) < 5 {
-		return 1
-	}
-	return 2
-}
-
 // minorities lists every way to pick as many nodes as a group can do without.
 func (s situation) minorities() (sets [][]int) {
 	for a := range s.faults {
-		if s.tolerance() == 1 {
+		if s.tolerance == 1 {
 			sets = append(sets, []int{a})
 			continue
 		}

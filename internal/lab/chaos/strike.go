@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -13,15 +14,15 @@ import (
 // whatever is still pending to fall due.
 const encore = history.Settling + history.Patience + time.Second/2
 
-// mending undoes every fault that lasts, and waits for the cluster to be whole.
+// mending undoes every fault that lasts.
 func mending(nodes []int) (faults []workload.Fault) {
 	for _, verb := range []string{"heal", "delay", "loss"} {
 		faults = append(faults, workload.Fault{Do: verb})
 	}
-	for _, verb := range []string{"mend-disk", "resume", "start", "await"} {
+	for _, verb := range []string{"mend-disk", "resume", "start"} {
 		faults = append(faults, workload.Fault{Do: verb, Nodes: workload.Nodes{Numbers: nodes}})
 	}
-	return faults
+	return append(faults, workload.Fault{Do: "settle"})
 }
 
 // play does the workload's faults, and then mends them. The time that a fault
@@ -61,8 +62,9 @@ func (r *run) mend(ctx context.Context) error {
 			return err
 		}
 	}
+	err := r.strike(ctx, workload.Fault{Do: "await", Nodes: workload.Nodes{Numbers: r.members()}})
 	sleep(ctx, encore)
-	return ctx.Err()
+	return cmp.Or(err, ctx.Err())
 }
 
 // strike does one fault. It fails only if the fault could not be done: what the
@@ -77,6 +79,7 @@ func (r *run) strike(ctx context.Context, f workload.Fault) error {
 	r.chronicle.begin(f)
 	err := r.rig.Apply(ctx, f)
 	r.chronicle.end()
+	r.turnTo(r.present())
 
 	promise, tests := promiseTestedBy[f.Do]
 	switch {
@@ -94,8 +97,9 @@ func (r *run) strike(ctx context.Context, f workload.Fault) error {
 
 var promiseTestedBy = map[string]history.Promise{
 	"await": history.Recovers,
-	"stop":  history.StaysUp,
-	"kill":  history.StaysUp, // for it had not exited before
+	"add":   history.Recovers, "remove": history.Recovers, "replace": history.Recovers, "settle": history.Recovers,
+	"stop": history.StaysUp,
+	"kill": history.StaysUp, // for it had not exited before
 }
 
 func describe(f workload.Fault) string {

@@ -37,6 +37,9 @@ var ailments = []ailment{
 	{"down", grey, 0, func(s situation, n int) bool { return s.faults[n].Process == fault.Down }},
 	{"paused", "#adb5bd", 0, func(s situation, n int) bool { return s.faults[n].Process == fault.Paused }},
 	{"catching up", "#fcc419", 0, situation.catchingUp},
+	{"joining or leaving", "#63e6be", 2, func(s situation, n int) bool {
+		return s.faults[n].Role == fault.Joining || s.faults[n].Role == fault.Leaving
+	}},
 	{"slow or lossy links", "#a5d8ff", 1, anyLink(func(l netfault.Link) bool { return l != netfault.Link{} })},
 	{"links cut", blue, 1, func(s situation, n int) bool { return s.mostCut(n) }},
 	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.memory[n] == rotten }},
@@ -53,7 +56,7 @@ func (s situation) mostCut(node int) bool {
 	lost := make([]int, len(s.faults))
 	for from, n := range s.faults {
 		for to, link := range n.Links {
-			if link.Cut {
+			if link.Cut && s.present(from) && s.present(to) {
 				lost[from]++
 				lost[to]++
 			}
@@ -111,9 +114,10 @@ func (t *timeline) legend() {
 func (t *timeline) lane(c *chronicle, node int) {
 	const stripe, labels = 8, 12
 	t.label(t.y+labels+16, fmt.Sprint("node ", node))
-	t.box(margin, t.y+labels, t.width, 3*stripe, "#f8f9fa", "")
+	present := func(s situation) bool { return s.present(node) }
+	t.bars(c.spans(t.end, present), t.y+labels, 3*stripe, "#f1f3f5", "")
 	for _, a := range ailments {
-		spans := c.spans(t.end, func(s situation) bool { return a.holds(s, node) })
+		spans := c.spans(t.end, func(s situation) bool { return present(s) && a.holds(s, node) })
 		t.bars(spans, t.y+labels+float64(a.stripe*stripe), stripe, a.colour, a.name)
 	}
 	free := 0.0 // where the last name ends
@@ -136,7 +140,9 @@ func (t *timeline) owed(c *chronicle) {
 	t.label(t.y+8, "answers owed")
 	var settled []history.Span
 	for _, s := range c.reach(t.end)[history.AnyNode].Served {
-		settled = append(settled, history.Span{From: s.From + history.Settling, To: s.To})
+		if s.From += history.Settling; s.From < s.To {
+			settled = append(settled, s)
+		}
 	}
 	t.bars(settled, t.y, 8, green, "a majority has been up and connected for 5 s")
 	t.bars(c.hiccups, t.y, 8, orange, "the machine itself was held up")

@@ -29,7 +29,7 @@ func sleep(ctx context.Context, d time.Duration) {
 // watchNode notes when a node has caught up, and when it exits unasked.
 func (r *run) watchNode(ctx context.Context, node int) {
 	every(ctx, watchInterval, func() {
-		s, version := r.chronicle.present()
+		s, version := r.chronicle.current()
 		if s.catchingUp(node) && r.cluster.Nodes[node].Ready(ctx) == nil {
 			r.chronicle.recovered(node, version)
 		}
@@ -43,7 +43,7 @@ func (r *run) watchNode(ctx context.Context, node int) {
 // noticeExit needs r.striking, or it could take a kill for a crash.
 func (r *run) noticeExit(node int) {
 	n := r.cluster.Nodes[node]
-	if s, _ := r.chronicle.present(); s.awake(node) && !n.Running() {
+	if s, _ := r.chronicle.current(); s.awake(node) && !n.Running() {
 		r.broke(history.StaysUp, "", "node "+n.Name+" exited"+n.LogTail())
 		r.chronicle.begin(workload.Fault{Do: "kill", Nodes: workload.Nodes{Numbers: []int{node}}})
 		r.chronicle.end()

@@ -34,7 +34,7 @@ func (w *witnesses) testify(ctx context.Context) {
 	defer out.Wait()
 	count := 0
 	every(ctx, witnessInterval, func() {
-		for node := history.AnyNode; node < len(w.nodes); node++ {
+		for _, node := range w.everyone() {
 			count++
 			proposal := w.newProposal(count)
 			out.Go(func() { w.propose(ctx, node, proposal) })
@@ -71,13 +71,13 @@ func (w *witnesses) propose(ctx context.Context, node int, p workload.Request) {
 	reader.Go(func() {
 		waiting := read(p.Slot)
 		waiting.Wait = time.Duration(rand.IntN(2)) * 200 * time.Millisecond
-		w.ask(ctx, rand.IntN(len(w.nodes)), waiting)
+		w.ask(ctx, pick(w.asked()), waiting)
 	})
 	answer := w.ask(ctx, node, p)
-	w.ask(ctx, w.anyone(), read(p.Slot))
+	w.ask(ctx, pick(w.everyone()), read(p.Slot))
 	// Half of the proposals that got no answer are left open.
 	if answer.Outcome == load.Won || rand.IntN(2) == 0 {
-		w.ask(ctx, w.anyone(), p)
+		w.ask(ctx, pick(w.everyone()), p)
 	}
 }
 
@@ -94,7 +94,7 @@ func (w *witnesses) revisit(ctx context.Context, node int) {
 	if rand.IntN(4) > 0 {
 		among = among[max(0, len(among)-recent):]
 	}
-	p := among[rand.IntN(len(among))]
+	p := pick(among)
 	switch rival := fmt.Sprint("rival-", rand.Uint64()); rand.IntN(6) {
 	case 0:
 		p = read(p.Slot)
@@ -108,7 +108,9 @@ func (w *witnesses) revisit(ctx context.Context, node int) {
 	w.ask(ctx, node, p)
 }
 
-// anyone picks a node, or the Go client.
-func (w *witnesses) anyone() int { return history.AnyNode + rand.IntN(len(w.nodes)+1) }
+// everyone returns the nodes, and the Go client.
+func (w *witnesses) everyone() []int { return append([]int{history.AnyNode}, w.asked()...) }
+
+func pick[T any](among []T) T { return among[rand.IntN(len(among))] }
 
 func read(slot string) workload.Request { return workload.Request{Kind: workload.Read, Slot: slot} }

@@ -29,19 +29,20 @@ type Rig struct {
 	state   State
 	network *netfault.Network // nil if no fault needs it
 	ports   *local.Ports      // where the nodes listen behind their proxies
+	changes [][]string        // the commands of the changes of members under way
 }
 
 // NewRig equips a cluster that has not started yet. It adds only what the given
 // faults need, so a run without any measures the nodes as they are shipped.
 func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
+	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes), faults)}
 	var needs equipment
 	for i, f := range faults {
-		if err := validate(f, len(cluster.Nodes)); err != nil {
+		if err := errors.Join(layOut(cluster, newcomers(f)), validate(f, len(cluster.Nodes))); err != nil {
 			return nil, fmt.Errorf("fault %d: %w", i+1, err)
 		}
 		needs |= verbs[f.Do].needs
 	}
-	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes))}
 	var errs []error
 	if needs&badDisks != 0 {
 		errs = append(errs, r.fitBadDisks())
@@ -54,6 +55,25 @@ func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
 		return nil, err
 	}
 	return r, nil
+}
+
+// layOut adds nodes to the cluster. They get their numbers in order.
+func layOut(cluster *local.Cluster, newcomers []int) error {
+	for _, number := range newcomers {
+		if number != len(cluster.Nodes) {
+			return fmt.Errorf("the next new node is number %d, not %d", len(cluster.Nodes), number)
+		}
+		if _, err := cluster.Add(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Start starts the first members, and waits until they are ready.
+func (r *Rig) Start(ctx context.Context) error {
+	founders := local.Cluster{Nodes: r.cluster.Nodes[:len(r.state.Members())]}
+	return founders.Start(ctx)
 }
 
 func (r *Rig) fitBadDisks() error {

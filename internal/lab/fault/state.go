@@ -21,6 +21,7 @@ const (
 
 // Node is the faults in force on one node.
 type Node struct {
+	Role    Role
 	Process Process
 	Disk    diskfault.Condition
 	Links   []netfault.Link // to each node
@@ -29,13 +30,27 @@ type Node struct {
 // State is the faults in force on each node. A State is never changed.
 type State []Node
 
-// Healthy returns the state of running nodes with nothing wrong.
-func Healthy(nodes int) State {
-	s := make(State, nodes)
+// Healthy returns the state of so many running members with nothing wrong,
+// followed by the nodes that the given faults will bring in.
+func Healthy(members int, faults []workload.Fault) State {
+	s := make(State, members)
+	for _, f := range faults {
+		s = append(s, slices.Repeat(State{{Role: Outside, Process: Down}}, len(newcomers(f)))...)
+	}
 	for i := range s {
-		s[i].Links = make([]netfault.Link, nodes)
+		s[i].Links = make([]netfault.Link, len(s))
 	}
 	return s
+}
+
+// Members returns the numbers of the nodes that are not outside the cluster.
+func (s State) Members() (nodes []int) {
+	for i, n := range s {
+		if n.Role != Outside {
+			nodes = append(nodes, i)
+		}
+	}
+	return nodes
 }
 
 // After returns the state that a valid fault leaves.
@@ -45,10 +60,13 @@ func (s State) After(f workload.Fault) State {
 		next[i].Links = slices.Clone(next[i].Links)
 	}
 	v := verbs[f.Do]
-	for _, i := range f.Nodes.Numbers {
-		if v.node != nil {
+	for i := range next {
+		if v.node != nil && (len(f.Nodes.Numbers) == 0 || slices.Contains(f.Nodes.Numbers, i)) {
 			v.node(&next[i], f)
 		}
+	}
+	for _, i := range newcomers(f) {
+		next[i].Role, next[i].Process = Joining, Running
 	}
 	for from := range next {
 		for to := range next {

@@ -26,7 +26,7 @@ type verb struct {
 	// act does what the network and the disks do not do by following the State.
 	act func(*Rig, context.Context, workload.Fault) error
 
-	needs   equipment
+	needs equipment
 	orAll bool // naming no nodes means all of them
 }
 
@@ -67,6 +67,11 @@ var verbs = map[string]verb{
 	"delay":   {link: func(l *netfault.Link, f workload.Fault) { l.Delay = millis(f) }, route: touching, needs: proxies, orAll: true},
 	"loss":    {link: func(l *netfault.Link, f workload.Fault) { l.Loss = f.Share }, route: touching, needs: proxies, orAll: true},
 	"reset":   {act: (*Rig).reset, needs: proxies},
+
+	"add":     {act: (*Rig).beginChange},
+	"remove":  {node: leave, act: (*Rig).beginChange},
+	"replace": {node: leave, act: (*Rig).beginChange},
+	"settle":  {node: settled, act: (*Rig).settle, orAll: true},
 }
 
 // validate says what is wrong with a fault in a cluster of so many nodes.

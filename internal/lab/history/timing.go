@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -18,24 +20,43 @@ type Span struct{ From, To time.Duration }
 func (s Span) covers(from, to time.Duration) bool { return s.From <= from && to <= s.To }
 
 // Reach says what is known for certain about one node's place in the cluster,
-// or about the Go client's. Times in none of its spans are not judged.
+// or about the Go client's. Spans may overlap, and other times are not judged.
 type Reach struct {
 	// Awake: its process runs.
 	Awake []Span
 	// Served: it is awake and connected to one and the same majority of voters,
-	// who are connected to each other. These spans may overlap.
+	// who are connected to each other.
 	Served []Span
 	// Stranded: it is in one and the same minority, to and from which nothing passes.
 	Stranded []Span
 }
 
+// Outermost sorts spans, and drops each that lies inside another and so adds
+// nothing to it. Their ends are then in order too.
+func Outermost(spans []Span) (kept []Span) {
+	for _, s := range slices.SortedFunc(slices.Values(spans), func(a, b Span) int {
+		return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(b.To, a.To))
+	}) {
+		if len(kept) == 0 || s.To > kept[len(kept)-1].To {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// meeting returns those of the outermost spans that a request overlaps.
+func meeting(spans []Span, o op) []Span {
+	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].To >= o.start }):]
+	return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].From > o.end })]
+}
+
 func (s slotCheck) timing(reach map[int]Reach) {
 	for _, o := range s.ops {
 		r := reach[int(o.node)]
-		s.progress(o, r.Served)
+		s.progress(o, meeting(r.Served, o))
 		if o.node != AnyNode {
-			s.promptness(o, r.Awake)
-			s.guessing(o, r.Stranded)
+			s.promptness(o, meeting(r.Awake, o))
+			s.guessing(o, meeting(r.Stranded, o))
 		}
 	}
 }
@@ -48,7 +69,7 @@ func (s slotCheck) progress(o op, served []Span) {
 	for _, span := range served {
 		settled := span.From + Settling
 		due := max(o.start+o.wait(), settled) + Patience
-		if o.end < settled || o.start > span.To || min(o.end, due) > span.To {
+		if o.end < settled || min(o.end, due) > span.To {
 			continue
 		}
 		if o.end > due || o.start >= settled && !o.answered() {
@@ -64,7 +85,7 @@ func (s slotCheck) progress(o op, served []Span) {
 
 func (s slotCheck) promptness(o op, awake []Span) {
 	due := o.start + o.wait() + Patience
-	if within(awake, o.start, min(o.end, due)) {
+	if slices.ContainsFunc(awake, func(span Span) bool { return span.covers(o.start, min(o.end, due)) }) {
 		s.judge(Prompt, o.end <= due, o)
 	}
 }
@@ -79,8 +100,4 @@ func (s slotCheck) guessing(o op, stranded []Span) {
 			return
 		}
 	}
-}
-
-func within(spans []Span, from, to time.Duration) bool {
-	return slices.ContainsFunc(spans, func(s Span) bool { return s.covers(from, to) })
 }
