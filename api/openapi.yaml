@@ -180,7 +180,7 @@ paths:
                   done: {type: boolean}
                   seats: {type: integer, description: How many are being handed over.}
                   seated: {type: integer, description: In how many of those the new holder votes.}
-                  copied: {type: integer, description: Records that the new holders have fetched since they started.}
+                  copied: {type: integer, description: Records that the new holders have of those groups.}
                   silent: {type: array, items: {type: string}, description: New holders that do not answer.}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
         "400":

@@ -13,7 +13,7 @@ import (
 )
 
 // How maps spread. A node tells another its version, and whichever of the two
-// has the newer map sends it. It does so when a link comes up, when it is sent
+// has the newer map sends it. It does so when a neighbour comes up, when it is sent
 // something for a replica that it lacks, when it learns a map, and now and then.
 // Only decided maps exist (members.go), so the newer one is always right.
 
@@ -102,6 +102,14 @@ func (n *Node) strangers(count int) (ids []uint32) {
 	return ids
 }
 
+// greet is for a node that is said to be up. That is also said of a dead stranger
+// once it is forgotten, and to greet it would start the dialling all over again.
+func (n *Node) greet(id uint32) {
+	if slices.Contains(n.Map().Neighbours(n.id), id) {
+		n.announce(id)
+	}
+}
+
 func (n *Node) announce(to ...uint32) {
 	t := n.begin()
 	defer t.end()
@@ -154,7 +162,7 @@ func (n *Node) handleMembers(t *turn, from uint32, tag byte, r *wire.Reader) err
 			t.sendReport(from, id, n.report())
 		}
 	case tagReport:
-		if id, rep := r.Word(), (report{from, version, int(r.Uint32()), int64(r.Uint())}); r.Finish() == nil {
+		if id, rep := r.Word(), (report{from, version, int(r.Uint32()), r.Uint()}); r.Finish() == nil {
 			n.surveys.deliver(id, rep)
 		}
 	}

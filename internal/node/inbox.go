@@ -75,7 +75,7 @@ func (n inbox) Changed(node uint32, up bool) {
 		return
 	}
 	<-n.started
-	n.announce(node)
+	n.greet(node)
 	if h := n.host.Load(); h != nil {
 		h.repair.wake()
 	}

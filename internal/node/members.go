@@ -34,9 +34,9 @@ type Progress struct {
 	Begun bool `json:"begun"`
 	Done  bool `json:"done"`
 	// Seats are being handed over, and in Seated of them the new holder votes.
-	Seats  int   `json:"seats"`
-	Seated int   `json:"seated"`
-	Copied int64 `json:"copied"` // records that the new holders have fetched since they started
+	Seats  int    `json:"seats"`
+	Seated int    `json:"seated"`
+	Copied uint64 `json:"copied"` // records that the new holders have of those groups
 	// Silent names the new holders that do not answer.
 	Silent []string `json:"silent,omitempty"`
 	// Warnings are about the placement that a finished change has left.
@@ -88,7 +88,7 @@ func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
 			progress.Silent = append(progress.Silent, silent.Name)
 		case rep.version == layout.Version:
 			progress.Seated += rep.seated
-			progress.Copied += rep.copied
+			progress.Copied += rep.records
 		}
 	}
 	return progress

@@ -18,17 +18,16 @@ type report struct {
 	node    uint32
 	version uint32 // of the map that seated counts by
 	seated  int    // the seats being handed to it in which it votes
-	copied  int64  // records fetched since its start
+	records uint64 // how many it holds for those being handed to it
 }
 
 func (n *Node) report() report {
 	layout := n.Map()
 	rep := report{node: n.id, version: layout.Version}
-	if h := n.host.Load(); h != nil {
-		rep.copied = h.repair.copied.Load()
-	}
 	for _, id := range layout.Arrivals()[n.id] {
-		if s, ok := n.group(id).status(); ok && s.State == Voting && s.Term == layout.Groups[id][s.Seat].Term {
+		s, _ := n.group(id).status()
+		rep.records += s.Records
+		if s.State == Voting && s.Term == layout.Groups[id][s.Seat].Term {
 			rep.seated++
 		}
 	}
@@ -37,7 +36,7 @@ func (n *Node) report() report {
 
 func (t *turn) sendReport(to uint32, id uint64, rep report) {
 	b := wire.AppendWord(wire.AppendUint(append(t.scratch, tagReport), uint64(rep.version)), id)
-	t.send(to, peer.Urgent, wire.AppendUint(wire.AppendUint(b, uint64(rep.seated)), uint64(rep.copied)))
+	t.send(to, peer.Urgent, wire.AppendUint(wire.AppendUint(b, uint64(rep.seated)), rep.records))
 }
 
 // surveys holds the channel on which each survey under way awaits its reports.
