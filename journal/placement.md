@@ -1,0 +1,41 @@
+# Placing groups on nodes
+
+Placement has to balance the load, keep any zone from a majority, and keep a node's neighbours few.
+
+A greedy choice, group by group, can be left with only one zone's nodes for the last groups. So `init` settles each
+node's share first, lays the shares end to end, zone by zone, and winds that tape round the groups once for each seat
+(McNaughton's wrap-around rule for scheduling). All three properties then follow from lengths, with no search.
+
+That makes nodes share all their groups with the same few others. The alternative is to shuffle each seat's column,
+which keeps the balance and the zones. Counted for 200 groups in five equal zones:
+
+| nodes | | most neighbours | sets of three nodes that stop a group | groups that such a set stops, mean |
+|---|---|---|---|---|
+| 50 | tape | 4 | 0.51% | 20 |
+| 50 | shuffled | 40 | 9.4% | 1.1 |
+| 250 | tape | 4 | 0.019% | 4 |
+| 250 | shuffled | 16 | 0.078% | 1.0 |
+| 1,000 | either | 4 | 0.001% | 1 |
+
+The expected number of stopped groups is the same; the tape makes the event 18 times rarer at 50 nodes, and as much
+larger. We chose it because any stopped group is an incident for a payments firm, and because four neighbours let many
+groups share a frame. The price is that a failed node's load, and the copying when it returns, fall on four nodes and
+not forty. These are counts: the effect on waits and on the time to recover is not measured here.
+
+The placement is written out in the cluster file, so a later release is free to place new clusters differently.
+
+## After changes of members
+
+The planner moves as few replicas as it can, and does not keep the tape's shape. Growing from 5 nodes one at a time:
+
+| nodes | most neighbours (mean) | sets of three that stop a group | loads differ by |
+|---|---|---|---|
+| 50 | 35 (23) | 6.6% | 0 |
+| 250 | 16 (13) | 0.073% | 0 |
+
+So a grown cluster is close to a shuffled one. Neighbours are still bounded by four times a node's replicas, a number
+that falls as the cluster grows. To keep the tape would move replicas between old nodes at every change.
+
+**Wrong guess:** that moving single seats from busier to idler nodes always ends within one replica of even. With zones
+it does not. In 26 of 300 random changes it ended two apart where a fresh placement is exactly even, since the last
+step would take a chain of moves. We left that, and the test allows it: the chain would copy several replicas to shift one.
