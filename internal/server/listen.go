@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,19 +12,23 @@ import (
 	"syscall"
 )
 
-// listen opens the address that others know this node by, or override if that
-// is given. Only with insecure may other machines be able to connect.
-func listen(ctx context.Context, advertised, override string, insecure bool) (net.Listener, error) {
-	address := override
-	if address == "" {
-		address = bindAddress(advertised, insecure)
+// addresses returns where the node is to listen. Only if it is insecure may
+// other machines be able to connect.
+func (cfg Config) addresses(ctx context.Context) (clients, peers string, err error) {
+	self, ok := cfg.Node.Map.NodeNamed(cfg.Node.Name)
+	if !ok {
+		return "", "", fmt.Errorf("the cluster file has no node %q; give --node one of its names, such as %s", cfg.Node.Name, cfg.Node.Map.Nodes[0].Name)
 	}
-	if !insecure {
-		if err := checkLoopback(ctx, address); err != nil {
-			return nil, err
-		}
+	clients = cmp.Or(cfg.Listen, bindAddress(self.Address, cfg.Insecure))
+	peers = cmp.Or(cfg.PeerListen, bindAddress(self.PeerAddress(), cfg.Insecure))
+	if !cfg.Insecure {
+		err = cmp.Or(checkLoopback(ctx, clients), checkLoopback(ctx, peers))
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	return clients, peers, err
+}
+
+func listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
 	switch {
 	case errors.Is(err, syscall.EADDRINUSE):
 		return nil, fmt.Errorf("%w; is this node running already? If not, stop what holds the port, or change the node's address in the cluster file", err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -23,12 +22,14 @@ type Config struct {
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
 func Run(ctx context.Context, cfg Config) error {
-	// The ports come first, so that a refusal leaves the disk untouched.
-	clients, peers, err := cfg.listen(ctx)
+	clientAddress, peerAddress, err := cfg.addresses(ctx)
 	if err != nil {
 		return err
 	}
-	defer clients.Close()
+	peers, err := listen(peerAddress)
+	if err != nil {
+		return fmt.Errorf("port for peers: %w", err)
+	}
 	defer peers.Close()
 
 	registry := prometheus.NewRegistry()
@@ -37,6 +38,12 @@ func Run(ctx context.Context, cfg Config) error {
 	n, err := node.Start(cfg.Node)
 	if err != nil {
 		return err
+	}
+	// Opening the store can take long. Until now a client was refused at once and
+	// went elsewhere; on an open port it would have waited unanswered.
+	clients, err := listen(clientAddress)
+	if err != nil {
+		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
 	}
 	log := cfg.Node.Logger
 	log.Info("serving", "clients", clients.Addr().String(), "peers", peers.Addr().String(), "cluster", cfg.Node.Map.Cluster.String())
@@ -58,19 +65,4 @@ func Run(ctx context.Context, cfg Config) error {
 	New(n, log, registry).Serve(serving, clients)
 	log.Info("stopping")
 	return errors.Join(<-failure, n.Close())
-}
-
-func (cfg Config) listen(ctx context.Context) (clients, peers net.Listener, err error) {
-	self, ok := cfg.Node.Map.NodeNamed(cfg.Node.Name)
-	if !ok {
-		return nil, nil, fmt.Errorf("the cluster file has no node %q; give --node one of its names, such as %s", cfg.Node.Name, cfg.Node.Map.Nodes[0].Name)
-	}
-	if clients, err = listen(ctx, self.Address, cfg.Listen, cfg.Insecure); err != nil {
-		return nil, nil, fmt.Errorf("port for clients: %w", err)
-	}
-	if peers, err = listen(ctx, self.PeerAddress(), cfg.PeerListen, cfg.Insecure); err != nil {
-		clients.Close()
-		return nil, nil, fmt.Errorf("port for peers: %w", err)
-	}
-	return clients, peers, nil
 }

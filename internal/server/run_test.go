@@ -4,19 +4,20 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/server"
 )
 
-// refusesToRun checks that m says why it will not start, and leaves its disk alone.
+// refusesToRun checks that m says why it will not start.
 func (m *member) refusesToRun(why string) {
 	m.t.Helper()
 	if err := server.Run(m.t.Context(), m.cfg); err == nil || !strings.Contains(err.Error(), why) {
 		m.t.Errorf("got %v, want an error with %q", err, why)
-	}
-	if files, _ := os.ReadDir(m.cfg.Node.Dir); len(files) > 0 {
-		m.t.Errorf("a node that did not start left %v", files)
 	}
 }
 
@@ -40,6 +41,26 @@ func TestOnlyAnInsecureNodeListensBeyondLoopback(t *testing.T) {
 		a.cfg.Listen, a.cfg.PeerListen = "", address
 		a.refusesToRun("--insecure")
 	}
+	if files, _ := os.ReadDir(a.cfg.Node.Dir); len(files) > 0 {
+		t.Errorf("a node that did not start left %v", files)
+	}
+}
+
+func TestNoClientIsKeptWaitingWhileTheStoreOpens(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	var firstAccess sync.Once
+	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		firstAccess.Do(func() {
+			if conn, err := net.Dial("tcp", a.addr); err == nil {
+				conn.Close()
+				t.Error("the port is open before anything can answer on it")
+			}
+		})
+		return nil
+	}))
+	a.start()
+	firstAccess.Do(func() { t.Error("the node never used its disk") })
 }
 
 func TestANodeKnownByAHostNameListensOnEveryInterface(t *testing.T) {
