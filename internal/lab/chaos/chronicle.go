@@ -81,17 +81,28 @@ func (c *chronicle) hiccup(span history.Span) {
 	c.hiccups = append(c.hiccups, span)
 }
 
-// spans returns the longest stretches before end in which something surely held.
-func (c *chronicle) spans(end time.Duration, holds func(situation) bool) (spans []history.Span) {
+// surely returns the longest stretches before end in which something surely held.
+func (c *chronicle) surely(end time.Duration, holds func(situation) bool) []history.Span {
+	return c.spans(end, func(p period) bool {
+		return !slices.ContainsFunc(p.situations, func(s situation) bool { return !holds(s) })
+	})
+}
+
+// perhaps returns those in which it may have held.
+func (c *chronicle) perhaps(end time.Duration, holds func(situation) bool) []history.Span {
+	return c.spans(end, func(p period) bool { return slices.ContainsFunc(p.situations, holds) })
+}
+
+func (c *chronicle) spans(end time.Duration, counts func(period) bool) (spans []history.Span) {
 	open := false
 	for _, p := range c.periods {
-		sure := !slices.ContainsFunc(p.situations, func(s situation) bool { return !holds(s) })
-		if sure && !open {
+		in := counts(p)
+		if in && !open {
 			spans = append(spans, history.Span{From: p.from, To: end})
-		} else if open && !sure {
+		} else if open && !in {
 			spans[len(spans)-1].To = p.from
 		}
-		open = sure
+		open = in
 	}
 	return spans
 }
@@ -107,14 +118,14 @@ func (c *chronicle) reach(end time.Duration) map[int]history.Reach {
 		// A span is about one set of nodes throughout: replies can be gathered from
 		// a majority that was never there all at once.
 		for _, few := range first.minorities() {
-			r.Served = append(r.Served, c.spans(end, func(s situation) bool { return s.served(node, few) })...)
+			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, few) })...)
 			if slices.Contains(few, node) {
-				r.Stranded = append(r.Stranded, c.spans(end, func(s situation) bool { return s.stranded(few) })...)
+				r.Stranded = append(r.Stranded, c.surely(end, func(s situation) bool { return s.stranded(few) })...)
 			}
 		}
 		r.Served = without(history.Outermost(r.Served), c.hiccups)
 		if node != history.AnyNode {
-			r.Awake = without(c.spans(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
+			r.Awake = without(c.surely(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
 		}
 		all[node] = r
 	}

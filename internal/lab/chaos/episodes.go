@@ -133,11 +133,12 @@ func (s *script) badDisks(n cast) {
 		}
 	}
 	s.hold()
-	if s.coin() {
+	if s.coin() { // as an operator might, before finding the cause
 		s.do("kill", n.a)
+		s.do("start", n.a)
+		s.wait(0, 3)
 	}
 	s.do("mend-disk", n.a, n.b)
-	s.do("start", n.a)
 }
 
 // forget empties or rolls back a stopped node, which has a snapshot.

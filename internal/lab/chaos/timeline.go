@@ -115,9 +115,9 @@ func (t *timeline) lane(c *chronicle, node int) {
 	const stripe, labels = 8, 12
 	t.label(t.y+labels+16, fmt.Sprint("node ", node))
 	present := func(s situation) bool { return s.present(node) }
-	t.bars(c.spans(t.end, present), t.y+labels, 3*stripe, "#f1f3f5", "")
+	t.bars(c.perhaps(t.end, present), t.y+labels, 3*stripe, "#f1f3f5", "")
 	for _, a := range ailments {
-		spans := c.spans(t.end, func(s situation) bool { return present(s) && a.holds(s, node) })
+		spans := c.perhaps(t.end, func(s situation) bool { return present(s) && a.holds(s, node) })
 		t.bars(spans, t.y+labels+float64(a.stripe*stripe), stripe, a.colour, a.name)
 	}
 	free := 0.0 // where the last name ends
