@@ -86,8 +86,11 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	var runs []chaos.Config
 	for _, w := range workloads {
 		cfg := chaos.Config{Workload: w, Binary: binary, Endpoints: o.endpoints, Dir: o.out, GoClient: o.goClient}
-		if len(args) == 0 && !cmd.Flags().Changed("go-client") {
-			cfg.GoClient = w.Seed%2 == 0
+		if len(args) == 0 {
+			cfg.Cutoff = o.duration + time.Minute
+			if !cmd.Flags().Changed("go-client") {
+				cfg.GoClient = w.Seed%2 == 0
+			}
 		}
 		if len(workloads) > 1 {
 			cfg.Dir = filepath.Join(o.out, w.Name)

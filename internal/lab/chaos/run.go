@@ -39,6 +39,9 @@ type Config struct {
 	// GoClient sends the workload through the Go client rather than plain HTTP.
 	// The witnesses use both in any case.
 	GoClient bool
+	// Cutoff, unless zero, leaves out the faults that have not struck by then.
+	// The more is stored, the longer a schedule waits for nodes to catch up.
+	Cutoff time.Duration
 	// Dir gets the timeline, the schedule and the nodes' logs. Their data stays
 	// there too if a promise was broken.
 	Dir string
@@ -56,6 +59,7 @@ type run struct {
 	cluster  *local.Cluster // nil with Endpoints, as is rig
 	rig      *fault.Rig
 	striking sync.Mutex // held while a fault is being done
+	struck   int        // how many of the workload's faults have been
 
 	mu       sync.Mutex
 	findings history.Findings
@@ -175,7 +179,7 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
 	r.findings.Add(r.history.Check(r.chronicle.reach(end)))
 	report := &Report{
-		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: len(r.Workload.Faults),
+		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: r.struck,
 		Requests: r.requests.Load(), Decisions: decisions, Findings: r.findings,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}

@@ -46,8 +46,8 @@ func (r *run) play(ctx context.Context) error {
 		if err := r.strike(ctx, f); err != nil {
 			return err
 		}
-		// What follows was written for a whole cluster, and could now lose data.
-		if r.ailing() {
+		// If a node ails, what follows could lose data through no fault of Verdict's.
+		if r.struck++; r.ailing() || r.Cutoff > 0 && r.now() > r.Cutoff {
 			return r.mend(ctx)
 		}
 		late = r.now() - f.At()
