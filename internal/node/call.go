@@ -30,6 +30,9 @@ type call struct {
 }
 
 func (c *call) start(t *turn) {
+	if c.req.Propose && c.req.Proposal.At == 0 {
+		c.req.Proposal.At = uint64(c.began.UnixMilli())
+	}
 	if g := c.node.group(c.route.Group); g.enter() {
 		known := g.replica.Knows(c.req.Slot)
 		if known {

@@ -27,11 +27,13 @@ func ReadSeat(r *wire.Reader) Seat { return Seat(r.UpTo(MaxSeats - 1)) }
 
 // Append appends the proposal's encoding to b.
 func (p Proposal) Append(b []byte) []byte {
-	return wire.AppendString(wire.AppendString(b, p.Key), p.Value)
+	return wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Key), p.Value), p.At)
 }
 
 // ReadProposal decodes what Proposal.Append wrote.
-func ReadProposal(r *wire.Reader) Proposal { return Proposal{Key: r.Text(), Value: r.Text()} }
+func ReadProposal(r *wire.Reader) Proposal {
+	return Proposal{Key: r.Text(), Value: r.Text(), At: r.Uint()}
+}
 
 // Append appends the record's encoding to b. Equal records encode equally, and
 // a decided one, the kind that is kept for ever, spends nothing on ballots.

@@ -5,7 +5,13 @@ package paxos
 type Proposal struct {
 	Key   string
 	Value string
+	// At is when a node first saw the proposal, in Unix milliseconds by that
+	// node's clock. It is carried along for people to read; no rule looks at it.
+	At uint64
 }
+
+// Same reports whether p and other are one proposal, perhaps made at two times.
+func (p Proposal) Same(other Proposal) bool { return p.Key == other.Key && p.Value == other.Value }
 
 // Record is an acceptor's whole state for one slot. The zero Record is a slot
 // that it has never heard of.

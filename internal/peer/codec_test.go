@@ -3,6 +3,7 @@ package peer
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -51,7 +52,7 @@ func TestAnOversizedFrameIsRefusedUnread(t *testing.T) {
 
 func TestALaterProtocolIsNamed(t *testing.T) {
 	_, err := readHello(bytes.NewReader(envelope(protocol+1, []byte("anything"))))
-	if err == nil || !strings.Contains(err.Error(), "protocol 2 and this one 1; upgrade") {
+	if err == nil || !strings.Contains(err.Error(), fmt.Sprintf("protocol %d and this one %d; upgrade", protocol+1, protocol)) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -21,7 +21,7 @@ import (
 // tell each other why they will not talk.
 const (
 	magic    = "VERDICT\x00"
-	protocol = 1
+	protocol = 2
 	preamble = len(magic) + 4
 )
 

@@ -12,7 +12,7 @@ var (
 	someEpoch    = replica.Epoch{{Holder: 1}, {Term: 2, Holder: 7, Count: 3, Boot: 1 << 60}, {Holder: 3, Count: 1, Boot: 9}}
 	someBallot   = paxos.Ballot{Round: 300, Seat: 2, Boot: 1 << 63}
 	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
-	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff"}
+	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff", At: 1 << 40}
 	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: replica.Digest{1, 2}, Probe: true, Blank: true}
 )
 

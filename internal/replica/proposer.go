@@ -10,7 +10,7 @@ type proposer struct {
 // outcome compares the key and the value, so a retry wins again and a rival
 // with the same value does not.
 func (p proposer) outcome(decision paxos.Proposal) Outcome {
-	if p.proposal == decision {
+	if p.proposal.Same(decision) {
 		return Won
 	}
 	return Lost

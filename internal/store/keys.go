@@ -8,7 +8,7 @@ import (
 
 // formatVersion covers the keys below and their values. It is part of the
 // database's name, so another version is refused before anything is opened.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (

@@ -72,7 +72,7 @@ func TestADirectoryThatIsNotOursIsRefusedAndLeftAlone(t *testing.T) {
 	for want, change := range map[string]func(*node){
 		`belongs to node "a"`:   func(n *node) { n.opts.Node, n.opts.NodeName = 2, "b" },
 		"belongs to cluster 01": func(n *node) { n.opts.Cluster[0] = 2 },
-		"in format 2":           func(n *node) { n.writeFile(dataDir+"/store-v2-who-knows/file", nil) },
+		"in format 99":          func(n *node) { n.writeFile(dataDir+"/store-v99-who-knows/file", nil) },
 		`it holds "thesis.tex"`: func(n *node) {
 			must(n.t, n.disk.RemoveAll(dataDir))
 			n.writeFile(dataDir+"/thesis.tex", nil)
