@@ -101,18 +101,18 @@ func scramble(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// cost holds a count for each budget, a byte each, none above maxBudget.
+// cost holds a count for each budget, in six bits each.
 type cost uint64
 
 const (
-	maxBudgets = 8
-	maxBudget  = 126
+	maxBudgets = 10
+	maxBudget  = 30 // so that one more still leaves the top bit clear
 )
 
-func unit(budget int) cost { return 1 << (8 * budget) }
+func unit(budget int) cost { return 1 << (6 * budget) }
 
-// within compares every count at once: a byte that borrows loses its top bit.
+// within compares every count at once: a count that borrows loses its top bit.
 func (c cost) within(limit cost) bool {
-	const tops = 0x8080808080808080
+	const tops = 0o40404040404040404040
 	return (limit|tops-c)&tops == tops
 }

@@ -1,0 +1,5 @@
+//go:build long
+
+package crosscheck
+
+func init() { randomPrograms = 5000 }

@@ -1,0 +1,55 @@
+package crosscheck
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
+)
+
+// outcomes is all that can be seen of a system's runs.
+type outcomes struct {
+	goals    map[string]bool
+	monitors map[string]check.Monitor // by key
+	broken   map[string]bool          // properties
+}
+
+// plainSearch is the reference: it takes every enabled step in every state, and
+// skips only a state that equals an earlier one in every respect. It reports
+// false if there are more states than the limit.
+func plainSearch(sys *check.System, limit int) (outcomes, bool) {
+	found := outcomes{goals: map[string]bool{}, monitors: map[string]check.Monitor{}, broken: map[string]bool{}}
+	seen := map[string]bool{}
+	for queue := []*check.Run{sys.Start()}; len(queue) > 0; queue = queue[1:] {
+		if len(seen) > limit {
+			return found, false
+		}
+		run := queue[0]
+		found.monitors[snapshot.Key(run.Monitor)] = run.Monitor
+		for _, step := range run.Enabled() {
+			next, _ := snapshot.Clone(run)
+			effects, err := next.Do(step)
+			if violation, ok := errors.AsType[*check.Violation](err); ok {
+				found.broken[violation.Property] = true
+				continue
+			}
+			for _, goal := range effects.Goals {
+				found.goals[goal] = true
+			}
+			if key := keyOf(next); !seen[key] {
+				seen[key], queue = true, append(queue, next)
+			}
+		}
+	}
+	return found, true
+}
+
+func keyOf(run *check.Run) string {
+	var enabled []string
+	for _, step := range run.Enabled() {
+		enabled = append(enabled, snapshot.Key(step))
+	}
+	slices.Sort(enabled)
+	return snapshot.Key([]any{run.Nodes, run.Monitor, run.Left, enabled})
+}
