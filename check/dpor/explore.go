@@ -58,7 +58,7 @@ func (wk *worker) explore(w *world) (f future) {
 		for _, b := range branches {
 			f.add(b.future)
 			f.sent = f.sent.union(b.nodes[mover].fresh)
-			if b.nodes[mover].awake.output.event != nil {
+			if p := b.nodes[mover]; p.awake.output.event != nil || p.quiet != nil {
 				f.showed |= 1 << mover
 			}
 		}
@@ -93,7 +93,8 @@ func (s *search) standsFor(long branch, short *world) bool {
 		}
 	}
 	othersShowed := f.showed&^(1<<mover) != 0
-	if othersShowed && slices.ContainsFunc(early.asleep, func(g *group) bool { return early.pending(g) != nil }) {
+	pending := slices.ContainsFunc(early.asleep, func(g *group) bool { return early.pending(g) != nil })
+	if othersShowed && (pending || early.quiet != nil) {
 		return false
 	}
 	return !s.graph.reacts(early.awake, s.graph.addressedTo(mover, f.sent))
