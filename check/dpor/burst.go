@@ -3,7 +3,7 @@ package dpor
 import "slices"
 
 // A burst is any sequence of steps that one node takes with the messages that
-// it has now, ending at the first step that changes the monitor. This file finds
+// it has now, ending at the first step that the monitor sees. This file finds
 // where all of a node's bursts lead.
 
 // output is all that the rest of the system can tell of a node's past: every
@@ -41,27 +41,20 @@ type end struct {
 // bursts is the search for the ends of one node's bursts.
 type bursts struct {
 	*search
-	inbox     set
-	limit     cost
-	judgement *judgement
+	inbox set
+	limit cost
 
 	ends    []*end
 	byState map[*state][]*end
 	outputs map[hash]*output
-	// quiet lists the events met that leave the monitor as it is now.
-	quiet []*event
 	// panic is a step that panics, if any was met.
 	panic *end
 }
 
 // findBursts starts with the sleeping ends, so that whatever they lead to is
 // known to be covered by the time that a waking end reaches it.
-func (s *search) findBursts(w *world, node int) *bursts {
-	b := &bursts{
-		search: s, inbox: s.inbox(w, node), limit: w.allowance(node), judgement: w.judgement,
-		byState: map[*state][]*end{}, outputs: map[hash]*output{},
-	}
-	at := w.nodes[node].position
+func (s *search) findBursts(at *position, inbox set, limit cost) *bursts {
+	b := &bursts{search: s, inbox: inbox, limit: limit, byState: map[*state][]*end{}, outputs: map[hash]*output{}}
 	for _, g := range at.asleep {
 		b.addGroup(g, at, true)
 	}
@@ -108,7 +101,7 @@ func (b *bursts) take(from *end, e *edge) {
 		if !from.asleep {
 			b.panic = new(next)
 		}
-	case e.event != nil && !b.passes(e.event):
+	case e.event != nil:
 		next.output = b.output(from.output.sent.union(e.sent), e.event)
 		b.add(next)
 	case !e.sent.within(from.output.sent):
@@ -117,15 +110,6 @@ func (b *bursts) take(from *end, e *edge) {
 	default:
 		b.add(next)
 	}
-}
-
-// passes reports whether a burst can go on past the event, as if there were none.
-func (b *bursts) passes(e *event) bool {
-	quiet := b.without&QuietEvents == 0 && b.monitor.after(b.judgement, e) == b.judgement
-	if quiet && !slices.Contains(b.quiet, e) {
-		b.quiet = append(b.quiet, e)
-	}
-	return quiet
 }
 
 // add keeps next, unless some end is at least as good.

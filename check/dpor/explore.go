@@ -58,7 +58,7 @@ func (wk *worker) explore(w *world) (f future) {
 		for _, b := range branches {
 			f.add(b.future)
 			f.sent = f.sent.union(b.nodes[mover].fresh)
-			if p := b.nodes[mover]; p.awake.output.event != nil || p.quiet != nil {
+			if b.nodes[mover].awake.output.event != nil {
 				f.showed |= 1 << mover
 			}
 		}
@@ -93,8 +93,7 @@ func (s *search) standsFor(long branch, short *world) bool {
 		}
 	}
 	othersShowed := f.showed&^(1<<mover) != 0
-	pending := slices.ContainsFunc(early.asleep, func(g *group) bool { return early.pending(g) != nil })
-	if othersShowed && (pending || early.quiet != nil) {
+	if othersShowed && slices.ContainsFunc(early.asleep, func(g *group) bool { return early.pending(g) != nil }) {
 		return false
 	}
 	return !s.graph.reacts(early.awake, s.graph.addressedTo(mover, f.sent))

@@ -21,15 +21,6 @@ type monitor struct {
 	states sync.Map // hash to *judgement
 }
 
-func (m *monitor) start() *judgement {
-	j := &judgement{}
-	if m.sys.NewMonitor != nil {
-		j.hash = hashOf(m.sys.NewMonitor())
-		m.states.Store(j.hash, j)
-	}
-	return j
-}
-
 // after returns the state in which e leaves the monitor.
 func (m *monitor) after(j *judgement, e *event) *judgement {
 	if e == nil || j.broken {
@@ -50,10 +41,6 @@ func (m *monitor) after(j *judgement, e *event) *judgement {
 	}
 	j.next.Store(e, next)
 	return next
-}
-
-func (m *monitor) anyChanges(j *judgement, events []*event) bool {
-	return slices.ContainsFunc(events, func(e *event) bool { return m.after(j, e) != j })
 }
 
 // commute reports whether, from j, the order of a and b makes no difference.

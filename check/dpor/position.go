@@ -29,17 +29,15 @@ type position struct {
 	asleep []*group
 	// fresh is what the last burst sent that had not been sent before.
 	fresh set
-	// quiet lists the events that the last burst may have passed, or stopped before.
-	quiet []*event
 	hash  hash
 }
 
-func newPosition(awake *group, asleep []*group, quiet []*event) *position {
+func newPosition(awake *group, asleep []*group, fresh set) *position {
 	var sleepers hash
 	for _, g := range asleep {
 		sleepers = sleepers.plus(g.hash)
 	}
-	return &position{awake: awake, asleep: asleep, quiet: quiet, hash: awake.hash.then(sleepers)}
+	return &position{awake: awake, asleep: asleep, fresh: fresh, hash: awake.hash.then(sleepers)}
 }
 
 // pending returns the event that g has produced but the monitor has not seen.
@@ -77,8 +75,7 @@ func (b *bursts) choices(at *position) *choices {
 				short = short || !other.asleep
 			}
 		}
-		next := newPosition(g, asleep, b.quiet)
-		next.fresh = g.output.sent.minus(at.awake.output.sent)
+		next := newPosition(g, asleep, g.output.sent.minus(at.awake.output.sent))
 		if short {
 			c.shorter = append(c.shorter, next)
 		} else {

@@ -45,11 +45,9 @@ const (
 	SleepSets
 	// Dominance leaves out a burst if another ends in the same state having sent more.
 	Dominance
-	// QuietEvents lets a burst go on past an event that leaves the monitor as it is.
-	QuietEvents
 
 	// AllReductions is all of the above.
-	AllReductions = SourceSets | SleepSets | Dominance | QuietEvents
+	AllReductions = SourceSets | SleepSets | Dominance
 )
 
 const (
@@ -127,11 +125,11 @@ func newSearch(sys *check.System, opts Options) (*search, error) {
 // choices returns the positions to which the mover's next burst can take it.
 func (s *search) choices(w *world, mover int) *choices {
 	at := w.nodes[mover]
-	key := at.hash.then(at.inbox).then(w.judgement.hash).then(hash{uint64(w.allowance(mover))})
+	key := at.hash.then(at.inbox).then(hash{uint64(w.allowance(mover))})
 	if cached, ok := s.cache.Load(key); ok {
 		return cached.(*choices)
 	}
-	b := s.findBursts(w, mover)
+	b := s.burstsOf(w, mover)
 	if b.panic != nil {
 		s.report(w, b.panic)
 	}
@@ -142,6 +140,10 @@ func (s *search) choices(w *world, mover int) *choices {
 	}
 	s.cache.Store(key, c)
 	return c
+}
+
+func (s *search) burstsOf(w *world, node int) *bursts {
+	return s.findBursts(w.nodes[node].position, s.inbox(w, node), w.allowance(node))
 }
 
 // note records, for the report, a step that a run took or could not afford.
@@ -176,7 +178,6 @@ func (s *search) figures() check.Report {
 		"source sets: a burst is cut short only where a later step races with it",
 		"sleep sets: what a longer burst has covered is not explored again",
 		"dominance: of two bursts to one state, only the one that sent more is kept",
-		"quiet events: an event that does not change the monitor does not end a burst",
 	} {
 		if s.without&(1<<i) == 0 {
 			r.Reductions = append(r.Reductions, name)

@@ -47,7 +47,7 @@ func (s *search) unfold(w *world, panic *end) []check.Step {
 	}
 	for ; w.parent != nil; w = w.parent {
 		output := w.nodes[w.mover].awake.output
-		for _, e := range s.findBursts(w.parent, w.mover).ends {
+		for _, e := range s.burstsOf(w.parent, w.mover).ends {
 			if !e.asleep && e.local == wanted[w.mover] && e.output.hash == output.hash {
 				retrace(e)
 				break

@@ -20,7 +20,7 @@ type place struct {
 }
 
 func (s *search) firstWorld() *world {
-	w := &world{judgement: s.monitor.start(), left: s.limit, mover: -1}
+	w := &world{judgement: &judgement{}, left: s.limit}
 	for id := range s.sys.Nodes {
 		g := &group{output: &output{}}
 		g.takeFrom([]local{{state: s.graph.start(id)}})
@@ -47,14 +47,8 @@ func (s *search) after(w *world, mover int, to *position) *world {
 		receiver.due = receiver.due || s.graph.reacts(receiver.awake, m.alone)
 	}
 	for id := range next.nodes {
-		if p := &next.nodes[id]; id != mover {
-			for _, quiet := range to.quiet {
-				s.wake(p, w.judgement, quiet)
-			}
-			if event != nil {
-				s.wake(p, w.judgement, event)
-				p.due = p.due || s.monitor.anyChanges(next.judgement, p.quiet)
-			}
+		if event != nil && id != mover {
+			s.wake(&next.nodes[id], w.judgement, event)
 		}
 	}
 	return next
@@ -68,7 +62,7 @@ func (s *search) wake(p *place, before *judgement, event *event) {
 		return pending != nil && !s.monitor.commute(before, pending, event)
 	}
 	if slices.ContainsFunc(p.asleep, conflicts) {
-		p.position, p.due = newPosition(p.awake, slices.DeleteFunc(slices.Clone(p.asleep), conflicts), p.quiet), true
+		p.position, p.due = newPosition(p.awake, slices.DeleteFunc(slices.Clone(p.asleep), conflicts), nil), true
 	}
 }
 
@@ -93,15 +87,9 @@ func (g *graph) addressedTo(node int, messages set) set {
 	return mine
 }
 
-// nextMover returns a node that is due, or -1 if the run is over. Nodes take
-// turns, so that two which keep waking each other cannot starve a third.
+// nextMover returns a node that is due, or -1 if the run is over.
 func (w *world) nextMover() int {
-	for i := range w.nodes {
-		if id := (w.mover + 1 + i) % len(w.nodes); w.nodes[id].due {
-			return id
-		}
-	}
-	return -1
+	return slices.IndexFunc(w.nodes, func(p place) bool { return p.due })
 }
 
 // repeats reports whether the run has been in this very world before. Only a
@@ -109,7 +97,7 @@ func (w *world) nextMover() int {
 func (w *world) repeats() bool {
 	same := func(a, b place) bool { return a.hash == b.hash && a.due == b.due }
 	for past := w; past.parent != nil && !past.sentAny(); past = past.parent {
-		if past.parent.judgement == w.judgement && past.parent.mover == w.mover && slices.EqualFunc(past.parent.nodes, w.nodes, same) {
+		if past.parent.judgement == w.judgement && slices.EqualFunc(past.parent.nodes, w.nodes, same) {
 			return true
 		}
 	}
