@@ -50,8 +50,15 @@ func randomSystem(random *rand.Rand) *check.System {
 	between := func(low, high float64) float64 { return low + (high-low)*random.Float64() }
 	s := shape{
 		Rand: random, nodes: 2 + random.IntN(3), states: 3 + random.IntN(3),
-		reacts: between(0.25, 0.7), sends: between(0.3, 0.65), shows: between(0, 0.4),
-		panics: max(0, between(-0.15, 0.03)), loops: max(0, between(-0.2, 0.4)),
+		reacts: between(0.25, 0.7), sends: between(0.3, 0.65), shows: between(0.1, 0.6),
+		panics: max(0, between(-0.15, 0.03)), loops: max(0, between(-0.4, 0.4)),
+	}
+	// A stateless search follows every path through a loop of events, so
+	// a program that loops is either tiny or shows the monitor nothing.
+	if s.loops > 0 && s.chance(0.5) {
+		s.nodes, s.states, s.shows = 2, 3, s.shows/2
+	} else if s.loops > 0 {
+		s.shows = 0
 	}
 	p := make(program, s.nodes)
 	for id := range p {
@@ -89,8 +96,7 @@ func (s shape) rules() (rules []rule) {
 
 func (s shape) complete(r rule) rule {
 	r.to = min(r.in+s.IntN(3), s.states-1)
-	// Events on loops multiply the runs of a stateless search, so they are rare.
-	if s.chance(s.shows) && (r.to > r.in || s.chance(0.1)) {
+	if s.chance(s.shows) && (r.to > r.in || s.loops > 0) {
 		r.show = string(events[s.IntN(len(events))])
 	} else if s.chance(s.loops) {
 		r.to = s.IntN(r.in + 1)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
@@ -101,4 +102,8 @@ func (m *forbidding) Observe(node int, event any) error {
 		return &check.Violation{Property: "forbidden", Detail: fmt.Sprintf("%+v", m.inner)}
 	}
 	return nil
+}
+
+func fullyReduced() []search {
+	return slices.DeleteFunc(everySearch(), func(s search) bool { return strings.Contains(s.name, "1") })
 }

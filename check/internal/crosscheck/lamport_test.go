@@ -1,0 +1,148 @@
+package crosscheck
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+)
+
+// tlcStates is what TLC counts for Lamport's specification of Paxos with three
+// acceptors, two values and two ballots.
+const tlcStates = 3921
+
+// A state of the specification is the set of messages sent: each acceptor's
+// variables follow from that. So the monitor here holds the set, and the test
+// counts how many different ones it is ever brought to.
+func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
+	plain := search{"plain", nil}
+	for _, s := range append(fullyReduced(), plain) {
+		t.Run(s.name, func(t *testing.T) {
+			t.Parallel()
+			var sets sync.Map
+			sys := lamport(func(set string) { sets.Store(set, true) })
+			if s.run != nil {
+				s.mustPass(t, sys, nil)
+			} else if testing.Short() {
+				t.Skip("slow")
+			} else {
+				plainSearch(sys, 1e6)
+			}
+			count := 1 // the empty set
+			for range sets.Range {
+				count++
+			}
+			if count != tlcStates {
+				t.Errorf("counted %d states, want %d", count, tlcStates)
+			}
+		})
+	}
+}
+
+const acceptors = 3
+
+func lamport(visit func(set string)) *check.System {
+	return &check.System{
+		Name:  "Lamport's Paxos",
+		Nodes: []string{"a1", "a2", "a3", "leader0", "leader1"},
+		NewNode: func(id int) check.Node {
+			if id < acceptors {
+				return &acceptor{id: id, maxBal: -1, vote: vote{ballot: -1}}
+			}
+			return &leader{ballot: id - acceptors}
+		},
+		NewMonitor: func() check.Monitor { return &sentSet{visit: visit} },
+	}
+}
+
+type vote struct {
+	ballot int
+	value  string
+}
+
+type paxosMessage struct {
+	phase            string
+	acceptor, ballot int
+	vote             vote
+}
+
+type acceptor struct {
+	id, maxBal int
+	vote       vote
+}
+
+func (*acceptor) Actions() []check.Action { return nil }
+func (*acceptor) Act(*check.Env, string)  {}
+
+func (n *acceptor) Receive(env *check.Env, from int, message any) {
+	switch m := message.(paxosMessage); {
+	case m.phase == "1a" && m.ballot > n.maxBal:
+		n.maxBal = m.ballot
+		reply := paxosMessage{"1b", n.id, m.ballot, n.vote}
+		env.Send(from, reply)
+		env.Observe(reply)
+	case m.phase == "2a" && m.ballot >= n.maxBal && m.vote != n.vote:
+		n.maxBal, n.vote = m.ballot, m.vote
+		env.Observe(paxosMessage{"2b", n.id, m.ballot, m.vote})
+	}
+}
+
+// leader runs one ballot. It keeps only the promises of one quorum, which loses
+// nothing, since it can be handed those of any quorum first.
+type leader struct {
+	ballot   int
+	phase    string
+	promised []int
+	highest  vote
+}
+
+func (n *leader) Actions() []check.Action {
+	switch {
+	case n.phase == "":
+		return []check.Action{{Name: "prepare"}}
+	case len(n.promised) <= acceptors/2:
+		return nil
+	case n.highest.ballot >= 0:
+		return []check.Action{{Name: n.highest.value}}
+	}
+	return []check.Action{{Name: "v1"}, {Name: "v2"}}
+}
+
+func (n *leader) Act(env *check.Env, action string) {
+	m := paxosMessage{phase: "1a", ballot: n.ballot}
+	if action != "prepare" {
+		m.phase, m.vote = "2a", vote{n.ballot, action}
+	}
+	*n = leader{ballot: n.ballot, phase: m.phase, highest: vote{ballot: -1}}
+	for to := range acceptors {
+		env.Send(to, m)
+	}
+	env.Observe(m)
+}
+
+func (n *leader) Receive(_ *check.Env, from int, message any) {
+	if n.phase != "1a" || len(n.promised) > acceptors/2 || slices.Contains(n.promised, from) {
+		return
+	}
+	if n.promised = append(n.promised, from); len(n.promised) > acceptors/2 {
+		n.promised = make([]int, len(n.promised)) // who they were no longer matters
+	}
+	if reported := message.(paxosMessage).vote; reported.ballot > n.highest.ballot {
+		n.highest = reported
+	}
+}
+
+type sentSet struct {
+	messages []string
+	visit    func(set string) `check:"-"`
+}
+
+func (m *sentSet) Observe(_ int, event any) error {
+	m.messages = append(m.messages, fmt.Sprint(event))
+	slices.Sort(m.messages)
+	m.visit(strings.Join(m.messages, " "))
+	return nil
+}
