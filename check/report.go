@@ -59,6 +59,8 @@ type Report struct {
 	LocalStates int64 `json:"local_states,omitempty"`
 	// Runs is the number that a stateless or sampling search executed.
 	Runs int64 `json:"runs,omitempty"`
+	// UnreducedRuns estimates how many there would be with no reduction.
+	UnreducedRuns float64 `json:"unreduced_runs_estimate,omitempty"`
 	// HandlerCalls counts the steps that the real code executed.
 	HandlerCalls int64 `json:"handler_calls"`
 	// MostInFlight is the most messages that were deliverable at one time.
@@ -114,6 +116,9 @@ func (r Report) String() string {
 	row("reached", strings.Join(r.Reached, ", "))
 	row("NOT reached", strings.Join(r.Missed, ", "))
 	row("covered", r.Figures())
+	if r.UnreducedRuns > 0 {
+		row("unreduced", fmt.Sprintf("about %.0e runs (an estimate from random probes, which tends to be low)", r.UnreducedRuns))
+	}
 	return b.String()
 }
 

@@ -18,7 +18,7 @@ const tlcStates = 3921
 // variables follow from that. So the monitor here holds the set, and the test
 // counts how many different ones it is ever brought to.
 func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
-	plain := search{"plain", nil}
+	plain := search{name: "plain"}
 	for _, s := range append(fullyReduced(), plain) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()

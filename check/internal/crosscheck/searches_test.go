@@ -6,16 +6,17 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/dpor"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
+	"github.com/verdict-project/verdict/check/merge"
 )
 
 type search struct {
 	name string
+	full bool // with all its reductions
 	run  func(context.Context, *check.System) (check.Report, error)
 }
 
@@ -23,8 +24,13 @@ type search struct {
 func everySearch() (searches []search) {
 	options := check.Options{Workers: 2}
 	for without := range dpor.AllReductions + 1 {
-		searches = append(searches, search{fmt.Sprintf("dpor without %03b", without), func(ctx context.Context, sys *check.System) (check.Report, error) {
+		searches = append(searches, search{fmt.Sprintf("dpor without %03b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return dpor.Search(ctx, sys, dpor.Options{Options: options, Without: without})
+		}})
+	}
+	for without := range merge.AllReductions + 1 {
+		searches = append(searches, search{fmt.Sprintf("merge without %05b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
+			return merge.Search(ctx, sys, merge.Options{Options: options, Without: without})
 		}})
 	}
 	return searches
@@ -105,5 +111,5 @@ func (m *forbidding) Observe(node int, event any) error {
 }
 
 func fullyReduced() []search {
-	return slices.DeleteFunc(everySearch(), func(s search) bool { return strings.Contains(s.name, "1") })
+	return slices.DeleteFunc(everySearch(), func(s search) bool { return !s.full })
 }
