@@ -65,6 +65,28 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	n.expectDecided(0, 3000)
 }
 
+func TestACopyThatRacesWithCommitsAndPruningMissesNothing(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	source.Shrink()
+	written := make(chan error)
+	go func() {
+		var err error
+		for i := 0; i < 300 && err == nil; i++ {
+			err = source.tryDecide(299-i, 300-i) // behind the back of any scan
+		}
+		written <- err
+	}()
+	var cursor replica.Cursor
+	for source.group(0).Count() < 300 && len(source.Failed()) == 0 {
+		before := int(source.group(0).Count())
+		cursor, _ = n.pull(source, cursor)
+		n.expectDecided(300-before, 300)
+	}
+	must(t, <-written)
+	n.pull(source, cursor)
+	n.expectDecided(0, 300)
+}
+
 func TestPagesAreBounded(t *testing.T) {
 	source, n := newNode(t), newNode(t)
 	source.decide(0, 1000)

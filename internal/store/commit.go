@@ -88,6 +88,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 }
 
 func (st *stager) stageRecord(g *Group, w *replica.Write) {
+	g.filter.add(g.id, w.Slot)
 	head := &g.staged.head
 	if w.Was == (paxos.Record{}) {
 		head.count++

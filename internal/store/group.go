@@ -16,8 +16,9 @@ const recentPoints = 128
 
 // Group is one replica's part of the store.
 type Group struct {
-	store *Store
-	id    uint32
+	store  *Store
+	id     uint32
+	filter *slotFilter // nil unless the group was empty when it was loaded
 
 	// staged runs ahead of synced during a commit. Guarded by store.writing.
 	staged groupState
@@ -46,6 +47,12 @@ func (s *Store) Group(id uint32) (*Group, error) {
 	g := &Group{store: s, id: id}
 	if err := s.use(g.load); err != nil {
 		return nil, err
+	}
+	if g.Count() == 0 {
+		if s.filter == nil {
+			s.filter = new(slotFilter)
+		}
+		g.filter = s.filter
 	}
 	s.groups[id] = g
 	return g, nil

@@ -22,6 +22,9 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 // lookUp serves the two cases on the path of a decision without reading a data
 // block: a slot that was written a moment ago, and one that never was.
 func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
+	if g.filter.lacks(g.id, slot) {
+		return paxos.Record{}, nil
+	}
 	g.mu.Lock()
 	cached := *g.written.place(slot)
 	g.mu.Unlock()
@@ -52,10 +55,10 @@ type writeCache [128]replica.Entry
 // maxCachedBytes keeps the caches of 200 groups under 30 MiB.
 const maxCachedBytes = 1 << 10
 
-var cacheSeed = maphash.MakeSeed()
+var slotSeed = maphash.MakeSeed()
 
 func (c *writeCache) place(slot string) *replica.Entry {
-	return &c[maphash.String(cacheSeed, slot)%uint64(len(c))]
+	return &c[maphash.String(slotSeed, slot)%uint64(len(c))]
 }
 
 func (c *writeCache) put(w *replica.Write) {

@@ -73,6 +73,7 @@ type Store struct {
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
+	filter   *slotFilter // made when a group first needs it
 }
 
 // Open opens the store in opts.Dir, or creates it. Damage is not an error: the
