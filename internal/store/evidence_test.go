@@ -73,14 +73,30 @@ func TestAfterARebootOnlyASyncedMarkCounts(t *testing.T) {
 	n.open().expectEvidence(0, replica.Behind) // a lesser doubt does not replace it
 }
 
+// readMark returns the path and the contents of the mark.
+func (n *node) readMark() (string, []byte) {
+	marks, err := filepath.Glob(filepath.Join(n.opts.MarkDir, "*.mark"))
+	must(n.t, err)
+	mark, err := os.ReadFile(marks[0])
+	must(n.t, err)
+	return marks[0], mark
+}
+
+func TestACrashBeforeOpenHasMovedTheMarkRaisesNoDoubt(t *testing.T) {
+	n := workingNode(t).crash()
+	path, mark := n.readMark()
+	for range 2 {
+		n.open().expectEvidence(0, replica.Current)
+		n.crash()
+		must(t, os.WriteFile(path, mark, 0o600))
+	}
+}
+
 func TestASpoiltMarkIsNoEvidence(t *testing.T) {
 	n := workingNode(t).crash()
-	marks, err := filepath.Glob(filepath.Join(n.opts.MarkDir, "*.mark"))
-	must(t, err)
-	mark, err := os.ReadFile(marks[0])
-	must(t, err)
+	path, mark := n.readMark()
 	mark[16]-- // one flush fewer
-	must(t, os.WriteFile(marks[0], mark, 0o600))
+	must(t, os.WriteFile(path, mark, 0o600))
 
 	n.open().expectEvidence(0, replica.Unknown)
 }

@@ -10,6 +10,12 @@ func (s *Store) Shrink() {
 // FlushTables moves what is in memory to a table.
 func (s *Store) FlushTables() error { return s.db.Flush() }
 
+// Busy reports whether a flush or a compaction is in progress.
+func (s *Store) Busy() bool {
+	m := s.db.Metrics()
+	return m.Compact.NumInProgress+m.Flush.NumInProgress > 0
+}
+
 // Reboot changes the kernel's boot id for the rest of a test that is not parallel.
 func Reboot(t *testing.T) {
 	was := currentBoot

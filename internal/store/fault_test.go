@@ -66,7 +66,11 @@ func TestNoSingleFailedWriteLosesACommitOrEndsTheProcess(t *testing.T) {
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
 		t.Run(failure.Error(), func(t *testing.T) {
 			t.Parallel()
-			for nth, reached := int32(1), true; reached; nth++ {
+			step := int32(1)
+			if testing.Short() {
+				step = 7
+			}
+			for nth, reached := int32(1), true; reached; nth += step {
 				reached = liveWithOneFailedWrite(t, nth, failure)
 			}
 		})

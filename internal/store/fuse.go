@@ -161,6 +161,15 @@ func (f *fuse) Remove(name string) error {
 	return f.FS.Remove(name)
 }
 
+// GetDiskUsage is only advice to Pebble, whose failure must not pass for damage.
+func (f *fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
 func (f *fuse) Unwrap() vfs.FS { return f.FS }
 
 type fusedFile struct {
