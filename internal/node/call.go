@@ -13,7 +13,7 @@ import (
 //
 // All nodes try the replicas in the slot's order, so rivals meet at the first
 // healthy one and share a round. A replica that refuses is passed over at once,
-// and one that is merely slow after a few usual waits; it may still answer.
+// a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
 	node  *Node
 	req   Request
@@ -23,8 +23,9 @@ type call struct {
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	tried    paxos.Seats  // since the last time that all had been
-	hedges   int
-	target   uint32 // the node asked last
+	expiries int
+	target   uint32 // the node asked last; 0 if none was left
+	asked    time.Time
 	timer    *time.Timer
 	forwards []uint64
 }
@@ -55,8 +56,8 @@ func (c *call) advance(t *turn) {
 		return
 	}
 	target, ok := c.choose()
-	c.target = target
-	c.setTimer()
+	c.target, c.asked = target, time.Now()
+	c.setTimer(c.asked)
 	if ok && target != n.id {
 		id := n.forwards.add(c)
 		c.forwards = append(c.forwards, id)
@@ -103,7 +104,7 @@ func (c *call) rank(id uint32) int {
 		return preferred // a read starts no round, so it need not go to the home
 	case id == n.id:
 		return healthy
-	case c.req.Direct && n.group(c.route.Group) != nil:
+	case c.alone():
 		return unfit
 	case n.health.suspects(id):
 		return suspected
@@ -113,8 +114,14 @@ func (c *call) rank(id uint32) int {
 	return suspected // down, or not dialled yet
 }
 
-func (c *call) setTimer() {
-	delay := min(c.node.pace.hedge(c.hedges), deadline-time.Since(c.began))
+// alone reports whether this node's replica is the only one to be asked.
+func (c *call) alone() bool { return c.req.Direct && c.node.group(c.route.Group) != nil }
+
+func (c *call) setTimer(now time.Time) {
+	delay := deadline - now.Sub(c.began)
+	if !c.alone() {
+		delay = min(delay, c.node.pace.hedge(c.expiries))
+	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.expired)
 	} else {
@@ -123,32 +130,45 @@ func (c *call) setTimer() {
 }
 
 func (c *call) expired() {
-	n := c.node
+	n, now := c.node, time.Now()
 	if n.ctx.Err() != nil {
 		c.finish(stopping)
 		return
 	}
-	if time.Since(c.began) >= deadline {
+	if now.Sub(c.began) >= deadline {
 		c.finish(n.unavailable(c.route.Group))
 		return
 	}
 	c.mu.Lock()
-	slow, waiting := c.target, c.done != nil
-	c.hedges++
-	if slow == 0 && !(c.req.Direct && n.group(c.route.Group) != nil) {
-		c.tried = 0 // all were tried; some may have recovered since
-	}
+	target, passOver := c.target, c.done != nil && c.passOver(now)
 	c.mu.Unlock()
-	if !waiting {
+	if !passOver {
 		return
 	}
 	t := n.begin()
 	defer t.end()
-	if slow != 0 && slow != n.id {
+	if target != 0 && target != n.id {
 		n.metrics.hedges.Inc()
-		n.health.suspect(t, slow)
+		n.health.suspect(t, target)
 	}
 	c.advance(t)
+}
+
+// passOver reports whether it is time to ask another replica, and otherwise sets
+// the timer again. A silent node may be dead. One that talks is most likely just
+// busy, like all the others, and a rival round would only add to their load.
+func (c *call) passOver(now time.Time) bool {
+	n := c.node
+	c.expiries++
+	if c.target == 0 {
+		c.tried = 0 // all were tried; some may have recovered since
+		return true
+	}
+	if c.target != n.id && n.peers.Silence(c.target) >= n.pace.limit() || now.Sub(c.asked) >= n.pace.forbearance() {
+		return true
+	}
+	c.setTimer(now)
+	return false
 }
 
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}
@@ -159,7 +179,7 @@ func (c *call) answered(t *turn, outcome replica.Outcome, value string) {
 		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && outcome == replica.Won && c.timer != nil {
 			c.node.pace.observe(time.Since(c.began))
 		}
-	case c.req.Direct && c.node.group(c.route.Group) != nil:
+	case c.alone():
 		c.finish(c.node.unavailable(c.route.Group))
 	default:
 		c.advance(t)

@@ -175,13 +175,14 @@ func (g *group) timeout(slot string, s *openSlot) {
 	g.disarm(slot)
 }
 
-// expire cancels the requests whose callers have been told Unavailable by now.
+// expire cancels the requests whose callers were told Unavailable long ago. Until
+// then the round goes on, so that on very slow disks a retry finds it finished.
 func (g *group) expire(slot string, s *openSlot) {
 	live := s.asks[:0]
 	for _, id := range s.asks {
 		switch a, waiting := g.asks[id]; {
 		case !waiting:
-		case time.Since(a.since) < deadline:
+		case time.Since(a.since) < 2*deadline:
 			live = append(live, id)
 		default:
 			delete(g.asks, id)

@@ -45,10 +45,13 @@ func (p *pace) limit() time.Duration {
 	return firstPatience
 }
 
-// hedge returns how long a call waits before it asks one more replica.
+// hedge returns how long a call waits before it looks whether to ask another replica.
 func (p *pace) hedge(earlier int) time.Duration {
 	return min(p.limit()<<min(earlier, 8), maxPatience)
 }
+
+// forbearance returns how long a call waits for a replica that is not silent.
+func (p *pace) forbearance() time.Duration { return min(7*p.limit(), deadline/2) }
 
 // retry returns how long a replica waits before it tries a slot again. The
 // spread lets one of two duelling proposers get ahead of the other.

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// deadline is when a request is given up. Clients are promised 2 s.
-	deadline = 1700 * time.Millisecond
+	// deadline is when a request is given up. Clients are promised 2 s, and a
+	// request may have queued in the kernel before it is seen here.
+	deadline = 1500 * time.Millisecond
 	// maxInFlight bounds the memory of requests that cannot be decided.
 	maxInFlight = 1 << 15
 )
