@@ -30,6 +30,10 @@ func (r *Replica) Read(id RequestID, slot string) {
 	}
 	q := r.open(slot)
 	q.readers = append(q.readers, reader{id: id})
+	if record.HasVote() {
+		q.voteSeen = true // most others will have it too, so asking is no use yet
+		return
+	}
 	r.query(slot, reader{id: id})
 }
 
