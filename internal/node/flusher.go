@@ -18,6 +18,8 @@ const (
 	maxBacklog = 64 << 20
 	// writeOverhead is roughly the memory of a write, besides its name and value.
 	writeOverhead = 256
+	// promptFlush is a flush so short that messages may as well wait for its end.
+	promptFlush = time.Millisecond
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
 )
@@ -29,6 +31,7 @@ type flusher struct {
 	wakeUp  chan struct{}
 	backlog atomic.Int64 // bytes taken in since the last flush began
 	full    atomic.Bool
+	quick   atomic.Bool // no flush is in progress, and the last was prompt
 
 	flushing sync.Mutex // held throughout a flush
 
@@ -66,6 +69,9 @@ func (f *flusher) wake() {
 	default:
 	}
 }
+
+// prompt reports whether a flush begun now would probably end within promptFlush.
+func (f *flusher) prompt() bool { return f.quick.Load() }
 
 // charge counts a message or request that may lead to a write.
 func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) }
@@ -122,14 +128,17 @@ func (f *flusher) flush(ctx context.Context) error {
 	if len(updates) == 0 {
 		return nil
 	}
+	f.quick.Store(false)
 	start := time.Now()
 	if err := f.commit(ctx, updates); err != nil {
 		return err
 	}
 	took := time.Since(start)
+	f.quick.Store(took < promptFlush)
 
 	n := f.host.node
 	t := n.begin()
+	t.flushed = true
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.EndFlush()

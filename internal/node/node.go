@@ -53,6 +53,7 @@ type Node struct {
 
 	layout atomic.Pointer[topology.Map]
 	peers  *peer.Network
+	outbox *outbox
 	// host is nil while a damaged store is being replaced.
 	host atomic.Pointer[host]
 
@@ -87,6 +88,7 @@ func Start(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.layout.Store(cfg.Map)
 	n.forwards.init()
+	n.outbox = newOutbox(n)
 	n.gossip.init()
 	n.metrics = newMetrics(n, cfg.Metrics)
 

@@ -16,6 +16,7 @@ type turn struct {
 	peers   []uint32 // those with messages queued
 	answers []delivery
 	flusher *flusher // set if it has urgent work
+	flushed bool     // this is the turn that ends a flush
 }
 
 type delivery struct {
@@ -39,11 +40,8 @@ func (t *turn) end() {
 		d := t.answers[i]
 		d.asker.answered(t, d.outcome, d.value)
 	}
-	for _, to := range t.peers {
-		t.node.peers.Flush(to)
-	}
-	if t.flusher != nil {
-		t.flusher.wake()
+	if len(t.peers) > 0 || t.flusher != nil || t.flushed {
+		t.node.outbox.release(t)
 	}
 	clear(t.answers)
 	*t = turn{scratch: t.scratch, peers: t.peers[:0], answers: t.answers[:0]}
