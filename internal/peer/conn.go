@@ -20,8 +20,8 @@ var errNoAddress = errors.New("its address is not in this node's map")
 
 // conn is one TCP connection.
 type conn struct {
-	socket *socket
-	// stream carries the hellos and frames. It is the socket itself; anything
+	outlet *outlet
+	// stream carries the hellos and frames. It is the outlet itself; anything
 	// layered on that, such as TLS, inherits a Write that never blocks.
 	stream net.Conn
 	frames *frameReader
@@ -34,13 +34,13 @@ type conn struct {
 
 // newConn wraps a TCP connection, which has until the timeout to be established.
 func (n *Network) newConn(tcp net.Conn, timeout time.Duration) *conn {
-	c := &conn{socket: newSocket(tcp)}
-	c.stream = c.socket
+	c := &conn{outlet: newOutlet(tcp)}
+	c.stream = c.outlet
 	c.frames = newFrameReader(c.stream)
 	c.stream.SetReadDeadline(time.Now().Add(timeout))
 	n.metrics.connections.Inc()
 	shut := sync.OnceFunc(func() {
-		c.socket.Close()
+		c.outlet.Close()
 		n.metrics.connections.Dec()
 	})
 	release := context.AfterFunc(n.ctx, shut)

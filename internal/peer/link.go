@@ -39,7 +39,7 @@ func (l *link) enqueue(message []byte) bool {
 	defer l.mu.Unlock()
 	room := maxFrame
 	if l.conn != nil {
-		room -= l.conn.socket.backlogged()
+		room -= l.conn.outlet.backlogged()
 	}
 	return !l.closed && l.queue.add(message, room)
 }

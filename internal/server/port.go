@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/socket"
 )
 
 // http2Preface begins every gRPC connection, and no HTTP/1 request.
@@ -37,7 +39,7 @@ func (p *port) accept(stopping context.Context) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		go p.sort(stopping, conn)
+		go p.sort(stopping, socket.Wrap(conn))
 	}
 }
 
