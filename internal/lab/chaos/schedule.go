@@ -16,7 +16,7 @@ func Seeded(seed uint64, d time.Duration, rate float64) *workload.Workload {
 	s := &script{Rand: rand.New(rand.NewPCG(seed, 0xc4a05)), members: []int{0, 1, 2, 3, 4}, nodes: 5}
 	s.wait(0.5, 1.5)
 	for s.now < d.Seconds() {
-		s.play(episode{name: "scatter", write: (*script).scatter})
+		s.play(s.drawEpisode(d.Seconds() - s.now))
 	}
 	return &workload.Workload{
 		Name: "seed-" + strconv.FormatUint(seed, 10), Seed: seed, Nodes: 5,
