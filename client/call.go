@@ -36,6 +36,7 @@ type call struct {
 
 	pause    time.Duration
 	pauseEnd <-chan time.Time // nil unless pausing
+	paused   bool             // since the last attempt
 
 	sent  bool  // some node may have received the request
 	cause error // the latest failure
@@ -52,7 +53,7 @@ type attempt struct {
 	id     uint64
 	sentAt time.Time
 
-	// The link sets one of these before it sends the last event.
+	// The link sets these before it sends the last event.
 	reply stream.Reply
 	err   error
 
@@ -107,7 +108,7 @@ func (call *call) advance() bool {
 	}
 	for {
 		l, direct := call.choose()
-		if l == nil {
+		if l == nil || call.paused && !l.allowRetry() {
 			return false
 		}
 		a := &attempt{link: l, events: call.events, hedged: call.request.Wait == 0}
@@ -115,7 +116,7 @@ func (call *call) advance() bool {
 		if l.send(a, call.request) {
 			call.attempts = append(call.attempts, a)
 			call.inFlight++
-			call.sent, call.wanted, call.pauseEnd = true, false, nil
+			call.sent, call.wanted, call.paused, call.pauseEnd = true, false, false, nil
 			return true
 		}
 	}
@@ -185,7 +186,8 @@ func (call *call) endPause() {
 	if !call.shed { // the call had run out of nodes, so a new pass begins
 		call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool { return a.ended })
 	}
-	call.shed, call.pauseEnd, call.pause = false, nil, min(2*call.pause, maxPause)
+	call.shed, call.paused = false, call.sent
+	call.pauseEnd, call.pause = nil, min(2*call.pause, maxPause)
 }
 
 // finish returns the answer that an attempt brought, and learns from the race.

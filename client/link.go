@@ -35,8 +35,9 @@ type link struct {
 	pending map[uint64]*attempt
 	lastID  uint64
 
-	watch  watch
-	health health
+	watch    watch
+	health   health
+	throttle throttle
 }
 
 func (l *link) status() (open, suspect bool, fault error) {
@@ -160,23 +161,31 @@ func (l *link) exchange(request stream.Call) (stream.Reply, error) {
 }
 
 func (l *link) deliver(reply stream.Reply) {
+	err := refusal(reply)
 	l.mu.Lock()
 	a := l.pending[reply.ID]
 	delete(l.pending, reply.ID)
 	l.watch.heard = true
-	l.mu.Unlock()
-	if a == nil {
-		return
+	if err == nil {
+		l.throttle.answered()
+	} else {
+		l.throttle.refused()
 	}
+	l.mu.Unlock()
+	if a != nil {
+		a.reply, a.err = reply, err
+		a.events <- event{attempt: a}
+	}
+}
+
+func refusal(reply stream.Reply) error {
 	switch reply.Outcome {
 	case stream.Unavailable:
-		a.err = because(errRefused, errors.New(reply.Value))
+		return because(errRefused, errors.New(reply.Value))
 	case stream.Overloaded:
-		a.err = ErrOverloaded
-	default:
-		a.reply = reply
+		return ErrOverloaded
 	}
-	a.events <- event{attempt: a}
+	return nil
 }
 
 // abandon fails every attempt in flight, so that their calls move on.
