@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log"
 	"log/slog"
 	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,30 +66,81 @@ func newCluster(size int) (c *cluster, err error) {
 	if c.dir, err = os.MkdirTemp("", "verdict-client-"); err != nil {
 		return nil, err
 	}
-	if c.ports, err = local.Reserve(3 * size); err != nil {
+	if c.ports, err = local.Reserve(3 * (size + 1)); err != nil { // with room for a newcomer
 		return nil, err
 	}
-	address := func(port int) string { return "127.0.0.1:" + strconv.Itoa(c.ports.First+port) }
 	var nodes []topology.Node
 	for i := range size {
-		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: address(3 * i)})
+		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: c.address(3 * i)})
 	}
 	if c.layout, _, err = topology.New(nodes, 4); err != nil {
 		return nil, err
 	}
-	for i, n := range nodes {
-		m := &member{backdoor: address(3*i + 2)}
-		m.config = server.Config{Listen: m.backdoor, Node: node.Config{
-			Map: c.layout, Name: n.Name, Logger: slog.New(slog.DiscardHandler),
-			Dir: filepath.Join(c.dir, n.Name), MarkDir: filepath.Join(c.dir, "marks"),
-		}}
-		if m.gate, err = newGate(n.Address, m.backdoor); err != nil {
+	for _, n := range nodes {
+		if err := c.add(n); err != nil {
 			return nil, err
 		}
-		m.start()
-		c.nodes = append(c.nodes, m)
 	}
 	return c, eventually(c.ready)
+}
+
+// address returns one of the cluster's ports. Each node has three.
+func (c *cluster) address(port int) string { return "127.0.0.1:" + strconv.Itoa(c.ports.First+port) }
+
+// add starts the next node of the map.
+func (c *cluster) add(n topology.Node) (err error) {
+	m := &member{backdoor: c.address(3*len(c.nodes) + 2)}
+	m.config = server.Config{Listen: m.backdoor, Node: node.Config{
+		Map: c.layout, Name: n.Name, Logger: slog.New(slog.DiscardHandler),
+		Dir: filepath.Join(c.dir, n.Name), MarkDir: filepath.Join(c.dir, "marks"),
+	}}
+	if m.gate, err = newGate(n.Address, m.backdoor); err != nil {
+		return err
+	}
+	m.start()
+	c.nodes = append(c.nodes, m)
+	return nil
+}
+
+// replace has the cluster give a node's seats to a new node, and starts that.
+func (c *cluster) replace(old *member) error {
+	newcomer := topology.Node{Name: "newcomer", Address: c.address(3 * len(c.nodes))}
+	change := fmt.Sprintf(`{"add": %q, "remove": %q}`, newcomer, old.config.Node.Name)
+	err := eventually(func() (err error) {
+		if _, err = c.nodes[0].call("POST", "/v1/members", change); err != nil {
+			return err
+		}
+		file, err := c.nodes[0].call("GET", "/v1/cluster", "")
+		if err != nil {
+			return err
+		}
+		if c.layout, err = topology.Parse(file); err == nil && c.layout.Version == 0 {
+			err = errors.New("the map has not changed")
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.add(newcomer)
+}
+
+// call makes an HTTP request that no gate sees.
+func (m *member) call(method, path, body string) ([]byte, error) {
+	request, err := http.NewRequest(method, "http://"+m.backdoor+path, strings.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s at %s: %s", path, m.config.Node.Name, answer)
+	}
+	return answer, err
 }
 
 func (m *member) start() {
@@ -104,12 +157,8 @@ func (m *member) start() {
 
 func (c *cluster) ready() error {
 	for _, m := range c.nodes {
-		response, err := http.Get("http://" + m.backdoor + "/readyz")
-		if err != nil {
+		if _, err := m.call("GET", "/readyz", ""); err != nil {
 			return err
-		}
-		if response.Body.Close(); response.StatusCode != http.StatusOK {
-			return fmt.Errorf("%s is not ready", m.config.Node.Name)
 		}
 	}
 	return nil

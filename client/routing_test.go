@@ -16,6 +16,17 @@ func TestOneEndpointLeadsToEveryHome(t *testing.T) {
 	c.settle(t, connect(t, c.endpoints()[:1]), c.nodes...)
 }
 
+func TestTheClientFindsANodeThatJoinsLater(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	cl := connect(t, c.endpoints())
+	c.settle(t, cl, c.nodes...)
+	if err := c.replace(c.nodes[2]); err != nil {
+		t.Fatal(err)
+	}
+	c.settle(t, cl, c.nodes[3])
+}
+
 func TestEndpointsServeWhenTheMapsAddressesAreOutOfReach(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3)
