@@ -10,6 +10,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+
+	"github.com/verdict-project/verdict/internal/socket"
 )
 
 const (
@@ -25,36 +27,44 @@ const (
 // Dial opens a stream to the node at address, over TLS unless config is nil. It
 // also returns the id of the node's cluster. The context limits only the opening.
 func Dial(ctx context.Context, address string, config *tls.Config) (conn *ClientEnd, cluster string, err error) {
-	dial := new(net.Dialer).DialContext
-	if config != nil {
-		config = config.Clone()
-		config.NextProtos = []string{"http/1.1"}
-		dial = (&tls.Dialer{Config: config}).DialContext
-	}
-	socket, err := dial(ctx, "tcp", address)
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, "", err
 	}
-	keep := context.AfterFunc(ctx, func() { socket.Close() })
-	reader := bufio.NewReader(socket)
-	cluster, err = upgrade(socket, reader, address)
+	link := secure(socket.Wrap(tcp), address, config)
+	keep := context.AfterFunc(ctx, func() { tcp.Close() })
+	reader := bufio.NewReader(link)
+	cluster, err = upgrade(link, reader, address)
 	if !keep() {
 		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
 	}
 	if err != nil {
-		socket.Close()
+		tcp.Close()
 		return nil, "", err
 	}
-	return newConn[Call](socket, reader, decodeReply, maxReplyBytes), cluster, nil
+	return newConn[Call](link, reader, decodeReply, maxReplyBytes), cluster, nil
 }
 
-func upgrade(socket net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
+// secure adds TLS, unless config is nil. The handshake comes with the first write.
+func secure(link net.Conn, address string, config *tls.Config) net.Conn {
+	if config == nil {
+		return link
+	}
+	config = config.Clone()
+	config.NextProtos = []string{"http/1.1"}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return tls.Client(link, config)
+}
+
+func upgrade(link net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
 		return "", err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
-	if err := request.Write(socket); err != nil {
+	if err := request.Write(link); err != nil {
 		return "", err
 	}
 	response, err := http.ReadResponse(reader, request)
@@ -75,14 +85,14 @@ func Requested(r *http.Request) bool { return r.Header.Get("Upgrade") == Protoco
 // Accept takes over the connection of a request for a stream, on behalf of a
 // node of the given cluster.
 func Accept(w http.ResponseWriter, cluster string) (*NodeEnd, error) {
-	socket, buffers, err := http.NewResponseController(w).Hijack()
+	link, buffers, err := http.NewResponseController(w).Hijack()
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(socket, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", Protocol, clusterHeader, cluster)
+	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", Protocol, clusterHeader, cluster)
 	if err != nil {
-		socket.Close()
+		link.Close()
 		return nil, err
 	}
-	return newConn[Reply](socket, buffers.Reader, decodeCall, maxCallBytes), nil
+	return newConn[Reply](link, buffers.Reader, decodeCall, maxCallBytes), nil
 }
