@@ -3,6 +3,7 @@ package server
 import (
 	"encoding/json"
 	"io"
+	"log/slog"
 	"net/http"
 	"path"
 	"strings"
@@ -32,6 +33,27 @@ func (s *Server) routes() map[string]http.HandlerFunc {
 
 		"POST /v1/nodes/{node}/vouch":       s.overrule(s.node.Vouch),
 		"POST /v1/nodes/{node}/accept-loss": s.overrule(s.node.AcceptLoss),
+	}
+}
+
+func (s *Server) newHTTPServer() *http.Server {
+	others := s.router()
+	return &http.Server{
+		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			beginAnswer(r)
+			if name, query, ok := cutSlotTarget(r.RequestURI); ok {
+				s.serveSlot(w, r, name, query)
+			} else {
+				others.ServeHTTP(w, r)
+			}
+		}),
+		ReadTimeout:                  requestTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		DisableGeneralOptionsHandler: true,
+		ConnContext:                  withConn,
+		ConnState:                    endAnswer,
+		ErrorLog:                     slog.NewLogLogger(s.log.Handler(), slog.LevelWarn),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -54,7 +55,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	var serving sync.WaitGroup
 	serving.Go(func() { port.accept(s.stopping) })
 	// These two return an error only to say that their listener has closed.
-	serving.Go(func() { _ = web.Serve(port.http1) })
+	serving.Go(func() { _ = web.Serve(httpListener{port.http1}) })
 	serving.Go(func() { _ = rpc.Serve(port.http2) })
 
 	<-ctx.Done()
@@ -62,9 +63,15 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	listener.Close()
 	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
 	defer cancel()
-	serving.Go(func() { _ = web.ShutdownWithContext(grace) })
+	serving.Go(func() { stopHTTP(grace, web) })
 	serving.Go(func() { stopGRPC(grace, rpc) })
 	serving.Wait()
+}
+
+func stopHTTP(grace context.Context, web *http.Server) {
+	if web.Shutdown(grace) != nil {
+		web.Close()
+	}
 }
 
 func stopGRPC(grace context.Context, rpc *grpc.Server) {
