@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"io"
 	"net"
@@ -55,10 +54,8 @@ func (c *httpConn) Write(b []byte) (int, error) {
 	}
 	p := badRequest.because("send HTTP/1.1 or gRPC without TLS, with at most %d bytes of headers; "+
 		"in a slot's name, write a space as %%20 and a %% as %%25", maxHeaderBytes)
-	answer := http.Response{StatusCode: p.status, ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, Close: true}
-	body := p.render(answer.Header)
-	answer.Body, answer.ContentLength = io.NopCloser(bytes.NewReader(body)), int64(len(body))
-	return len(b), answer.Write(c.Conn)
+	_, err := c.Conn.Write(p.reply.last().append(nil))
+	return len(b), err
 }
 
 // CloseWrite is called when a request is refused before all of it has been

@@ -3,7 +3,6 @@ package server
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"net"
 	"strings"
 	"sync"
@@ -16,53 +15,56 @@ import (
 const http2Preface = "PRI "
 
 // port sorts the connections to one listener by their first bytes. That lets
-// gRPC use its own transport, and not its slower adapter for net/http.
+// gRPC use its own transport, and not its slower adapter for net/http. Any other
+// connection is a plainConn until it asks for more than that can do, and from
+// then on belongs to net/http.
 type port struct {
+	server       *Server
 	listener     net.Listener
-	log          *slog.Logger
 	http1, http2 *inbox
 }
 
-func newPort(listener net.Listener, log *slog.Logger) *port {
-	return &port{listener: listener, log: log, http1: newInbox(listener.Addr()), http2: newInbox(listener.Addr())}
+func newPort(s *Server, listener net.Listener) *port {
+	return &port{server: s, listener: listener, http1: newInbox(listener.Addr()), http2: newInbox(listener.Addr())}
 }
 
-// accept runs until the listener is closed.
-func (p *port) accept(stopping context.Context) {
+// accept runs until the listener is closed, and every connection has ended or
+// been passed on.
+func (p *port) accept() {
+	var conns sync.WaitGroup
+	defer conns.Wait()
 	for {
 		conn, err := p.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			p.log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
+			p.server.log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		go p.sort(stopping, socket.Wrap(conn))
+		conns.Go(func() { p.sort(socket.Wrap(conn)) })
 	}
 }
 
-func (p *port) sort(stopping context.Context, conn net.Conn) {
-	keep := context.AfterFunc(stopping, func() { conn.Close() })
+func (p *port) sort(conn net.Conn) {
+	keep := context.AfterFunc(p.server.stopping, func() { conn.Close() })
 	head, err := readHead(conn)
 	if !keep() || err != nil {
 		conn.Close()
-		return
+	} else if strings.HasPrefix(string(head), http2Preface) {
+		p.http2.deliver(&rewoundConn{conn, head})
+	} else if rest := p.server.servePlain(conn, head); rest != nil {
+		p.http1.deliver(&rewoundConn{conn, rest})
 	}
-	to := p.http1
-	if string(head) == http2Preface {
-		to = p.http2
-	}
-	to.deliver(&rewoundConn{Conn: conn, head: head})
 }
 
-// readHead reads just enough to tell whether conn begins with the preface.
+// readHead reads enough to tell whether conn begins with the preface.
 func readHead(conn net.Conn) ([]byte, error) {
 	defer conn.SetReadDeadline(time.Time{})
-	head, size := make([]byte, len(http2Preface)), 0
+	head, size := make([]byte, plainBuffer), 0
 	// Pools open connections ahead of need, so silence is only idleness.
-	for patience := idleTimeout; size < len(head) && strings.HasPrefix(http2Preface, string(head[:size])); patience = requestTimeout {
+	for patience := idleTimeout; size < len(http2Preface) && strings.HasPrefix(http2Preface, string(head[:size])); patience = requestTimeout {
 		conn.SetReadDeadline(time.Now().Add(patience))
 		n, err := conn.Read(head[size:])
 		if size += n; err != nil {

@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"strconv"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -43,37 +42,27 @@ func (t problemType) uri() string { return "urn:verdict:problem:" + t.name }
 type problem struct {
 	problemType
 	detail string
+	reply  reply // in the form of RFC 9457
 }
 
 func (t problemType) because(format string, args ...any) *problem {
-	return &problem{t, fmt.Sprintf(format, args...)}
-}
-
-// grpc returns p as the error of an RPC.
-func (p *problem) grpc() error { return status.Error(p.code, p.detail) }
-
-// render returns p in the form of RFC 9457, and sets the headers that go with it.
-func (p *problem) render(header http.Header) []byte {
+	detail := fmt.Sprintf(format, args...)
 	body, _ := json.Marshal(struct { // strings and numbers always encode
 		Type   string `json:"type"`
 		Title  string `json:"title"`
 		Status int    `json:"status"`
 		Detail string `json:"detail"`
-	}{p.uri(), p.title, p.status, p.detail})
-	body = append(body, '\n')
+	}{t.uri(), t.title, t.status, detail})
 
-	header.Set("Content-Type", "application/problem+json")
-	header.Set("Content-Length", strconv.Itoa(len(body)))
-	header.Set("Cache-Control", "no-store")
-	if p.problemType == overloaded {
-		header.Set("Retry-After", "1")
+	header := []field{{"Content-Type", "application/problem+json"}, {"Cache-Control", "no-store"}}
+	if t == overloaded {
+		header = append(header, field{"Retry-After", "1"})
 	}
-	return body
+	return &problem{t, detail, reply{t.status, header, string(body) + "\n"}}
 }
 
 // ServeHTTP answers with p.
-func (p *problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
-	body := p.render(w.Header())
-	w.WriteHeader(p.status)
-	w.Write(body)
-}
+func (p *problem) ServeHTTP(w http.ResponseWriter, r *http.Request) { p.reply.ServeHTTP(w, r) }
+
+// grpc returns p as the error of an RPC.
+func (p *problem) grpc() error { return status.Error(p.code, p.detail) }

@@ -71,6 +71,10 @@ func check(req node.Request) *problem {
 var errValueTooLarge = valueTooLarge.because(
 	"a value has at most %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
 
+// errOverloaded is worded once, since shedding a request must cost next to nothing.
+var errOverloaded = overloaded.because(
+	"this node has more requests than it can serve; pause and ask again. A proposal may still win, so use the same key")
+
 // refusal returns the problem of a request that the node did not answer, or nil.
 func (s *Server) refusal(req node.Request, result node.Result) *problem {
 	advice := "ask again, here or at another node"
@@ -79,7 +83,7 @@ func (s *Server) refusal(req node.Request, result node.Result) *problem {
 	}
 	switch {
 	case result.Outcome == node.Overloaded:
-		return overloaded.because("this node has more requests than it can serve; %s", advice)
+		return errOverloaded
 	case result.Outcome != node.Unavailable:
 		return nil
 	case s.stopping.Err() != nil:

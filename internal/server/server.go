@@ -50,10 +50,10 @@ func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server 
 // Serve answers the clients that connect to listener until ctx ends. It then
 // closes listener, and returns once the requests under way have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	port := newPort(listener, s.log)
+	port := newPort(s, listener)
 	web, rpc := s.newHTTPServer(), s.newGRPCServer()
 	var serving sync.WaitGroup
-	serving.Go(func() { port.accept(s.stopping) })
+	serving.Go(port.accept)
 	// These two return an error only to say that their listener has closed.
 	serving.Go(func() { _ = web.Serve(httpListener{port.http1}) })
 	serving.Go(func() { _ = rpc.Serve(port.http2) })

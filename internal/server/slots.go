@@ -3,13 +3,10 @@ package server
 import (
 	"io"
 	"net/http"
-	"strconv"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/topology"
 )
-
-var errUndecided = undecided.because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
 
 // serveSlot proposes for a slot or reads it.
 func (s *Server) serveSlot(w http.ResponseWriter, r *http.Request, name, query string) {
@@ -26,14 +23,7 @@ func (s *Server) serveSlot(w http.ResponseWriter, r *http.Request, name, query s
 		s.reject(req, p).ServeHTTP(w, r)
 		return
 	}
-	switch result, p := s.ask(r.Context(), req); {
-	case p != nil:
-		p.ServeHTTP(w, r)
-	case result.Outcome == node.Undecided:
-		errUndecided.ServeHTTP(w, r)
-	default:
-		writeDecision(w, result)
-	}
+	replyTo(s.ask(r.Context(), req)).ServeHTTP(w, r)
 }
 
 // readProposal fills in req's key and value. A body that ends early is never
@@ -58,14 +48,4 @@ func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *pr
 	}
 	req.Proposal.Value = string(value)
 	return nil
-}
-
-func writeDecision(w http.ResponseWriter, result node.Result) {
-	// A value is any bytes, and a browser must not take it for a page.
-	w.Header().Set("Content-Type", "application/octet-stream")
-	w.Header().Set("Content-Length", strconv.Itoa(len(result.Value)))
-	if result.Outcome == node.Won {
-		w.WriteHeader(http.StatusCreated)
-	}
-	io.WriteString(w, result.Value)
 }
