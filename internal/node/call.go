@@ -195,11 +195,15 @@ func (c *call) finish(result Result) bool {
 	if done == nil {
 		return false
 	}
+	var took time.Duration
 	if c.timer != nil {
 		c.timer.Stop()
+		if result.Outcome != Unavailable {
+			took = time.Since(c.began)
+		}
 	}
 	c.node.forwards.remove(c.forwards)
-	c.node.inFlight.Add(-1)
+	c.node.admission.release(len(c.req.Proposal.Value), took)
 	done(result)
 	return true
 }

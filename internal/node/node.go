@@ -57,13 +57,13 @@ type Node struct {
 	// host is nil while a damaged store is being replaced.
 	host atomic.Pointer[host]
 
-	pace     pace
-	health   health
-	forwards forwards
-	watchers watchers
-	gossip   gossip
-	surveys  surveys
-	inFlight atomic.Int64
+	pace      pace
+	health    health
+	forwards  forwards
+	watchers  watchers
+	gossip    gossip
+	surveys   surveys
+	admission *admission
 
 	// started is closed once peers is set; the network may call in before that.
 	started chan struct{}
@@ -87,6 +87,7 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.layout.Store(cfg.Map)
+	n.admission = newAdmission()
 	n.forwards.init()
 	n.outbox = newOutbox(n)
 	n.gossip.init()

@@ -14,8 +14,6 @@ const (
 	// deadline is when a request is given up. Clients are promised 2 s, and a
 	// request may have queued in the kernel before it is seen here.
 	deadline = 1500 * time.Millisecond
-	// maxInFlight bounds the memory of requests that cannot be decided.
-	maxInFlight = 1 << 15
 )
 
 // Request is a proposal or a read.
@@ -87,15 +85,15 @@ func (n *Node) submit(t *turn, req Request, done func(Result)) {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
 	}
-	if n.inFlight.Add(1) > maxInFlight {
-		n.inFlight.Add(-1)
+	now := time.Now()
+	if !n.admission.admit(len(req.Proposal.Value), now) {
 		done(Result{Outcome: Overloaded})
 		return
 	}
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()
 	}
-	c := &call{node: n, req: req, done: done, route: n.Map().Locate(req.Slot), began: time.Now()}
+	c := &call{node: n, req: req, done: done, route: n.Map().Locate(req.Slot), began: now}
 	c.start(t)
 }
 

@@ -14,6 +14,9 @@ const pollInterval = time.Second
 // wait reads until the slot is decided or req.Wait is over. A wake-up is only a
 // hint: every answer comes from a read of its own.
 func (n *Node) wait(ctx context.Context, req Request) Result {
+	if n.watchers.count.Load() >= maxWaiting {
+		return Result{Outcome: Overloaded}
+	}
 	end := time.Now().Add(req.Wait)
 	req.Wait = 0
 	woken := make(chan struct{}, 1)

@@ -1,0 +1,85 @@
+package node
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// minAdmitted calls may always be in flight, however slow. They cost little,
+	// and clients that each wait for an answer slow down of their own accord.
+	minAdmitted = 1 << 10
+	// maxAdmitted and maxAdmittedBytes bound memory when nothing can be decided.
+	maxAdmitted      = 1 << 15
+	maxAdmittedBytes = 256 << 20
+	// maxWaiting bounds the reads that wait for a decision.
+	maxWaiting = 1 << 16
+
+	// maxQueueing is how much longer than at their best calls may take on average.
+	maxQueueing = 100 * time.Millisecond
+	// admissionPeriod is how often the limit is revised.
+	admissionPeriod = 100 * time.Millisecond
+)
+
+// admission sheds the calls that would only lengthen a queue. While answers come
+// late, it lets in as many calls as the cluster answers in a tolerable wait
+// (Little's law). Otherwise the limit drifts up and out of the way, so a burst
+// is absorbed.
+//
+// Only answers count as evidence. Calls also pile up when a majority is down,
+// and then the truth is "unavailable", not "overloaded".
+type admission struct {
+	mu           sync.Mutex
+	calls, bytes int // in flight
+	limit        int
+
+	since    time.Time // when the period began
+	answered int
+	waited   time.Duration // by those answered, in all
+	best     time.Duration // the least mean wait of any period: distance and disks, not queues
+}
+
+func newAdmission() *admission { return &admission{limit: maxAdmitted, best: deadline} }
+
+// admit reports whether a call with a value of the given size may start. If so,
+// it must be released.
+func (a *admission) admit(size int, now time.Time) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if now.Sub(a.since) >= admissionPeriod {
+		a.revise(now)
+	}
+	if a.calls >= a.limit || a.bytes+size > maxAdmittedBytes {
+		return false
+	}
+	a.calls++
+	a.bytes += size
+	return true
+}
+
+// release ends a call. took is how long the replicas took to answer it, or zero
+// if they did not, or were not asked.
+func (a *admission) release(size int, took time.Duration) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.calls--
+	a.bytes -= size
+	if took > 0 {
+		a.answered++
+		a.waited += took
+	}
+}
+
+func (a *admission) revise(now time.Time) {
+	periods := float64(now.Sub(a.since)) / float64(admissionPeriod)
+	limit := float64(a.limit) * (1 + periods/4)
+	if a.answered > 0 {
+		mean := a.waited / time.Duration(a.answered)
+		a.best = min(a.best, mean)
+		if tolerable := a.best + maxQueueing; mean > tolerable {
+			limit = float64(a.answered) / periods * float64(tolerable) / float64(admissionPeriod)
+		}
+	}
+	a.limit = int(min(max(limit, minAdmitted), maxAdmitted))
+	a.since, a.answered, a.waited = now, 0, 0
+}

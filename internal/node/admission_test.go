@@ -1,0 +1,96 @@
+package node
+
+import (
+	"testing"
+	"time"
+)
+
+// queueing is a cluster as admission sees it: calls travel for a fixed time, and
+// are served in order at a fixed rate. Its clock is simulated.
+type queueing struct {
+	door     *admission
+	now      time.Time
+	perMilli int // calls served
+	distance time.Duration
+	queue    []time.Time
+}
+
+type tally struct {
+	answered, shed int
+	longest        time.Duration
+}
+
+func newQueueing(perMilli int, distance time.Duration) *queueing {
+	return &queueing{door: newAdmission(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance}
+}
+
+func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
+	for range length.Milliseconds() {
+		for range perMilli {
+			if q.door.admit(32, q.now) {
+				q.queue = append(q.queue, q.now)
+			} else {
+				t.shed++
+			}
+		}
+		q.now = q.now.Add(time.Millisecond)
+		for served := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
+			took := q.now.Sub(q.queue[0])
+			if served < q.perMilli && took >= q.distance {
+				q.door.release(32, took)
+				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
+			} else if took >= deadline {
+				q.door.release(32, 0)
+			} else {
+				break
+			}
+		}
+	}
+	return t
+}
+
+func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
+	for _, distance := range []time.Duration{time.Millisecond, 150 * time.Millisecond} {
+		q := newQueueing(20, distance)
+		if got := q.offer(19, 2*time.Second); got.shed > 0 {
+			t.Errorf("%v away, below capacity: %+v", distance, got)
+		}
+		q.offer(40, 2*time.Second)
+		if got := q.offer(40, 10*time.Second); got.answered < 190_000 || got.longest > 2*(distance+maxQueueing) {
+			t.Errorf("%v away, at twice capacity: %+v", distance, got)
+		}
+		q.offer(10, time.Second)
+		if got := q.offer(10, time.Second); got.shed > 0 || got.longest > distance {
+			t.Errorf("%v away, a second after the overload: %+v", distance, got)
+		}
+	}
+}
+
+func TestABurstIsAbsorbed(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.offer(1, time.Second)
+	if got := q.offer(10_000, time.Millisecond); got.shed > 0 {
+		t.Errorf("of 10,000 calls at once: %+v", got)
+	}
+}
+
+func TestALostMajorityIsNotTakenForOverload(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.offer(10, time.Second)
+	q.perMilli = 0
+	if got := q.offer(10, 10*time.Second); got.shed > 0 {
+		t.Errorf("while nothing is answered: %+v", got)
+	}
+}
+
+func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
+	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
+		door, admitted := newAdmission(), 0
+		for door.admit(size, time.Unix(0, 0)) {
+			admitted++
+		}
+		if admitted != want {
+			t.Errorf("%d calls of %d bytes were admitted, want %d", admitted, size, want)
+		}
+	}
+}
