@@ -36,6 +36,9 @@ type plainConn struct {
 // servePlain serves conn, from which head has been read, until it ends or brings
 // a request that is not plain. In that case it returns the bytes not yet served.
 func (s *Server) servePlain(conn net.Conn, head []byte) (rest []byte) {
+	if netMode {
+ return head
+}
 	c := &plainConn{server: s, conn: conn, in: head}
 	if bare, ok := conn.(syscall.Conn); ok {
 		c.socket, _ = bare.SyscallConn()
@@ -75,6 +78,8 @@ func (c *plainConn) afterAnswer(do func() error) {
 	_ = do()
 }
 
+var batchMode = os.Getenv("BATCH") != ""
+var netMode = os.Getenv("NET") != ""
 var syncMode = os.Getenv("SYNC") != ""
 
 var errNotPlain = errors.New("the request is not plain")
@@ -145,6 +150,10 @@ func (c *plainConn) submit(present context.Context, req node.Request) {
 	}
 	if syncMode {
 		c.answer(c.server.ask(present, req))
+		return
+	}
+	if batchMode {
+		c.server.submitInCompany(req, c.answer)
 		return
 	}
 	burst := c.server.node.Burst()
