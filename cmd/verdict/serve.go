@@ -42,6 +42,7 @@ A group first forms once all its members have started.`,
 				return err
 			}
 			cfg.Node.Logger = log.With("node", cfg.Node.Name)
+			tuneRuntime()
 			return server.Run(cmd.Context(), cfg)
 		},
 	}

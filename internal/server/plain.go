@@ -36,9 +36,6 @@ type plainConn struct {
 // servePlain serves conn, from which head has been read, until it ends or brings
 // a request that is not plain. In that case it returns the bytes not yet served.
 func (s *Server) servePlain(conn net.Conn, head []byte) (rest []byte) {
-	if netMode {
- return head
-}
 	c := &plainConn{server: s, conn: conn, in: head}
 	if bare, ok := conn.(syscall.Conn); ok {
 		c.socket, _ = bare.SyscallConn()
@@ -77,10 +74,6 @@ func (c *plainConn) afterAnswer(do func() error) {
 	defer c.unanswered.Unlock()
 	_ = do()
 }
-
-var batchMode = os.Getenv("BATCH") != ""
-var netMode = os.Getenv("NET") != ""
-var syncMode = os.Getenv("SYNC") != ""
 
 var errNotPlain = errors.New("the request is not plain")
 
@@ -148,17 +141,7 @@ func (c *plainConn) submit(present context.Context, req node.Request) {
 		go func() { c.answer(c.server.ask(present, req)) }()
 		return
 	}
-	if syncMode {
-		c.answer(c.server.ask(present, req))
-		return
-	}
-	if batchMode {
-		c.server.submitInCompany(req, c.answer)
-		return
-	}
-	burst := c.server.node.Burst()
-	c.server.submit(burst, req, c.answer)
-	burst.End()
+	c.server.submitInCompany(req, c.answer)
 }
 
 // answer must not block, for other requests wait for the goroutine that calls it.
