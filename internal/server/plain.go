@@ -7,10 +7,10 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/socket"
 )
 
 // plainBuffer is what a connection keeps for each direction between requests.
@@ -22,7 +22,6 @@ const plainBuffer = 1 << 10
 type plainConn struct {
 	server *Server
 	conn   net.Conn
-	socket syscall.RawConn // nil if conn is no bare socket
 
 	in       []byte // read, and not yet served
 	deadline time.Time
@@ -37,9 +36,6 @@ type plainConn struct {
 // a request that is not plain. In that case it returns the bytes not yet served.
 func (s *Server) servePlain(conn net.Conn, head []byte) (rest []byte) {
 	c := &plainConn{server: s, conn: conn, in: head}
-	if bare, ok := conn.(syscall.Conn); ok {
-		c.socket, _ = bare.SyscallConn()
-	}
 	// Waiting reads end when the client has gone, as well as when the server stops.
 	present, leave := context.WithCancel(s.stopping)
 	defer leave()
@@ -147,8 +143,12 @@ func (c *plainConn) submit(present context.Context, req node.Request) {
 // answer must not block, for other requests wait for the goroutine that calls it.
 func (c *plainConn) answer(result node.Result, p *problem) {
 	c.out = replyTo(result, p).append(c.out[:0])
-	if rest := c.out[writeNow(c.socket, c.out):]; len(rest) > 0 {
-		go c.finishAnswer(rest)
+	written := 0
+	if bare, ok := c.conn.(*socket.Conn); ok {
+		written, _ = bare.TryWrite(c.out) // an error will come again in finishAnswer
+	}
+	if written < len(c.out) {
+		go c.finishAnswer(c.out[written:])
 		return
 	}
 	c.answered()
@@ -168,15 +168,4 @@ func (c *plainConn) answered() {
 		c.out = nil
 	}
 	c.unanswered.Unlock()
-}
-
-// writeNow writes as much of b as the socket takes without waiting.
-func writeNow(socket syscall.RawConn, b []byte) (n int) {
-	if socket != nil {
-		socket.Write(func(fd uintptr) bool {
-			n, _ = syscall.Write(int(fd), b) // an error will come again in finishAnswer
-			return true
-		})
-	}
-	return max(n, 0)
 }
