@@ -1,16 +1,18 @@
-package trace_test
+// Package locks is a small system with a known bug, for the checker's own tests.
+package locks
 
 import (
 	"fmt"
-	"testing"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/trace"
 )
 
-// lockService is a server that grants one lock, and two clients that want it.
+// Request is what a client sends. It is written to trip up a page that fails to escape it.
+const Request = "lock </script>"
+
+// Service is a server that grants one lock, and two clients that want it.
 // Unless durable is set, the server forgets the holder when it crashes.
-func lockService(durable bool) *check.System {
+func Service(durable bool) *check.System {
 	return &check.System{
 		Name:    "lock service",
 		Nodes:   []string{"server", "ann", "bob"},
@@ -49,7 +51,7 @@ func (s *server) Receive(env *check.Env, from int, _ any) {
 type client struct{ holds bool }
 
 func (c *client) Actions() []check.Action      { return []check.Action{{Name: "ask"}} }
-func (c *client) Act(env *check.Env, _ string) { env.Send(0, "lock </script>") }
+func (c *client) Act(env *check.Env, _ string) { env.Send(0, Request) }
 
 func (c *client) Receive(env *check.Env, _ int, _ any) {
 	if !c.holds {
@@ -66,24 +68,4 @@ func (m *oneHolder) Observe(int, any) error {
 	}
 	m.taken = true
 	return nil
-}
-
-// rambling is a run of lockService(false) that takes the long way round.
-func rambling() *check.Violation {
-	ask := func(id int) check.Step { return check.Step{Node: id, Action: "ask"} }
-	lock := func(id int) check.Step { return check.Step{From: id, Message: "lock </script>"} }
-	granted := func(id int) check.Step { return check.Step{Node: id, Message: "granted"} }
-	crash := check.Step{Action: "crash"}
-	return &check.Violation{Property: "exclusion", Steps: []check.Step{
-		crash, ask(1), ask(2), ask(1), lock(1), lock(2), granted(1), lock(1), granted(1), crash, ask(2), lock(2), lock(1), granted(2), ask(1),
-	}}
-}
-
-func lockTrace(t testing.TB) *trace.Trace {
-	t.Helper()
-	found, err := trace.New(lockService(false), rambling())
-	if err != nil {
-		t.Fatal(err)
-	}
-	return found
 }

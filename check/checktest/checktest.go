@@ -1,0 +1,87 @@
+// Package checktest runs the model checker from an ordinary Go test.
+package checktest
+
+import (
+	"context"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/trace"
+)
+
+// Safe fails the test unless a complete search of sys finds no violation and
+// reaches every goal. A violation is printed as a shrunk trace, and saved with
+// its page in the test's artifact directory (see go test -artifacts).
+func Safe(t testing.TB, sys *check.System) check.Report {
+	t.Helper()
+	report := search(t, sys)
+	if report.Outcome == check.Violated {
+		found := explain(t, sys, report.Violation)
+		if err := found.Save(sys, filepath.Join(t.ArtifactDir(), "violation.trace")); err != nil {
+			t.Error(err)
+		}
+		t.Fatalf("%v\n%v", report, found)
+	} else if report.Outcome != check.Safe {
+		t.Fatal(report)
+	}
+	return report
+}
+
+// Broken fails the test unless a search of sys finds a violation, and returns
+// its trace. It shows that a monitor is able to catch a known bug.
+func Broken(t testing.TB, sys *check.System) *trace.Trace {
+	t.Helper()
+	report := search(t, sys)
+	if report.Outcome != check.Violated {
+		t.Fatalf("no violation was found in %v", report)
+	}
+	return explain(t, sys, report.Violation)
+}
+
+// Fixed replays the trace in a file, and fails the test if it still breaks a
+// promise. It turns a violation that was once found into a regression test.
+func Fixed(t testing.TB, sys *check.System, path string) {
+	t.Helper()
+	found, err := trace.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := found.Replay(sys)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result.Violation != nil {
+		t.Fatalf("%v\n%v", result, found)
+	}
+	t.Log(result)
+}
+
+// search stops a little before the test's deadline, so as to say how far it got.
+func search(t testing.TB, sys *check.System) check.Report {
+	t.Helper()
+	ctx := t.Context()
+	if timed, ok := t.(interface{ Deadline() (time.Time, bool) }); ok {
+		if deadline, ok := timed.Deadline(); ok {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*9/10)
+			defer cancel()
+		}
+	}
+	report, err := merge.Search(ctx, sys, merge.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+func explain(t testing.TB, sys *check.System, violation *check.Violation) *trace.Trace {
+	t.Helper()
+	found, err := trace.New(sys, violation)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return found
+}

@@ -1,0 +1,47 @@
+package sample_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/locks"
+	"github.com/verdict-project/verdict/check/sample"
+	"github.com/verdict-project/verdict/check/trace"
+)
+
+func TestASeedFindsTheSameViolationOnAnyNumberOfCores(t *testing.T) {
+	sys := locks.Service(false)
+	var found [][]check.Step
+	for _, opts := range []sample.Options{{Seed: 1, Options: check.Options{Workers: 1}}, {Seed: 1, Options: check.Options{Workers: 8}}, {Seed: 2}} {
+		report := sample.Search(t.Context(), sys, opts)
+		if report.Outcome != check.Violated {
+			t.Fatal(report)
+		}
+		if _, err := trace.New(sys, report.Violation); err != nil {
+			t.Fatal(err)
+		}
+		found = append(found, report.Violation.Steps)
+	}
+	if !slices.Equal(found[0], found[1]) || slices.Equal(found[0], found[2]) {
+		t.Errorf("want the first two equal and the third different:\n%v\n%v\n%v", found[0], found[1], found[2])
+	}
+}
+
+func TestSamplingNeverClaimsAProof(t *testing.T) {
+	report := sample.Search(t.Context(), locks.Service(true), sample.Options{Runs: 20})
+	if report.Outcome != check.Sampled || report.Runs != 20 || !strings.Contains(report.String(), "not a proof") {
+		t.Error(report)
+	}
+}
+
+func TestSamplingWithoutALimitEndsWithItsContext(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	stopAtFirstReport := check.Options{Workers: 1, Progress: func(check.Report) { cancel() }}
+	if report := sample.Search(ctx, locks.Service(true), sample.Options{Options: stopAtFirstReport}); report.Outcome != check.Sampled {
+		t.Error(report)
+	}
+}
