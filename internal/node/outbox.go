@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// writesPerCore is the budget of writes a second. On a small virtual machine
-	// that is about a tenth of the core, with the kernel's share.
-	writesPerCore = 1500
+	// The budget of writes a second. The first core has all other work to do as
+	// well; on a small virtual machine this is about a tenth of it.
+	firstCoreWrites = 1500
+	spareCoreWrites = 6000
 	// syncWrites is what a flush of the disk costs, counted in writes.
 	syncWrites = 2
 	// burstWrites may go out back to back, so light traffic is never held.
@@ -40,7 +41,7 @@ type outbox struct {
 
 func newOutbox(n *Node) *outbox {
 	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-	o := &outbox{node: n, cost: time.Second / time.Duration(writesPerCore*cores)}
+	o := &outbox{node: n, cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
 	o.timer = time.AfterFunc(maxHold, o.expired)
 	return o
 }
