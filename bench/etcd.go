@@ -76,7 +76,6 @@ func (d *etcdDriver) run(cmd *cobra.Command, name string) (*load.Report, error) 
 	if err != nil {
 		return nil, err
 	}
-	load.SpareTheCollector()
 	cfg := load.Config{Workload: w, Start: time.Unix(d.startAt, 0)}
 	if len(d.endpoints) > 0 {
 		cfg.Inject = func(workload.Fault) error { return nil }

@@ -88,7 +88,6 @@ func (b *benchCommand) run(name string) error {
 	}
 	b.config.Workload, b.config.Policy.Timeout = w, b.endpoints.timeout
 	b.config.Start = time.Unix(b.startAt, 0)
-	load.SpareTheCollector()
 
 	run := b.runLocal
 	if b.endpoints.flag != "" {
