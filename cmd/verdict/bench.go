@@ -146,7 +146,6 @@ func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
 	if faults := len(b.config.Workload.Faults); faults > 0 {
 		b.PrintErrf("The workload's %d faults are yours to apply; bench only watches for their effects.\n", faults)
 	}
-	b.config.Inject = func(workload.Fault) error { return nil }
 	return bench.Run(ctx, layout, addresses, b.config)
 }
 

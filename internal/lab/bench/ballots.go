@@ -2,86 +2,93 @@ package bench
 
 import (
 	"bufio"
-	"context"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/topology"
 )
 
 const ballotsMetric = "verdict_ballots_total"
 
-// countBallots starts counting the ballots that all nodes begin. The function
-// that it returns stops, and says whether every node's metrics could be read.
-//
-// A counter dies with its process, so it is read every few seconds and not only
-// at the ends. What a killed node did since its last reading is not counted.
-func countBallots(ctx context.Context, layout *topology.Map) (stop func() (total float64, known bool)) {
-	interval := max(2*time.Second, time.Duration(len(layout.Nodes))*50*time.Millisecond)
-	ctx, cancel := context.WithCancel(ctx)
-	counters := make([]counter, len(layout.Nodes))
-	var started, ended sync.WaitGroup
-	started.Add(len(counters))
-	for i, node := range layout.Nodes {
-		ended.Go(func() {
-			counters[i].read(node.Address)
-			started.Done()
-			// Each node has its own moment, so that the readings make no spike.
-			pause := interval * time.Duration(i+1) / time.Duration(len(counters))
-			for ; ctx.Err() == nil; pause = interval {
-				select {
-				case <-ctx.Done():
-				case <-time.After(pause):
-				}
-				counters[i].read(node.Address)
-			}
-		})
-	}
-	started.Wait()
-	return func() (total float64, known bool) {
-		cancel()
-		ended.Wait()
-		for _, c := range counters {
-			if !c.seen {
-				return 0, false
-			}
-			total += c.gained
-		}
-		return total, true
-	}
-}
+// lethal are the faults that end a process, and with it its counters.
+var lethal = []string{"kill", "stop", "reboot", "power-loss"}
 
-// counter follows one node's counter across its restarts.
+// ballots counts the ballots that a cluster's nodes begin, from their metrics.
+// Those cost a node time, so they are read only at the ends of a run and just
+// before a node dies.
+type ballots []counter
+
 type counter struct {
-	seen         bool
-	last, gained float64
+	addr  string
+	total float64
+	base  float64 // the reading from which the present process counts
+	dead  bool    // as far as the faults say
+	lost  bool    // a reading failed, so total is too low
 }
 
-var scraper = &http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
-
-func (c *counter) read(addr string) {
-	resp, err := scraper.Get("http://" + addr + "/metrics")
-	if err != nil {
-		return
+func startCounting(layout *topology.Map) ballots {
+	b := make(ballots, len(layout.Nodes))
+	for i, node := range layout.Nodes {
+		b[i].addr = node.Address
 	}
-	defer resp.Body.Close()
-	for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
-		if text, found := strings.CutPrefix(lines.Text(), ballotsMetric+" "); found {
-			if value, err := strconv.ParseFloat(text, 64); err == nil {
-				c.observe(value)
-			}
+	b.each(func(c *counter) { c.base = c.read() })
+	return b
+}
+
+func (b ballots) before(f workload.Fault) {
+	for _, node := range f.Nodes.Numbers {
+		switch {
+		case node < 0 || node >= len(b):
+		case f.Do == "start":
+			b[node].dead = false
+		case slices.Contains(lethal, f.Do):
+			b[node].close()
 		}
 	}
 }
 
-func (c *counter) observe(value float64) {
-	if c.seen && value >= c.last {
-		c.gained += value - c.last
-	} else if c.seen {
-		c.gained += value
+// finish returns the count, and whether it is whole.
+func (b ballots) finish() (total float64, whole bool) {
+	b.each((*counter).close)
+	for _, c := range b {
+		total += c.total
 	}
-	c.seen, c.last = true, value
+	return total, !slices.ContainsFunc(b, func(c counter) bool { return c.lost })
+}
+
+func (b ballots) each(do func(*counter)) {
+	var wg sync.WaitGroup
+	for i := range b {
+		wg.Go(func() { do(&b[i]) })
+	}
+	wg.Wait()
+}
+
+// close adds what the node's present process has counted.
+func (c *counter) close() {
+	if !c.dead {
+		gained := c.read() - c.base
+		c.total, c.base, c.dead, c.lost = c.total+gained, 0, true, c.lost || gained < 0
+	}
+}
+
+var scraper = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
+
+func (c *counter) read() float64 {
+	if resp, err := scraper.Get("http://" + c.addr + "/metrics"); err == nil {
+		defer resp.Body.Close()
+		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
+			text, found := strings.CutPrefix(lines.Text(), ballotsMetric+" ")
+			if value, err := strconv.ParseFloat(text, 64); found && err == nil {
+				return value
+			}
+		}
+	}
+	c.lost = true
+	return 0
 }

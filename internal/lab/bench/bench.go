@@ -27,7 +27,8 @@ type Config struct {
 }
 
 // Run drives the cluster that has the given layout, through some of its nodes.
-// A workload's node numbers count through the layout's nodes from 0.
+// A workload's node numbers count through the layout's nodes from 0. Without
+// cfg.Inject, somebody else is taken to apply the faults at their times.
 func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Config) (*load.Report, error) {
 	if cfg.GoClient {
 		c, err := client.New(endpoints)
@@ -50,9 +51,15 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 		_, seated := layout.SeatOf(layout.Locate(slot).Group, layout.Nodes[node].ID)
 		return seated
 	}
-	ballots := countBallots(ctx, layout)
+	ballots, inject := startCounting(layout), cfg.Inject
+	cfg.Inject = func(f workload.Fault) error {
+		if ballots.before(f); inject == nil {
+			return nil
+		}
+		return inject(f)
+	}
 	report, err := load.Run(ctx, cfg.Config)
-	if total, known := ballots(); err == nil && known && report.Decisions > 0 {
+	if total, whole := ballots.finish(); err == nil && whole && report.Decisions > 0 {
 		report.BallotsPerSlot = total / float64(report.Decisions)
 	}
 	return report, err
