@@ -10,12 +10,15 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
+
+const mainPackage = "github.com/verdict-project/verdict/cmd/verdict"
 
 // readyPatience is generous because tests share their machine.
 const readyPatience = time.Minute
@@ -35,12 +38,28 @@ func Main(m *testing.M) {
 
 var build = sync.OnceValues(func() (string, error) {
 	binary := filepath.Join(buildDir, "verdict")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/verdict-project/verdict/cmd/verdict")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, mainPackage)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
-	return binary, nil
+	return binary, openSources()
 })
+
+// openSources tells go test that the result depends on the binary's source. Its
+// cache knows only what a test imports or opens, so it would go on reporting a
+// pass after the server had been broken.
+func openSources() error {
+	dirs, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage).Output()
+	if err != nil {
+		return fmt.Errorf("go list: %w", err)
+	}
+	for dir := range strings.Lines(string(dirs)) {
+		if _, err := os.ReadDir(strings.TrimSuffix(dir, "\n")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // Binary returns the path of the verdict binary, which it builds once.
 func Binary(t testing.TB) string {
