@@ -150,6 +150,113 @@ paths:
           content:
             application/json: {schema: {type: object}}
 
+  /status:
+    get:
+      operationId: statusPage
+      summary: The status page
+      responses:
+        "200":
+          description: It holds no data, and gets what it shows from `/v1/overview` and `/v1/inspect`.
+          content:
+            text/html: {}
+
+  /v1/overview:
+    get:
+      operationId: overview
+      summary: The whole cluster, as this node finds it by asking every other
+      responses:
+        "200":
+          description: What `verdict status --json` prints.
+          content:
+            application/json:
+              schema: {type: object, required: [cluster, seen_from, health, summary, nodes, groups]}
+
+  /v1/inspect:
+    get:
+      operationId: inspect
+      summary: Who won a slot and when, and each replica's promise and vote
+      description: It changes nothing and needs no majority, so a missing decision does not mean undecided.
+      parameters:
+        - {name: slot, in: query, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: What `verdict inspect --json` prints.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [slot, group, replicas]
+                properties:
+                  decision: {$ref: "#/components/schemas/Decision"}
+        "400": {$ref: "#/components/responses/Invalid"}
+
+  /v1/export:
+    get:
+      operationId: export
+      summary: A page of one group's decisions, in order of name
+      description: It leaves out no decision that a client was told before the request. Any node answers for any group.
+      parameters:
+        - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
+        - {name: prefix, in: query, schema: {type: string}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "200":
+          description: A page may be empty without being the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [decisions]
+                properties:
+                  decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+                  next: {type: string, description: Absent on the last page.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/import:
+    post:
+      operationId: import
+      summary: Propose exported decisions, with their keys and times
+      description: It overwrites nothing, and is safe to repeat.
+      requestBody:
+        required: true
+        description: At most 4 MiB.
+        content:
+          application/json:
+            schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Decision"}}
+      responses:
+        "200":
+          description: Every slot is now decided as given, but for the conflicts.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts]
+                properties:
+                  conflicts:
+                    type: array
+                    description: Slots that had decided another key or value.
+                    items: {type: string}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /debug/pprof/{profile}:
+    get:
+      operationId: profile
+      summary: A profile of this node, for `go tool pprof`
+      parameters:
+        - name: profile
+          in: path
+          required: true
+          schema: {type: string, enum: [profile, trace, heap, allocs, goroutine]}
+        - {name: seconds, in: query, description: How long to watch., schema: {type: integer}}
+      responses:
+        "200":
+          description: It shows code and counts, and no slot's name or value.
+          content:
+            application/octet-stream: {}
+        "400": {$ref: "#/components/responses/Invalid"}
+
   /v1/members:
     post:
       operationId: changeMembers
@@ -220,6 +327,17 @@ components:
 
   schemas:
     Value: {type: string, format: binary, maxLength: 65536}
+    Decision:
+      type: object
+      description: One line of an export. A key or value that is not UTF-8 is in the field that ends in `_base64`.
+      required: [slot]
+      properties:
+        slot: {type: string}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        key: {type: string, description: The winner's idempotency key.}
+        key_base64: {type: string, format: byte}
+        at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     BatchCall:
       type: object
       description: Exactly one of the two.

@@ -30,7 +30,7 @@ type endpoints struct {
 
 func (e *endpoints) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
-	cmd.Flags().DurationVar(&e.timeout, "timeout", 5*time.Second, "how long to keep trying")
+	cmd.Flags().DurationVar(&e.timeout, "timeout", cmp.Or(e.timeout, 5*time.Second), "how long to keep trying")
 }
 
 func (e *endpoints) given() string { return cmp.Or(e.flag, os.Getenv("VERDICT_ENDPOINTS")) }
@@ -86,19 +86,11 @@ func (e *endpoints) onlyNode(ctx context.Context) (address, name string, err err
 
 // clusterMap returns the map of the first node that answers.
 func (e *endpoints) clusterMap(ctx context.Context) (*topology.Map, error) {
-	addresses, err := e.addresses()
+	file, err := e.callAny(ctx, http.MethodGet, "/v1/cluster", nil)
 	if err != nil {
 		return nil, err
 	}
-	var failures []error
-	for _, address := range addresses {
-		file, err := e.call(ctx, http.MethodGet, address, "/v1/cluster", nil)
-		if err == nil {
-			return topology.Parse(file)
-		}
-		failures = append(failures, err)
-	}
-	return nil, exit(exitUnknown, e.unreachable(errors.Join(failures...)))
+	return topology.Parse(file)
 }
 
 // callJSON is call for a request without a body, whose answer is JSON.
@@ -151,15 +143,59 @@ func (e *endpoints) callAny(ctx context.Context, method, path string, body []byt
 	if err != nil {
 		return nil, err
 	}
+	var telling error // a node's own words say more than a failure to reach the next
 	for began, tries := time.Now(), 1; ; tries++ {
 		answer, err := e.call(ctx, method, addresses[e.next%len(addresses)], path, bytes.NewReader(body))
 		if r, refused := errors.AsType[*refusal](err); err == nil || refused && r.status < http.StatusInternalServerError {
 			return answer, err
+		} else if refused {
+			telling = err
 		}
 		if ctx.Err() != nil || tries >= len(addresses) && time.Since(began) > e.timeout {
-			return nil, exit(exitUnknown, e.unreachable(err))
+			return nil, exit(exitUnknown, cmp.Or(telling, e.unreachable(err)))
 		}
 		e.next++
 		time.Sleep(retryGap)
+	}
+}
+
+// askAny is callAny for a request whose answer is JSON.
+func (e *endpoints) askAny(ctx context.Context, method, path string, body []byte, answer any) error {
+	text, err := e.callAny(ctx, method, path, body)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(text, answer)
+}
+
+// readyPatience is how long preferReady waits for any node to say that it is.
+const readyPatience = time.Second
+
+// preferReady makes callAny begin with the node that is quickest to say that it
+// is ready. A frozen one would cost the whole timeout, and one that is cut off
+// would take all the others for down.
+func (e *endpoints) preferReady(ctx context.Context) {
+	addresses, _ := e.addresses() // callAny reports the error
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	type reply struct {
+		index int
+		err   error
+	}
+	replies := make(chan reply, len(addresses))
+	for i, address := range addresses {
+		go func() {
+			_, err := e.call(ctx, http.MethodGet, address, "/readyz", nil)
+			replies <- reply{i, err}
+		}()
+	}
+	for range addresses {
+		r := <-replies
+		if _, alive := errors.AsType[*refusal](r.err); alive || r.err == nil {
+			e.next = r.index
+		}
+		if r.err == nil {
+			return
+		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/node"
@@ -69,14 +68,10 @@ func newChangeCommand(use, short, more string, parse func(args []string) server.
 // changeMembers repeats the request until the change is done.
 func changeMembers(cmd *cobra.Command, cluster *endpoints, change server.MemberChange, detach bool) error {
 	request, _ := json.Marshal(change) // strings always encode
-	view := newChangeView(cmd)
+	view := changeView{meter: newMeter(cmd)}
 	for {
 		var progress node.Progress
-		answer, err := cluster.callAny(cmd.Context(), http.MethodPost, "/v1/members", request)
-		if err == nil {
-			err = json.Unmarshal(answer, &progress)
-		}
-		if err != nil {
+		if err := cluster.askAny(cmd.Context(), http.MethodPost, "/v1/members", request, &progress); err != nil {
 			view.clear()
 			if status, ok := errors.AsType[*exitStatus](err); ok && status.code == exitUnknown {
 				cmd.PrintErrln("If the change has begun, it goes on. Run the same command to follow it.")
@@ -92,21 +87,10 @@ func changeMembers(cmd *cobra.Command, cluster *endpoints, change server.MemberC
 	}
 }
 
-// changeView shows the progress of a change: as a bar on a terminal, and
-// otherwise as a line now and then.
+// changeView shows the progress of a change, and what it is waiting for.
 type changeView struct {
-	cmd     *cobra.Command
-	bar     *progressbar.ProgressBar // nil if not on a terminal
-	printed time.Time
-	hint    string
-}
-
-func newChangeView(cmd *cobra.Command) *changeView {
-	v := &changeView{cmd: cmd}
-	if out := cmd.ErrOrStderr(); isTerminal(out) {
-		v.bar = progressbar.NewOptions(1, progressbar.OptionSetWriter(out), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
-	}
-	return v
+	*meter
+	hint string
 }
 
 func (v *changeView) show(p node.Progress) {
@@ -115,15 +99,8 @@ func (v *changeView) show(p node.Progress) {
 		v.cmd.PrintErr(hint)
 		v.hint = hint
 	}
-	line := fmt.Sprintf("%d of %d replicas moved, %d records copied", p.Seated, p.Seats, p.Copied)
-	if v.bar != nil {
-		v.bar.ChangeMax(p.Seats + 1) // the last step is the map that says so
-		v.bar.Describe(line)
-		v.bar.Set(p.Seated)
-	} else if time.Since(v.printed) > 5*time.Second {
-		v.cmd.PrintErrln(line)
-		v.printed = time.Now()
-	}
+	// The last step is the map that says so.
+	v.set(int64(p.Seated), int64(p.Seats)+1, fmt.Sprintf("%d of %d replicas moved, %d records copied", p.Seated, p.Seats, p.Copied))
 }
 
 func waitingFor(p node.Progress) (hint string) {
@@ -138,12 +115,6 @@ If it will not come, remove or replace it.
 `, name)
 	}
 	return hint
-}
-
-func (v *changeView) clear() {
-	if v.bar != nil {
-		v.bar.Clear()
-	}
 }
 
 func (v *changeView) finish(p node.Progress, change server.MemberChange) {

@@ -21,7 +21,8 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 // Besides testscript's own commands, they have:
 //
 //	exits CODE ARG...    run verdict, and require that exit code
-//	cluster N            start N nodes, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
+//	until CODE ARG...    run verdict again and again, until it has that exit code
+//	cluster N            start N nodes in place of any others, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 func TestScripts(t *testing.T) {
@@ -35,6 +36,7 @@ func TestScripts(t *testing.T) {
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"exits":   command((*story).exits),
+			"until":   command((*story).until),
 			"cluster": command((*story).startCluster),
 			"fault":   command((*story).fault),
 			"ready":   command((*story).ready),
@@ -59,21 +61,37 @@ func command(run func(*story, *testscript.TestScript, []string)) func(*testscrip
 	}
 }
 
-func (s *story) exits(ts *testscript.TestScript, args []string) {
-	code := 0
-	switch err := ts.Exec(s.binary, args[1:]...).(type) {
-	case interface{ ExitCode() int }:
-		code = err.ExitCode()
-	default:
-		ts.Check(err)
-	}
-	if strconv.Itoa(code) != args[0] {
-		ts.Fatalf("exit code %d, want %s", code, args[0])
+func (s *story) exits(ts *testscript.TestScript, args []string) { s.run(ts, args, time.Now()) }
+
+func (s *story) until(ts *testscript.TestScript, args []string) {
+	s.run(ts, args, time.Now().Add(patience))
+}
+
+func (s *story) run(ts *testscript.TestScript, args []string, retryUntil time.Time) {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		code := 0
+		switch err := ts.Exec(s.binary, args[1:]...).(type) {
+		case interface{ ExitCode() int }:
+			code = err.ExitCode()
+		default:
+			ts.Check(err)
+		}
+		if strconv.Itoa(code) == args[0] {
+			return
+		}
+		if time.Now().After(retryUntil) {
+			ts.Fatalf("exit code %d, want %s", code, args[0])
+		}
 	}
 }
 
 func (s *story) startCluster(ts *testscript.TestScript, args []string) {
-	cluster, err := local.New(local.Config{Binary: s.binary, Dir: ts.MkAbs("cluster"), Nodes: numbers(ts, args)[0], Groups: 8})
+	dir := ts.MkAbs("cluster")
+	if s.cluster != nil {
+		s.cluster.Close()
+		ts.Check(os.RemoveAll(dir))
+	}
+	cluster, err := local.New(local.Config{Binary: s.binary, Dir: dir, Nodes: numbers(ts, args)[0], Groups: 8})
 	ts.Check(err)
 	ts.Defer(cluster.Close)
 	s.cluster = cluster

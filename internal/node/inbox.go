@@ -23,6 +23,8 @@ const (
 	tagMap                // that, and the map's cluster file
 	tagSurvey             // version, id
 	tagReport             // version, id, seats taken over, records copied
+	tagInquiry            // id, topic, question
+	tagFinding            // id, error, answer
 )
 
 func (t *turn) sendReplica(group uint32, m *replica.Message) {
@@ -122,6 +124,8 @@ func (n *Node) handle(t *turn, from uint32, message []byte) error {
 		}
 	case tagVersion, tagMap, tagSurvey, tagReport:
 		return n.handleMembers(t, from, tag, &r)
+	case tagInquiry, tagFinding:
+		return n.handleInquiry(from, tag, &r)
 	default:
 		r.Fail()
 	}

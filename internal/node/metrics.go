@@ -3,6 +3,8 @@ package node
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/verdict-project/verdict/internal/paxos"
 )
 
 type metrics struct {
@@ -38,11 +40,14 @@ var (
 	replicasDesc = prometheus.NewDesc("verdict_replicas", "This node's replicas, by state.", []string{"state"}, nil)
 	troubledDesc = prometheus.NewDesc("verdict_replicas_troubled", "Replicas that do not vote or reach no majority.", nil, nil)
 	recordsDesc  = prometheus.NewDesc("verdict_records", "Slots of which this node holds a record.", nil, nil)
+	shortDesc    = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
+	spareDesc    = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
+	fullDesc     = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)
 	copiedDesc   = prometheus.NewDesc("verdict_copied_records_total", "Records fetched to repair or catch up.", nil, nil)
 )
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, recordsDesc, copiedDesc} {
+	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, recordsDesc, shortDesc, spareDesc, fullDesc, copiedDesc} {
 		out <- desc
 	}
 }
@@ -64,4 +69,22 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(troubledDesc, prometheus.GaugeValue, troubled)
 	out <- prometheus.MustNewConstMetric(recordsDesc, prometheus.GaugeValue, records)
 	out <- prometheus.MustNewConstMetric(copiedDesc, prometheus.CounterValue, float64(status.Copied))
+	c.collectMargins(status, out)
+}
+
+func (c statusCollector) collectMargins(status Status, out chan<- prometheus.Metric) {
+	size := len(c.node.Map().Groups[0])
+	fewest, short, full := size, 0.0, 0.0
+	for _, s := range status.Replicas {
+		if s.State != Retired && s.Voters < size {
+			fewest = min(fewest, s.Voters)
+			short++
+		}
+	}
+	if status.DiskFull {
+		full = 1
+	}
+	out <- prometheus.MustNewConstMetric(shortDesc, prometheus.GaugeValue, short)
+	out <- prometheus.MustNewConstMetric(spareDesc, prometheus.GaugeValue, float64(fewest-paxos.Majority(size)))
+	out <- prometheus.MustNewConstMetric(fullDesc, prometheus.GaugeValue, full)
 }

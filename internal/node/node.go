@@ -65,6 +65,8 @@ type Node struct {
 	surveys   surveys
 	admission *admission
 
+	inquiries inquiries
+
 	// started is closed once peers is set; the network may call in before that.
 	started chan struct{}
 	ctx     context.Context
@@ -91,6 +93,8 @@ func Start(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.outbox = newOutbox(n)
 	n.gossip.init()
+	n.Inform(topicRecord, n.informRecord)
+	n.Inform(topicExcerpt, n.informExcerpt)
 	n.metrics = newMetrics(n, cfg.Metrics)
 
 	h, err := openHost(n)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/verdict-project/verdict/internal/statuspage"
 	"github.com/verdict-project/verdict/internal/stream"
 )
 
@@ -25,6 +26,14 @@ func (s *Server) routes() map[string]http.HandlerFunc {
 		"GET /metrics":    promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}).ServeHTTP,
 		"GET /v1/cluster": s.serveCluster,
 		"GET /v1/status":  s.serveStatus,
+
+		"GET /status":      statuspage.Serve,
+		"GET /v1/overview": s.serveOverview,
+		"GET /v1/inspect":  s.serveInspect,
+		"GET /v1/export":   s.serveExport,
+		"POST /v1/import":  s.serveImport,
+
+		"GET /debug/pprof/{profile}": serveProfile,
 
 		"POST /v1/members": s.serveMembers,
 
@@ -59,7 +68,7 @@ func (s *Server) newHTTPServer() *http.Server {
 
 // router serves the routes, and answers anything else with a problem.
 func (s *Server) router() http.Handler {
-	errNoRoute := noSuchRoute.because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", slotsPath)
+	errNoRoute := noSuchRoute.because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", slotsPath)
 	mux := http.NewServeMux()
 	mux.Handle("/", errNoRoute)
 	allowed := map[string][]string{}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/overview"
 )
 
 // How long a client may dawdle before its connection is closed.
@@ -54,6 +55,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	port := newPort(s, listener)
 	web, rpc := s.newHTTPServer(), s.newGRPCServer()
 	var serving sync.WaitGroup
+	serving.Go(func() { overview.Report(s.stopping, s.node, s.metrics.tally) })
 	serving.Go(port.accept)
 	// These two return an error only to say that their listener has closed.
 	serving.Go(func() { _ = web.Serve(httpListener{port.http1}) })

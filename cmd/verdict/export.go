@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/archive"
+)
+
+func init() { register(groupOperate, newExportCommand()) }
+
+type exportOptions struct {
+	endpoints
+	prefix, output string
+	resume         bool
+}
+
+func newExportCommand() *cobra.Command {
+	var o exportOptions
+	cmd := &cobra.Command{
+		Use:   "export [--prefix P] [--output FILE [--resume]]",
+		Short: "Write out every decision, as lines of JSON",
+		Long: `Write out every decision, as lines of JSON with the slot, the value, the
+winner's key and the time. The cluster goes on deciding meanwhile.
+
+An export holds every decision that a client was told before it began, and some
+later ones. If a group stays unavailable it stops there, rather than leave a gap.
+With --output, FILE appears only once it is complete.
+
+Exit codes:
+  0  complete
+  4  incomplete, for a group or the cluster is unavailable`,
+		Example: `  verdict export --prefix payment/ | jq -r '[.slot, .value] | @csv'
+  verdict export --output decisions.jsonl`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	cmd.Flags().StringVar(&o.prefix, "prefix", "", "only the slots whose names begin with `P`")
+	cmd.Flags().StringVarP(&o.output, "output", "o", "", "write to `FILE` instead of standard output")
+	cmd.Flags().BoolVar(&o.resume, "resume", false, "go on with an interrupted export to FILE; it is then complete as of the first start")
+	o.timeout = 30 * time.Second // to outlast a restart
+	o.addFlags(cmd)
+	return cmd
+}
+
+func (o *exportOptions) run(cmd *cobra.Command) error {
+	if o.resume && o.output == "" {
+		return usagef("--resume needs the --output of the interrupted export")
+	}
+	o.preferReady(cmd.Context())
+	layout, err := o.clusterMap(cmd.Context())
+	if err != nil {
+		return err
+	}
+	groups, meter := len(layout.Groups), newMeter(cmd)
+	exporter := archive.Exporter{Map: layout, Fetch: o.fetch, Progress: func(at archive.Position) {
+		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
+	}}
+	var at archive.Position
+	if o.output == "" {
+		at, err = exporter.Export(cmd.Context(), at, cmd.OutOrStdout())
+	} else {
+		at, err = o.toFile(cmd, exporter)
+	}
+	meter.clear()
+	if err != nil {
+		cmd.PrintErrf("The export is INCOMPLETE: it stopped in group %d of %d, after %d decisions.\n", at.Group, groups, at.Written)
+		if o.output != "" {
+			cmd.PrintErrln("Run the same command with --resume to go on from there.")
+		}
+		return err
+	}
+	cmd.PrintErrf("Exported %d decisions.\n", at.Written)
+	return nil
+}
+
+func (o *exportOptions) fetch(ctx context.Context, group uint32, after string) (page archive.Page, err error) {
+	query := url.Values{"group": {fmt.Sprint(group)}, "prefix": {o.prefix}, "after": {after}}
+	err = o.askAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil, &page)
+	return page, err
+}
+
+// toFile writes beside the output, under a name that only an export of the same
+// cluster and prefix would resume.
+func (o *exportOptions) toFile(cmd *cobra.Command, exporter archive.Exporter) (at archive.Position, err error) {
+	partial := fmt.Sprintf("%s.%08x.partial", o.output, crc32.ChecksumIEEE([]byte(exporter.Map.Cluster.String()+o.prefix)))
+	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return at, err
+	}
+	defer file.Close()
+	var kept int64
+	if o.resume {
+		at, kept, err = exporter.Recover(file)
+	}
+	if err == nil {
+		err = file.Truncate(kept)
+	}
+	if err == nil {
+		at, err = exporter.Export(cmd.Context(), at, file)
+	}
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return at, err
+	}
+	return at, os.Rename(partial, o.output)
+}

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/archive"
+)
+
+func init() { register(groupOperate, newImportCommand()) }
+
+type importOptions struct {
+	endpoints
+	skip int
+}
+
+func newImportCommand() *cobra.Command {
+	var o importOptions
+	cmd := &cobra.Command{
+		Use:   "import [--skip LINES] FILE",
+		Short: "Load an export into a cluster, overwriting nothing",
+		Long: `Load an export into a cluster, from FILE or, for -, from standard input.
+
+Each line is proposed with its key and time, so a winner's retry wins here too.
+A slot that has decided something else keeps that, and its name is printed.
+It is safe to run again.
+
+An export lacks what was decided after it began. A cluster restored from one
+will decide those slots a second time: see docs/backup.md before letting clients in.
+
+Exit codes:
+  0  every slot is decided as in FILE
+  3  but for the conflicts that were printed
+  4  incomplete, for a group or the cluster is unavailable`,
+		Example: `  verdict import decisions.jsonl > conflicts.txt`,
+		Args:    cobra.ExactArgs(1),
+		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
+	}
+	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, which an interrupted import has done")
+	o.timeout = 30 * time.Second // to outlast a restart
+	o.addFlags(cmd)
+	return cmd
+}
+
+func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
+	file := os.Stdin
+	if path != "-" {
+		if file, err = os.Open(path); err != nil {
+			return err
+		}
+		defer file.Close()
+	}
+	o.preferReady(cmd.Context())
+	conflicts, meter := 0, newMeter(cmd)
+	importer := archive.Importer{Send: o.send, Progress: func(line int, result archive.Imported) {
+		for _, slot := range result.Conflicts {
+			meter.clear()
+			fmt.Fprintln(cmd.OutOrStdout(), slot)
+			conflicts++
+		}
+		read, size := extent(file)
+		meter.set(read, size, fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
+	}}
+	done, err := importer.Import(cmd.Context(), file, o.skip)
+	meter.clear()
+	if err != nil {
+		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, done)
+		return err
+	}
+	cmd.PrintErrf("Imported %d decisions.\n", max(0, done-o.skip)-conflicts)
+	if conflicts > 0 {
+		return exit(exitNo, fmt.Errorf("%d slots had decided something else, and keep it; 'verdict inspect SLOT' shows what", conflicts))
+	}
+	return nil
+}
+
+func (o *importOptions) send(ctx context.Context, batch []byte) (result archive.Imported, err error) {
+	err = o.askAny(ctx, http.MethodPost, "/v1/import", batch, &result)
+	return result, err
+}
+
+// extent returns how much of a file has been read, and its size. A pipe has neither.
+func extent(file *os.File) (read, size int64) {
+	read, _ = file.Seek(0, io.SeekCurrent)
+	if info, err := file.Stat(); err == nil {
+		size = info.Size()
+	}
+	return read, max(size, read, 1)
+}

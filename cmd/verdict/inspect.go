@@ -1,0 +1,48 @@
+package main
+
+import (
+	"net/http"
+	"net/url"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/overview"
+)
+
+func init() { register(groupOperate, newInspectCommand()) }
+
+func newInspectCommand() *cobra.Command {
+	var cluster endpoints
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "inspect SLOT",
+		Short: "Show who won a slot and when, and each replica's promise and vote",
+		Long: `Show who won a slot and when, and each replica's promise and vote.
+
+It changes nothing and needs no majority. The time is when a node first saw the
+winning proposal, by that node's clock. A ballot reads ROUND.SEAT.BOOT, or
+home.ERA.BOOT; a replica that knows the decision has dropped its ballots.
+
+Exit codes:
+  0  a replica knows the decision
+  3  none that answered does; 'verdict read' tells whether there is one
+  4  no node answers`,
+		Example:           `  verdict inspect batch/42/owner`,
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var found overview.Inspection
+			cluster.preferReady(cmd.Context())
+			if err := cluster.askAny(cmd.Context(), http.MethodGet, "/v1/inspect?slot="+url.QueryEscape(args[0]), nil, &found); err != nil {
+				return err
+			}
+			if err := printAs(cmd.OutOrStdout(), asJSON, found, found.String()); err != nil || found.Decision != nil {
+				return err
+			}
+			return exit(exitNo, nil)
+		},
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print it as JSON, with values in full")
+	cluster.addFlags(cmd)
+	return cmd
+}
