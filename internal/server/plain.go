@@ -137,7 +137,9 @@ func (c *plainConn) submit(present context.Context, req node.Request) {
 		go func() { c.answer(c.server.ask(present, req)) }()
 		return
 	}
-	c.server.submitInCompany(req, c.answer)
+	burst := c.server.node.Burst()
+	defer burst.End()
+	c.server.submit(burst, req, c.answer)
 }
 
 // answer must not block, for other requests wait for the goroutine that calls it.

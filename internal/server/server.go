@@ -34,7 +34,6 @@ type Server struct {
 	log      *slog.Logger
 	registry *prometheus.Registry
 	metrics  *metrics
-	intake   intake
 
 	// stopping ends when the server begins to stop.
 	stopping context.Context
