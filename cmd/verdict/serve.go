@@ -3,6 +3,7 @@ package main
 import (
 	"io"
 	"log/slog"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -42,7 +43,7 @@ A group first forms once all its members have started.`,
 				return err
 			}
 			cfg.Node.Logger = log.With("node", cfg.Node.Name)
-			tuneRuntime()
+			defer runtime.KeepAlive(tuneRuntime())
 			return server.Run(cmd.Context(), cfg)
 		},
 	}

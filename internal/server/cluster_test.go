@@ -164,9 +164,11 @@ func (a answer) is(status int, body string) {
 	}
 }
 
+func (a answer) says(text string) bool { return strings.Contains(a.body, text) }
+
 func (a answer) has(text string) {
 	a.t.Helper()
-	if !strings.Contains(a.body, text) {
+	if !a.says(text) {
 		a.t.Errorf("got %d without %q:\n%s", a.StatusCode, text, a.body)
 	}
 }

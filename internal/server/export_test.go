@@ -12,3 +12,6 @@ func Patterns() []string {
 	routes := New(nil, nil, prometheus.NewRegistry()).routes()
 	return append(slices.Collect(maps.Keys(routes)), "GET "+slotsPath+"/{name}", "PUT "+slotsPath+"/{name}")
 }
+
+// LimitConns stands in for a low limit on open files.
+func (s *Server) LimitConns(n int) { s.maxConns = n }

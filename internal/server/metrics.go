@@ -72,3 +72,10 @@ func (m *operationMetrics) observe(outcome node.Outcome, took time.Duration) {
 		m.duration.Observe(took.Seconds())
 	}
 }
+
+func (p *port) gauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "verdict_client_connections",
+		Help: "Connections that clients have open to this node.",
+	}, func() float64 { return float64(len(p.tokens)) })
+}

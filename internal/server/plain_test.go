@@ -42,6 +42,6 @@ func TestAWaitEndsWhenItsClientLeaves(t *testing.T) {
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h")).Close()
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h", "Connection: close")).Close()
 	eventually(t, "both waits have ended", func() bool {
-		return strings.Contains(a.get("/metrics").body, `verdict_requests_total{operation="wait",outcome="unavailable"} 2`)
+		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="unavailable"} 2`)
 	})
 }

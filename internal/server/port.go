@@ -22,11 +22,24 @@ type port struct {
 	server       *Server
 	listener     net.Listener
 	http1, http2 *inbox
+	tokens       chan struct{} // holds one for each open connection
 }
 
-func newPort(s *Server, listener net.Listener) *port {
-	return &port{server: s, listener: listener, http1: newInbox(listener.Addr()), http2: newInbox(listener.Addr())}
+func newPort(s *Server, listener net.Listener, maxConns int) *port {
+	return &port{
+		server: s, listener: listener, tokens: make(chan struct{}, maxConns),
+		http1: newInbox(listener.Addr()), http2: newInbox(listener.Addr()),
+	}
 }
+
+// maxConns leaves descriptors for the store and the peers, since a store that
+// cannot open a file stops the node.
+func maxConns() int {
+	room := socket.MakeRoom()
+	return room - min(room/2, 4096)
+}
+
+var errTooManyConns = overloaded.because("this node has as many connections as it can hold; reuse them, or raise its limit on open files")
 
 // accept runs until the listener is closed, and every connection has ended or
 // been passed on.
@@ -43,19 +56,29 @@ func (p *port) accept() {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		conns.Go(func() { p.sort(socket.Wrap(conn)) })
+		select {
+		case p.tokens <- struct{}{}:
+			conns.Go(func() { p.sort(socket.Wrap(conn)) })
+		default:
+			conn.Write(errTooManyConns.reply.last().append(nil)) // a new socket has room for it
+			conn.Close()
+		}
 	}
 }
 
 func (p *port) sort(conn net.Conn) {
+	release := sync.OnceFunc(func() { <-p.tokens })
 	keep := context.AfterFunc(p.server.stopping, func() { conn.Close() })
 	head, err := readHead(conn)
 	if !keep() || err != nil {
 		conn.Close()
+		release()
 	} else if strings.HasPrefix(string(head), http2Preface) {
-		p.http2.deliver(&rewoundConn{conn, head})
+		p.http2.deliver(&passedConn{conn, head, release})
 	} else if rest := p.server.servePlain(conn, head); rest != nil {
-		p.http1.deliver(&rewoundConn{conn, rest})
+		p.http1.deliver(&passedConn{conn, rest, release})
+	} else {
+		release()
 	}
 }
 
@@ -74,13 +97,20 @@ func readHead(conn net.Conn) ([]byte, error) {
 	return head[:size], nil
 }
 
-// rewoundConn reads its head again before the rest.
-type rewoundConn struct {
+// passedConn is a connection that the port has passed on. It reads its head
+// again before the rest, and tells the port when it closes.
+type passedConn struct {
 	net.Conn
-	head []byte
+	head    []byte
+	release func()
 }
 
-func (c *rewoundConn) Read(b []byte) (int, error) {
+func (c *passedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
+}
+
+func (c *passedConn) Read(b []byte) (int, error) {
 	if len(c.head) == 0 {
 		return c.Conn.Read(b)
 	}

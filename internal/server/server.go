@@ -34,6 +34,7 @@ type Server struct {
 	log      *slog.Logger
 	registry *prometheus.Registry
 	metrics  *metrics
+	maxConns int
 
 	// stopping ends when the server begins to stop.
 	stopping context.Context
@@ -43,7 +44,7 @@ type Server struct {
 // New returns a server for n. It adds its metrics to registry, and publishes
 // all that is there.
 func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server {
-	s := &Server{node: n, log: log, registry: registry, metrics: newMetrics(registry)}
+	s := &Server{node: n, log: log, registry: registry, metrics: newMetrics(registry), maxConns: maxConns()}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -51,7 +52,8 @@ func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server 
 // Serve answers the clients that connect to listener until ctx ends. It then
 // closes listener, and returns once the requests under way have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	port := newPort(s, listener)
+	port := newPort(s, listener, s.maxConns)
+	s.registry.MustRegister(port.gauge())
 	web, rpc := s.newHTTPServer(), s.newGRPCServer()
 	var serving sync.WaitGroup
 	serving.Go(func() { overview.Report(s.stopping, s.node, s.metrics.tally) })

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/socket"
 )
 
 // Config describes a run. Workload and Targets are required, and so is Inject
@@ -82,6 +83,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	if cfg.Prefix == "" {
 		cfg.Prefix = strings.ToLower(rand.Text()[:8]) + "/"
 	}
+	socket.MakeRoom() // or the generator's own stalls would count as waits
 	r := &run{Config: cfg, caller: newCaller(cfg), ledger: newLedger()}
 	if err := r.warmUp(); err != nil {
 		return nil, err
