@@ -76,7 +76,9 @@ func (a *admission) revise(now time.Time) {
 	if a.answered > 0 {
 		mean := a.waited / time.Duration(a.answered)
 		a.best = min(a.best, mean)
-		if tolerable := a.best + maxQueueing; mean > tolerable {
+		// A period runs over only if no call came. The late answers were then those
+		// of a burst that is over, and are no reason to shed the next.
+		if tolerable := a.best + maxQueueing; mean > tolerable && periods < 2 {
 			limit = float64(a.answered) / periods * float64(tolerable) / float64(admissionPeriod)
 		}
 	}

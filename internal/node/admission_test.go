@@ -66,11 +66,14 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 	}
 }
 
-func TestABurstIsAbsorbed(t *testing.T) {
+func TestBurstsAreAbsorbed(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	q.offer(1, time.Second)
-	if got := q.offer(10_000, time.Millisecond); got.shed > 0 {
-		t.Errorf("of 10,000 calls at once: %+v", got)
+	for range 3 {
+		if got := q.offer(10_000, time.Millisecond); got.shed > 0 {
+			t.Errorf("of 10,000 calls at once: %+v", got)
+		}
+		q.offer(0, time.Second)
 	}
 }
 
