@@ -45,8 +45,8 @@ A wait counts from the request's planned start. Over plain HTTP a request goes
 to a random endpoint, and on to another if the connection fails or is silent for
 --patience. A refusal or a timeout is a miss, and counts as a wait of --timeout.
 
-Exit 0: no wrong answer. Exit 3: a wrong answer. Exit 4: --read-back could not
-read every slot.`
+Exit 0: no wrong answer. Exit 3: a wrong answer. Exit 4: --read-back or
+--revisit got no answer for some slot.`
 
 func newBenchCommand() *cobra.Command {
 	b := &benchCommand{}
@@ -69,6 +69,8 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&b.config.Policy.Patience, "patience", load.DefaultPatience, "how long a plain HTTP request waits for one node")
 	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
+	flags.StringVar(&b.config.Prefix, "prefix", "", "start every slot's name with this (default a random one)")
+	flags.BoolVar(&b.overrides.Revisit, "revisit", false, "check the slots of the earlier run with this --prefix: all, or some at --rate")
 	flags.Int64Var(&b.startAt, "start-at", 0, "start at this Unix time in `SECONDS`, to act in step with other machines")
 	flags.BoolVar(&b.json, "json", false, "print the report as JSON")
 	flags.StringVar(&b.local.Dir, "data", ".", "the `DIR` under which a local cluster lives; put it on a real disk")
@@ -79,6 +81,9 @@ func newBenchCommand() *cobra.Command {
 }
 
 func (b *benchCommand) run(name string) error {
+	if b.overrides.Revisit && (b.config.Prefix == "" || b.endpoints.flag == "") {
+		return usagef("--revisit needs the --prefix and --endpoints of the earlier run")
+	}
 	w, err := workload.Open(name)
 	if err == nil {
 		err = b.overrides.Apply(w)
@@ -99,6 +104,11 @@ func (b *benchCommand) run(name string) error {
 	if report == nil {
 		return err
 	}
+	return b.conclude(report, err)
+}
+
+// conclude prints the report, and chooses the exit code.
+func (b *benchCommand) conclude(report *load.Report, err error) error {
 	if b.json {
 		encoder := json.NewEncoder(b.OutOrStdout())
 		encoder.SetIndent("", "  ")
@@ -111,6 +121,8 @@ func (b *benchCommand) run(name string) error {
 		return exit(exitNo, errors.Join(fmt.Errorf("%d wrong answers", report.Wrong.Count), err))
 	case err == nil && back != nil && back.Unchanged < back.Slots:
 		return exit(exitUnknown, fmt.Errorf("%d slots could not be read back", back.Slots-back.Unchanged))
+	case err == nil && b.overrides.Revisit && report.Missed.Count > 0:
+		return exit(exitUnknown, fmt.Errorf("%d slots could not be revisited", report.Missed.Count))
 	}
 	return err
 }
@@ -153,7 +165,7 @@ func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
 func (b *benchCommand) showProgress() (finish func()) {
 	w := b.config.Workload
 	describe := func(p load.Progress) string {
-		return fmt.Sprintf("%s: %d decided, %d missed, %d wrong", w.Name, p.Decisions, p.Missed, p.Wrong)
+		return fmt.Sprintf("%s: %d requests, %d decided, %d missed, %d wrong", w.Name, p.Requests, p.Decisions, p.Missed, p.Wrong)
 	}
 	if !isTerminal(b.ErrOrStderr()) {
 		var last time.Duration
@@ -169,8 +181,11 @@ func (b *benchCommand) showProgress() (finish func()) {
 	bar := progressbar.NewOptions(steps, progressbar.OptionSetWriter(b.ErrOrStderr()), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
 	b.config.Progress = func(p load.Progress) {
 		done := p.Elapsed.Seconds() / w.Duration().Seconds()
-		if w.Slots > 0 {
-			done = max(done, float64(p.Decisions)/float64(w.Slots))
+		if slots := p.Decisions; w.Slots > 0 {
+			if w.Revisits() {
+				slots = p.Requests
+			}
+			done = max(done, float64(slots)/float64(w.Slots))
 		}
 		bar.Describe(describe(p))
 		bar.Set(min(int(done*steps), steps-1))

@@ -17,8 +17,8 @@ import (
 //   - a request begun after anyone was told neither wins nor hears "undecided".
 //
 // It needs no clock, because begin comes before a request is sent and end after
-// its answer has arrived. It holds hashes and no pointers, which costs about a
-// hundred bytes a slot and gives the garbage collector nothing to scan.
+// its answer has arrived. It holds hashes and no pointers, so that millions of
+// slots give the garbage collector nothing to scan.
 type ledger struct {
 	seeds  [2]maphash.Seed
 	shards [64]ledgerShard
@@ -74,6 +74,9 @@ func (l *ledger) decided(slot string) bool {
 }
 
 func (l *ledger) begin(r *workload.Request) ticket {
+	if r.Decided != nil {
+		return ticket{late: true}
+	}
 	t := ticket{offer: offer{l.id(r.Slot), maphash.Bytes(l.seeds[0], r.Value)}}
 	shard := l.lock(t.slot)
 	defer shard.Unlock()
@@ -92,6 +95,17 @@ func (l *ledger) end(r *workload.Request, t ticket, a Answer) (first bool, wrong
 	if !a.Outcome.told() {
 		return false, nil
 	}
+	if r.Decided != nil {
+		if a.Outcome == Won || !bytes.Equal(a.Value, r.Decided) {
+			wrong = fmt.Errorf("slot %q: an earlier run decided %.32q, but a client was told %.32q, or that it won", r.Slot, r.Decided, a.Value)
+		}
+		return false, wrong
+	}
+	return l.enter(r, t, a)
+}
+
+// enter judges an answer that tells a decision of this run, and remembers it.
+func (l *ledger) enter(r *workload.Request, t ticket, a Answer) (first bool, wrong error) {
 	told := offer{t.slot, maphash.Bytes(l.seeds[0], a.Value)}
 	shard := l.lock(t.slot)
 	defer shard.Unlock()

@@ -155,6 +155,30 @@ func TestReadingBackFindsASlotThatNobodyElseAskedFor(t *testing.T) {
 	}
 }
 
+func TestARevisitFindsWhatWasLostOrChangedSinceAnEarlierRun(t *testing.T) {
+	var truth honest
+	visit := func(o workload.Overrides) *load.Report {
+		w, _ := workload.Parse([]byte(`{"clients": 4, "slots": 300, "phases": [{"seconds": 600, "value_bytes": {"0": 1, "9": 1}}]}`))
+		if err := o.Apply(w); err != nil {
+			t.Fatal(err)
+		}
+		report, err := load.Run(t.Context(), load.Config{Workload: w, Targets: []load.Target{&truth}, Prefix: "old/", Policy: patient})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return report
+	}
+	visit(workload.Overrides{})
+	if r := visit(workload.Overrides{Revisit: true, Rate: 1000, Duration: 100 * time.Millisecond}); r.Wrong.Count > 0 || r.Proposals.Count == 0 {
+		t.Fatal(r)
+	}
+	truth.winners.Delete("old/slot-0")
+	truth.winners.Store("old/slot-299", workload.Request{Key: "other", Value: []byte("changed")})
+	if r := visit(workload.Overrides{Revisit: true}); r.Reads.Count != 300 || r.Wrong.Count != 2 {
+		t.Fatal(r)
+	}
+}
+
 func TestARefusalIsAMissHoweverFastItComes(t *testing.T) {
 	_, target := serve(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "busy", http.StatusTooManyRequests) }))
 	r := run(t, openLoop, load.Config{Targets: []load.Target{target, target}})

@@ -25,8 +25,8 @@ type Config struct {
 	Targets  []Target
 	Policy   Policy
 
-	// Prefix starts every slot's name. No earlier run on the cluster may have
-	// used it. By default it is drawn at random.
+	// Prefix starts every slot's name. By default it is drawn at random. No
+	// earlier run may have used it, unless the workload revisits that run.
 	Prefix string
 	// Start, if it is still to come, is when the traffic starts.
 	Start time.Time
@@ -48,8 +48,8 @@ type Config struct {
 
 // Progress is how far a run has come.
 type Progress struct {
-	Elapsed                  time.Duration
-	Decisions, Missed, Wrong int
+	Elapsed                            time.Duration
+	Requests, Decisions, Missed, Wrong int
 }
 
 const (

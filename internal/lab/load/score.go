@@ -95,7 +95,10 @@ func (s *score) addProblems(a Answer, wrong error) {
 func (s *score) progress(elapsed time.Duration) Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return Progress{Elapsed: elapsed, Decisions: s.whole.decisions, Missed: s.missed.Count, Wrong: s.wrong.Count}
+	return Progress{
+		Elapsed: elapsed, Requests: int(s.lateness.hdr.TotalCount()), Decisions: s.whole.decisions,
+		Missed: s.missed.Count, Wrong: s.wrong.Count,
+	}
 }
 
 // report is for when nothing more is being added.

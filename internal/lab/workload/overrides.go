@@ -15,9 +15,10 @@ type Overrides struct {
 	Rate                  float64
 	Clients, Slots, Nodes int
 	Seed                  uint64
+	Revisit               bool // visit the slots that the workload decided in an earlier run
 }
 
-// AddFlags gives each field a flag.
+// AddFlags gives a flag to each field but Revisit, which also needs a prefix.
 func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Duration, "duration", 0, "stretch the workload, with the times of its faults, to this length")
 	flags.Float64Var(&o.Rate, "rate", 0, "scale the workload to this many new slots a second, in its busiest phase")
@@ -34,10 +35,14 @@ func (o Overrides) Apply(w *Workload) error {
 	if o.Duration != 0 {
 		w.Stretch(o.Duration)
 	}
-	if o.Rate != 0 {
-		if w.Clients > 0 {
-			return errors.New("a closed loop has no rate: leave out --rate, or choose an open workload")
+	switch {
+	case o.Revisit:
+		if err := w.revisit(o.Rate); err != nil {
+			return err
 		}
+	case o.Rate != 0 && w.Clients > 0:
+		return errors.New("a closed loop has no rate: leave out --rate, or choose an open workload")
+	case o.Rate != 0:
 		w.setRate(o.Rate)
 	}
 	return w.Validate()

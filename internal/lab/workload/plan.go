@@ -32,6 +32,9 @@ type Request struct {
 	Value []byte        // of a proposal
 	Wait  time.Duration // how long a read may wait for a decision
 	Pick  uint32        // a random number, for choosing the node to ask
+
+	// Decided is what an earlier run decided for the slot, and otherwise nil.
+	Decided []byte
 }
 
 // Plan yields a workload's requests in the order of their planned starts. It
@@ -41,6 +44,7 @@ type Plan struct {
 	workload *Workload
 	prefix   string
 	random   *rand.Rand
+	earlier  *Plan // the one that this revisits
 
 	phases []phase       // those that have begun; the last is the present one
 	now    time.Duration // when the next arrival is due
@@ -59,6 +63,10 @@ type phase struct {
 // so that a run can have slots that no earlier run has used.
 func (w *Workload) Plan(prefix string) *Plan {
 	p := &Plan{workload: w, prefix: prefix, random: rand.New(rand.NewPCG(w.Seed, 0))}
+	if w.Revisits() {
+		// A stream of its own, so that no late proposal has an earlier one's key.
+		p.earlier, p.random = w.earlier.Plan(prefix), rand.New(rand.NewPCG(w.Seed, 1))
+	}
 	p.beginPhase()
 	p.advance()
 	return p
@@ -124,6 +132,8 @@ func (p *Plan) advance() {
 func (p *Plan) arrive() {
 	ph := p.phase()
 	switch ticket := p.random.Float64()*ph.arrivalsPerSlot() - 1; {
+	case p.earlier != nil:
+		p.revisitSlot()
 	case ticket < 0 || p.slots == 0:
 		p.race()
 	case ticket < ph.ReadsPerSlot:

@@ -31,6 +31,8 @@ type Workload struct {
 
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
+
+	earlier *Workload // the one that this revisits
 }
 
 // Phase is a stretch of steady traffic.
