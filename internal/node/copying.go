@@ -30,6 +30,7 @@ const (
 type copying struct {
 	seats    [paxos.MaxSeats]source
 	fetching *source
+	pages    int       // of this fetch so far
 	since    time.Time // of the first tick
 	// lossAccepted is when an operator accepted the loss of what cannot be copied.
 	lossAccepted time.Time
@@ -48,58 +49,75 @@ type source struct {
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
 
-// tick sends the pulls that are due, and reports whether the group needs
-// another tick soon. The group must be entered.
-func (g *group) tick(now time.Time) (busy bool) {
+// tick sends the pulls that are due, and returns how soon the group needs another
+// tick. The group must be entered.
+func (g *group) tick(now time.Time) (next time.Duration) {
 	c, header := &g.copying, g.replica.Header()
 	if g.replica.Retired() {
 		g.stopFetching()
-		return false
+		return idleTick
 	}
 	if c.since.IsZero() {
 		c.since = now
 	}
-	catchingUp, patient := g.replica.CatchingUp(), false
+	next, awaited := idleTick, false
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if seat == header.Seat {
 			continue
 		}
 		s := &c.seats[seat]
-		needed := catchingUp && !g.replica.Copied().Has(seat)
-		if needed && (now.Sub(s.heard) < sourcePatience || now.Sub(c.since) < sourcePatience) {
-			patient = true
+		if g.needs(seat) && min(now.Sub(s.heard), now.Sub(c.since)) < sourcePatience {
+			awaited = true
 		}
-		if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
-			g.giveUp(s)
-		}
-		if !g.node.peers.Up(header.Epoch[seat].Holder) {
+		if g.node.peers.Up(header.Epoch[seat].Holder) {
+			next = min(next, g.tickSource(seat, now))
+		} else {
 			g.giveUp(s)
 			s.due = time.Time{} // whatever cut it off, one of the two has missed something
-			continue
 		}
-		if s.asked.IsZero() && (!now.Before(s.due) || needed && s.misses == 0) {
-			g.pull(seat, now)
-		}
-		busy = busy || s.misses > 0 || catchingUp || !s.voting()
 	}
-	if catchingUp && !patient {
+	if g.replica.CatchingUp() && !awaited {
 		g.replica.Settle()
 		if now.Sub(c.lossAccepted) < consentLasts {
 			g.replica.AcceptLoss()
 		}
 	}
-	return busy
+	return next
 }
 
-// pull fetches from the seat if it has been found to differ and there is room,
-// and otherwise probes it.
-func (g *group) pull(seat paxos.Seat, now time.Time) {
+// needs reports whether catching up has yet to copy the seat to its end.
+func (g *group) needs(seat paxos.Seat) bool {
+	return g.replica.CatchingUp() && !g.replica.Copied().Has(seat)
+}
+
+func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
 	c, repair, urgent := &g.copying, g.host.repair, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch() {
-		c.fetching = s
+	if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
+		g.giveUp(s)
 	}
-	if c.fetching == s && !repair.mayFetch(urgent) {
+	if s.asked.IsZero() {
+		if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch() {
+			c.fetching, c.pages = s, 0
+		}
+		if c.fetching == s || !now.Before(s.due) || g.needs(seat) && s.misses == 0 {
+			g.pull(seat, now)
+		}
+	}
+	switch {
+	case urgent:
+		return busyTick
+	case s.misses > 0 || !s.voting():
+		return reprobeDelay
+	}
+	return idleTick
+}
+
+// pull probes the seat, or fetches from it if it has its turn and there is room.
+func (g *group) pull(seat paxos.Seat, now time.Time) {
+	c, urgent := &g.copying, g.replica.CatchingUp()
+	s := &c.seats[seat]
+	if c.fetching == s && !g.host.repair.mayFetch(urgent) {
 		if !urgent {
 			g.stopFetching() // the cursor keeps the place
 		}
@@ -143,7 +161,7 @@ func (g *group) takePage(t *turn, m *replica.Message) {
 	case m.Page.End:
 		g.reachedEnd(s, now)
 	case c.fetching == s:
-		s.due = now
+		c.pages++
 		g.pull(m.Seat, now)
 	default:
 		s.misses++
@@ -160,12 +178,16 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
-	if c.fetching == s {
-		g.stopFetching()
-		for i := range c.seats {
-			if other := &c.seats[i]; other.misses > 0 {
-				other.misses, other.due = 1, now.Add(reprobeDelay)
-			}
+	if c.fetching != s {
+		return
+	}
+	g.stopFetching()
+	if c.pages == 0 && g.replica.CatchingUp() {
+		return // so little is quicker fetched again than compared
+	}
+	for i := range c.seats {
+		if other := &c.seats[i]; other.misses > 0 {
+			other.misses, other.due = 1, now.Add(reprobeDelay)
 		}
 	}
 }

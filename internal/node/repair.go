@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// busyTick paces the repair loop while any replica has something to copy,
-	// and idleTick otherwise.
+	// busyTick paces the repair loop while any replica is catching up, and
+	// idleTick while none differs from its peers.
 	busyTick = 20 * time.Millisecond
 	idleTick = time.Second
 	// maxFetches is how many groups may fetch records at once.
@@ -49,10 +49,7 @@ func (r *repair) run(ctx context.Context) {
 		r.waste.Store(max(0, r.waste.Load()-int64(now.Sub(last).Seconds()*wastePerSecond)))
 		last = now
 
-		delay := idleTick
-		if r.tick(now) {
-			delay = busyTick
-		}
+		delay := r.tick(now)
 		report.update(now)
 		select {
 		case <-ctx.Done():
@@ -63,16 +60,17 @@ func (r *repair) run(ctx context.Context) {
 	}
 }
 
-func (r *repair) tick(now time.Time) (busy bool) {
+func (r *repair) tick(now time.Time) (next time.Duration) {
+	next = idleTick
 	t := r.host.node.begin()
 	defer t.end()
 	for _, g := range r.host.all() {
 		if g.enter() {
-			busy = g.tick(now) || busy
+			next = min(next, g.tick(now))
 			g.leave(t)
 		}
 	}
-	return busy
+	return next
 }
 
 // beginFetch takes one of the places to fetch in, if one is free.
