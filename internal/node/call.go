@@ -212,7 +212,7 @@ func (c *call) finish(result Result) bool {
 // round refuses, so that the caller loses no time on it.
 func (n *Node) serve(t *turn, group uint32, req *Request, from asker) {
 	if g := n.group(group); g.enter() {
-		able := g.reachesMajority() && !g.host.flusher.stalled() || g.replica.Knows(req.Slot)
+		able := g.canRunRound() || g.replica.Knows(req.Slot)
 		if able {
 			g.ask(req, from)
 		}

@@ -31,7 +31,8 @@ type flusher struct {
 	wakeUp  chan struct{}
 	backlog atomic.Int64 // bytes taken in since the last flush began
 	full    atomic.Bool
-	quick   atomic.Bool // no flush is in progress, and the last was prompt
+	// began is when the flush in progress began, or 0, and took how long the last one took.
+	began, took atomic.Int64
 
 	flushing sync.Mutex // held throughout a flush
 
@@ -71,7 +72,13 @@ func (f *flusher) wake() {
 }
 
 // prompt reports whether a flush begun now would probably end within promptFlush.
-func (f *flusher) prompt() bool { return f.quick.Load() }
+func (f *flusher) prompt() bool { return f.began.Load() == 0 && f.took.Load() < int64(promptFlush) }
+
+// slowerThan reports whether the last flush, or the one in progress, took longer than limit.
+func (f *flusher) slowerThan(limit time.Duration) bool {
+	began := time.Duration(f.began.Load())
+	return f.took.Load() > int64(limit) || began != 0 && time.Since(processStart)-began > limit
+}
 
 // charge counts a message or request that may lead to a write.
 func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) }
@@ -128,13 +135,14 @@ func (f *flusher) flush(ctx context.Context) error {
 	if len(updates) == 0 {
 		return nil
 	}
-	f.quick.Store(false)
-	start := time.Now()
+	start := time.Since(processStart)
+	f.began.Store(int64(start))
 	if err := f.commit(ctx, updates); err != nil {
 		return err
 	}
-	took := time.Since(start)
-	f.quick.Store(took < promptFlush)
+	took := time.Since(processStart) - start
+	f.took.Store(int64(took))
+	f.began.Store(0)
 
 	n := f.host.node
 	t := n.begin()

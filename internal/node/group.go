@@ -192,9 +192,14 @@ func (g *group) expire(slot string, s *openSlot) {
 	s.asks = live
 }
 
-// reachesMajority reports whether this replica's links could carry a round.
+// canRunRound reports whether this replica's links and disk would let a round
+// finish. A slow disk holds up no round, except while the replica is gated.
 // The group must be entered.
-func (g *group) reachesMajority() bool {
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.slowerThan(g.node.pace.forbearance()) {
+		return false
+	}
 	header := g.replica.Header()
 	size, reached := header.Epoch.Size(), 0
 	for _, life := range header.Epoch[:size] {

@@ -40,6 +40,9 @@ func (r *Replica) Urgency() Urgency {
 	return Clean
 }
 
+// Gated reports whether every message, even a request, now waits for a flush.
+func (r *Replica) Gated() bool { return r.waiting.gate || r.flushing.gate }
+
 // BeginFlush returns all that is waiting to be written. The caller makes it
 // durable, and then calls EndFlush before it begins another.
 func (r *Replica) BeginFlush() Batch {
