@@ -47,18 +47,13 @@ func openHost(n *Node) (*host, error) {
 	h := &host{node: n, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	for _, id := range layout.GroupsOf(n.id) {
-		if err := h.startReplica(layout, id); err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
+		h.startReplica(layout, id)
 	}
 	return h, nil
 }
 
-func (h *host) startReplica(layout *topology.Map, id uint32) error {
-	disk, err := h.store.Group(id)
-	if err != nil {
-		return err
-	}
+func (h *host) startReplica(layout *topology.Map, id uint32) {
+	disk := h.store.Group(id)
 	cfg, _ := seating(layout, id, h.node.id)
 	cfg.Boot = rand.Uint64() | 1
 	saved, evidence := disk.Saved()
@@ -71,7 +66,6 @@ func (h *host) startReplica(layout *topology.Map, id uint32) error {
 	defer g.mu.Unlock()
 	h.flusher.enqueue(g)
 	h.groups[id].Store(g)
-	return nil
 }
 
 func (h *host) all() []*group {

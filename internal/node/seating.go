@@ -106,9 +106,7 @@ func (h *host) reseat(layout *topology.Map) (err error) {
 		}
 	})
 	for _, id := range missing {
-		if err := h.startReplica(layout, id); err != nil {
-			return err
-		}
+		h.startReplica(layout, id)
 	}
 	h.flusher.wake()
 	h.repair.wake()

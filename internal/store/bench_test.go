@@ -50,8 +50,7 @@ func (s *benchStore) open() {
 	s.Store, err = store.Open(s.opts)
 	must(s.b, err)
 	for id := range s.groups {
-		s.groups[id], err = s.Group(uint32(id))
-		must(s.b, err)
+		s.groups[id] = s.Group(uint32(id))
 	}
 }
 

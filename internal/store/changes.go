@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,43 +45,38 @@ func decodeCursor(encoded replica.Cursor) cursor {
 // after and have. If neither is in the log it scans the group, and then follows
 // the log from where the scan began.
 func (g *Group) Changes(after replica.Cursor, have replica.Digest, probe bool) (replica.Changes, error) {
-	head, held := g.locate(have)
-	p := page{group: g, head: head, at: decodeCursor(after)}
-	if held == head || p.done() {
-		return replica.Changes{Next: cursor{point: head}.encode(), End: true}, g.store.usable()
+	log, held := g.locate(have)
+	p := page{group: g, log: log, at: decodeCursor(after)}
+	if held == log.head.point {
+		p.at = cursor{point: held}
 	}
-	err := g.store.use(func() error {
-		return g.store.iterate(groupBounds(logSpace, g.id), func(log *pebble.Iterator) error {
-			return p.fill(log, held, probe)
-		})
-	})
-	if err != nil {
+	if err := g.store.use(func() error { return p.fill(held, probe) }); err != nil {
 		return replica.Changes{}, err
 	}
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
 }
 
-// locate returns the synced head, and the recent point with the given digest
-// or else the zero point.
-func (g *Group) locate(digest replica.Digest) (head, found point) {
+// locate returns the synced log, and the recent point with the given digest or
+// else the zero point.
+func (g *Group) locate(digest replica.Digest) (log changeLog, found point) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if i := slices.IndexFunc(g.recent, func(p point) bool { return p.digest == digest }); i >= 0 {
+	if i := slices.IndexFunc(g.recent[:], func(p point) bool { return p.digest == digest }); i >= 0 {
 		found = g.recent[i]
 	}
-	return g.synced.head.point, found
+	return g.synced.log, found
 }
 
 // page is an answer to Changes in the making.
 type page struct {
 	group   *Group
-	head    point // the log may go further, but is not synced there
+	log     changeLog
 	at      cursor
 	entries []replica.Entry
 	bytes   int
 }
 
-func (p *page) done() bool { return p.at == cursor{point: p.head} }
+func (p *page) done() bool { return p.at == cursor{point: p.log.head.point} }
 
 func (p *page) full() bool {
 	limits := &p.group.store.limits
@@ -95,13 +89,16 @@ func (p *page) add(slot string, record paxos.Record) {
 }
 
 // fill advances the page, given a point whose records the caller holds.
-func (p *page) fill(log *pebble.Iterator, held point, probe bool) error {
-	valid, err := p.inLog(log, p.at.point)
+func (p *page) fill(held point, probe bool) error {
+	if p.done() {
+		return nil
+	}
+	valid, err := p.inLog(p.at.point)
 	if err != nil {
 		return err
 	}
 	if !valid || p.at.scanning || held.seq > p.at.seq {
-		shortcut, err := p.inLog(log, held)
+		shortcut, err := p.inLog(held)
 		if err != nil {
 			return err
 		}
@@ -113,23 +110,17 @@ func (p *page) fill(log *pebble.Iterator, held point, probe bool) error {
 		return nil
 	}
 	if !valid {
-		p.at = cursor{point: p.head, scanning: true}
+		p.at = cursor{point: p.log.head.point, scanning: true}
 	}
 	if p.at.scanning {
 		return p.group.store.iterate(groupBounds(recordSpace, p.group.id), p.scan)
 	}
-	return p.follow(log)
+	return p.follow()
 }
 
-func (p *page) inLog(log *pebble.Iterator, at point) (bool, error) {
-	if at.seq == 0 || at.seq > p.head.seq {
-		return false, nil
-	}
-	if !log.SeekGE(logKey(nil, p.group.id, at.seq)) {
-		return false, log.Error()
-	}
-	c, err := changeAt(log)
-	return c.point == at, err
+func (p *page) inLog(at point) (bool, error) {
+	changes, err := p.log.since(p.group.store, p.group.id, at.seq, 1)
+	return len(changes) > 0 && changes[0].point == at, err
 }
 
 func (p *page) scan(records *pebble.Iterator) error {
@@ -150,27 +141,20 @@ func (p *page) scan(records *pebble.Iterator) error {
 }
 
 // follow adds the present record of each slot that was written after p.at.
-func (p *page) follow(log *pebble.Iterator) error {
+// If that point has just been pruned it adds nothing, and the next page scans.
+func (p *page) follow() error {
+	changes, err := p.log.since(p.group.store, p.group.id, p.at.seq, 2*p.group.store.limits.pageEntries)
 	added := map[string]bool{}
-	// A slot may have been written any number of times, so the work needs a bound of its own.
-	last := min(p.head.seq, p.at.seq+4*uint64(p.group.store.limits.pageEntries))
-	for ok := log.SeekGE(logKey(nil, p.group.id, p.at.seq+1)); p.at.seq < last && !p.full(); ok = log.Next() {
-		if !ok || seqOf(log.Key()) != p.at.seq+1 {
-			return fmt.Errorf("%w: group %d lacks change %d", ErrDamaged, p.group.id, p.at.seq+1)
-		}
-		c, err := changeAt(log)
-		if err != nil {
-			return err
-		}
-		if !added[c.slot] {
-			record, err := p.group.lookUp(c.slot)
+	for i := 1; i < len(changes) && !p.full(); i++ {
+		if slot := changes[i].slot; !added[slot] {
+			record, err := p.group.lookUp(slot)
 			if err != nil {
 				return err
 			}
-			added[c.slot] = true
-			p.add(c.slot, record)
+			added[slot] = true
+			p.add(slot, record)
 		}
-		p.at.point = c.point
+		p.at.point = changes[i].point
 	}
-	return nil
+	return err
 }

@@ -25,7 +25,7 @@ func (n *node) pull(source *node, after replica.Cursor) (_ replica.Cursor, sent 
 
 func (n *node) pullPage(source *node, after replica.Cursor, probe bool) replica.Changes {
 	n.t.Helper()
-	page, err := source.group(0).Changes(after, n.group(0).Digest(), probe)
+	page, err := source.Group(0).Changes(after, n.Group(0).Digest(), probe)
 	must(n.t, err)
 	n.merge(0, page.Entries...)
 	return page
@@ -77,8 +77,8 @@ func TestACopyThatRacesWithCommitsAndPruningMissesNothing(t *testing.T) {
 		written <- err
 	}()
 	var cursor replica.Cursor
-	for source.group(0).Count() < 300 && len(source.Failed()) == 0 {
-		before := int(source.group(0).Count())
+	for source.Group(0).Count() < 300 && len(source.Failed()) == 0 {
+		before := int(source.Group(0).Count())
 		cursor, _ = n.pull(source, cursor)
 		n.expectDecided(300-before, 300)
 	}
@@ -173,7 +173,7 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				a, b := nodes[0], nodes[1]
-				if same := a.group(0).Digest() == b.group(0).Digest(); same != maps.Equal(a.holds, b.holds) {
+				if same := a.Group(0).Digest() == b.Group(0).Digest(); same != maps.Equal(a.holds, b.holds) {
 					t.Fatalf("digests equal: %v, but the records say otherwise", same)
 				}
 			},

@@ -25,11 +25,11 @@ func (s *Store) Commit(updates []Update) error {
 	if err := s.checkRoom(sizeOf(updates)); err != nil {
 		return err
 	}
-	err := s.write(func(b *pebble.Batch) {
-		st := stager{batch: b, flush: s.position.flushes, limits: s.limits}
+	err := s.write(func(st *stager) {
 		for _, u := range updates {
 			st.stage(u.Group, u.Batch)
 		}
+		st.journalTails(updates)
 	})
 	if err != nil {
 		return err
@@ -45,18 +45,20 @@ func (s *Store) Commit(updates []Update) error {
 
 // write is the only way to the disk: it syncs what fill adds, together with the
 // next position, and then moves the mark. The caller holds s.writing.
-func (s *Store) write(fill func(*pebble.Batch)) error {
+func (s *Store) write(fill func(*stager)) error {
 	return s.use(func() error {
 		token := rand.Uint64()
 		s.position.flushes++
 		s.position.tally += token
 
-		b := s.db.NewBatch()
-		defer b.Close()
-		fill(b)
-		set(b, positionKey, s.position.append(make([]byte, 0, 64)))
-		_ = b.Merge(tallyKey, wire.AppendWord(nil, token), nil) // as for set
-		if err := b.Commit(pebble.Sync); err != nil {
+		st := &s.stager
+		st.store, st.batch = s, s.db.NewBatch()
+		defer st.batch.Close()
+		fill(st)
+		set(st.batch, positionKey, s.position.append(st.value[:0]))
+		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
+		s.hurry.Store(st.batch.Len() > hurryBytes)
+		if err := st.batch.Commit(pebble.Sync); err != nil {
 			return err
 		}
 		if s.mark != nil && s.fuse.err() == nil {
@@ -68,46 +70,53 @@ func (s *Store) write(fill func(*pebble.Batch)) error {
 
 // stager turns updates into Pebble's writes.
 type stager struct {
+	store      *Store
 	batch      *pebble.Batch
-	flush      uint64
-	limits     limits
 	key, value []byte // scratch
 }
 
 func (st *stager) stage(g *Group, batch replica.Batch) {
 	if batch.Header != nil {
-		g.staged.header, g.staged.headerFlush = *batch.Header, st.flush
-		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.appendHeader(st.value[:0]))
+		g.staged.saved = &savedHeader{*batch.Header, st.store.position.flushes}
+		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 	}
+	log := &g.staged.log
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
-			st.stageRecord(g, w)
-			st.stageChange(g)
+			log.add(st.stageRecord(g.id, w, log.head))
+			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
+				st.chunk(g)
+			}
 		}
 	}
 }
 
-func (st *stager) stageRecord(g *Group, w *replica.Write) {
-	g.filter.add(g.id, w.Slot)
-	head := &g.staged.head
+// stageRecord writes a record, and returns the change that follows c.
+func (st *stager) stageRecord(group uint32, w *replica.Write, c change) change {
 	if w.Was == (paxos.Record{}) {
-		head.count++
+		c.count++
 	} else {
 		st.value = w.Was.Append(st.value[:0])
-		head.digest = minus(head.digest, hashRecord(w.Slot, st.value))
+		c.digest = minus(c.digest, hashRecord(w.Slot, st.value))
 	}
-	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
+	st.store.filter.add(group, w.Slot)
+	st.key, st.value = recordKey(st.key[:0], group, w.Slot), w.Now.Append(st.value[:0])
 	set(st.batch, st.key, st.value)
-	head.digest = plus(head.digest, hashRecord(w.Slot, st.value))
-	head.seq++
-	head.slot = w.Slot
+	c.seq, c.slot, c.digest = c.seq+1, w.Slot, plus(c.digest, hashRecord(w.Slot, st.value))
+	return c
 }
 
-func (st *stager) stageChange(g *Group) {
-	head := g.staged.head
-	st.key, st.value = logKey(st.key[:0], g.id, head.seq), head.appendValue(st.value[:0])
-	set(st.batch, st.key, st.value)
-	if seq := st.limits.pruneBefore(head); seq > 0 {
+// chunk moves a group's tail into a chunk, and prunes old ones.
+func (st *stager) chunk(g *Group) {
+	log := &g.staged.log
+	if len(log.tail) == 0 {
+		return
+	}
+	st.key = logKey(st.key[:0], g.id, log.head.seq)
+	set(st.batch, st.key, log.tail)
+	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
+	if seq := st.store.limits.pruneBefore(log.head, g.pruned); seq > 0 {
 		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
+		g.pruned = seq
 	}
 }

@@ -63,8 +63,8 @@ func (n *node) expectKeptAside(contents []byte) {
 }
 
 // audit reads every slot, and returns how many are missing.
-func (n *node) audit() (missing int, _ error) {
-	g, err := n.Group(0)
+func (n *node) audit() (missing int, err error) {
+	g := n.Group(0)
 	for i := 0; i < agedSlots && err == nil; i++ {
 		var got paxos.Record
 		if got, err = g.Record(decision(i).Slot); err == nil && got == (paxos.Record{}) {
@@ -175,7 +175,7 @@ func TestScrubFindsRotThatTheCacheHides(t *testing.T) {
 	if missing, err := n.audit(); err != nil || missing > agedSlots/5 {
 		t.Errorf("one bad block cost %d records (%v)", missing, err)
 	}
-	if header, _ := n.group(0).Saved(); header != (replica.Header{}) {
+	if header, _ := n.Group(0).Saved(); header != (replica.Header{}) {
 		t.Errorf("the header, with its cursors, was salvaged: %+v", header)
 	}
 }
@@ -190,7 +190,7 @@ func TestRecordsThatContradictTheirDigestAreNotSalvaged(t *testing.T) {
 		t.Fatalf("Scrub: %v", err)
 	}
 	n.crash().open()
-	if bad, good := n.group(0).Count(), n.group(1).Count(); bad != 0 || good != 1 {
+	if bad, good := n.Group(0).Count(), n.Group(1).Count(); bad != 0 || good != 1 {
 		t.Errorf("salvaged %d records of the unsound group and %d of the other", bad, good)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"sync"
 	"syscall"
 	"time"
@@ -14,40 +15,29 @@ import (
 )
 
 const (
-	memTableBytes = 8 << 20
+	memTableBytes = 16 << 20
 	cacheBytes    = 64 << 20 // a limit: an idle node's cache is empty
 )
 
-type openMode int
-
-const (
-	readOnly openMode = iota
-	readWrite
-	create
-)
-
-// openDatabase opens Pebble at path and checks that no commit is missing.
-func openDatabase(dir *directory, path string, mode openMode) (*Store, error) {
+// openDatabase opens Pebble at path. It creates any database but the live one.
+func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
-		fuse:    newFuse(dir, path),
+		files:   &keptFiles{FS: dir.fs},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
+		filter:  new(slotFilter),
+		journal: journal{began: map[uint32][]*Group{}},
 		groups:  map[uint32]*Group{},
 	}
+	s.fuse = newFuse(zeroedLogs{yieldingTables{s.files, &s.hurry}}, dir, path)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
-	opts.ReadOnly = mode == readOnly
-	opts.ErrorIfNotExists = mode != create
+	opts.ErrorIfNotExists = path == dir.live()
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
 		s.fuse.blow(classify(err))
 		return nil, s.fuse.err()
-	}
-	if mode != create {
-		if err := s.use(s.loadPosition); err != nil {
-			return nil, errors.Join(err, s.Close())
-		}
 	}
 	return s, nil
 }
@@ -61,10 +51,13 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		Merger:             tallyMerger,
 		CacheSize:          cacheBytes,
 		MemTableSize:       memTableBytes,
+		// Every flush spans all groups, so each compaction of level 0 rewrites the
+		// whole level below. This lets about eight flushes share one.
+		L0CompactionThreshold: 16,
 		// Commits stall only when background work is far behind.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       64,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -79,6 +72,8 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 	// Other levels inherit from the first.
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }
+	// A scrub or a copy reads everything once, which is no reason to compact it.
+	opts.Experimental.ReadSamplingMultiplier = -1
 	opts.EnsureDefaults()
 	return opts
 }
@@ -125,6 +120,17 @@ func (s *Store) get(key []byte, read func(value []byte) error) error {
 		return err
 	}
 	return errors.Join(read(value), closer.Close())
+}
+
+// getUnlikely is get for a key that is probably not there. Pebble's Get is
+// quicker to find one, but reads a block of the last level rather than its filter.
+func (s *Store) getUnlikely(key []byte, read func(value []byte) error) error {
+	return s.iterate(&pebble.IterOptions{UseL6Filters: true}, func(it *pebble.Iterator) error {
+		if !it.SeekPrefixGE(key) {
+			return nil
+		}
+		return read(it.Value())
+	})
 }
 
 // iterate calls read with a consistent view of the keys in bounds. An error of

@@ -1,11 +1,9 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"math/rand/v2"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/replica"
 )
@@ -58,18 +56,10 @@ func judge(p position, blank bool, m *markFile) finding {
 	return finding{replica.Behind, "it is not the copy that this node last ran on"}
 }
 
-// inspect judges the live database without changing it. Opened for writing,
-// Pebble would delete the tables that a damaged manifest no longer names.
-func inspect(dir *directory, mark *markFile) (finding, error) {
-	if dir.damageNoted() {
-		return finding{}, fmt.Errorf("%w: that was found while it last ran", ErrDamaged)
-	}
-	s, err := openDatabase(dir, dir.live(), readOnly)
-	if err != nil {
-		return finding{}, err
-	}
-	err = s.loadGroups()
-	return judge(s.position, len(s.groups) == 0, mark), errors.Join(err, s.Close())
+// inspect loads the database, checks that it is whole, and judges it.
+func (s *Store) inspect(mark *markFile) (finding, error) {
+	err := cmp.Or(s.use(s.loadPosition), s.use(s.loadGroups))
+	return judge(s.position, len(s.groups) == 0, mark), err
 }
 
 // beginLife makes the finding durable, and only then moves the mark.
@@ -86,7 +76,12 @@ func (s *Store) beginLife(mark *markFile, f finding) error {
 	case replica.Behind:
 		p.doubts.behindAt = p.flushes + 1
 	}
-	if err := s.write(func(*pebble.Batch) {}); err != nil {
+	err := s.write(func(st *stager) {
+		for _, g := range s.groups {
+			st.chunk(g) // so that the journal can start afresh
+		}
+	})
+	if err != nil {
 		return err
 	}
 	if err := mark.begin(p.stamp); err != nil {
@@ -95,5 +90,5 @@ func (s *Store) beginLife(mark *markFile, f finding) error {
 	p.judged = stamp{}
 	s.mark, s.doubts = mark, p.doubts
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
-	return s.loadGroups()
+	return nil
 }

@@ -4,7 +4,7 @@ import "testing"
 
 // Shrink makes change logs and pages so short that a few writes overflow them.
 func (s *Store) Shrink() {
-	s.limits = limits{logEntries: 6, pruneEvery: 3, pageEntries: 2, pageBytes: 1000}
+	s.limits = limits{logChanges: 6, chunkChanges: 4, journalEntries: 3, pageEntries: 2, pageBytes: 1000}
 }
 
 // FlushTables moves what is in memory to a table.

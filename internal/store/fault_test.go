@@ -47,7 +47,7 @@ func TestAFailedSyncIsReportedAndNeverRetried(t *testing.T) {
 			t.Errorf("Commit: %v", err)
 		}
 	}
-	if record, err := n.group(0).Record(decision(1).Slot); err == nil {
+	if record, err := n.Group(0).Record(decision(1).Slot); err == nil {
 		t.Errorf("read %+v, which was never synced", record)
 	}
 	if err := <-n.Failed(); !errors.Is(err, syscall.EIO) {
@@ -95,7 +95,7 @@ func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached boo
 	n.swap(n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
 	reached = writes.Load() >= nth
 	n.open().expectEvidence(0, replica.Current)
-	if got := n.group(0).Count(); got < uint64(confirmed) || got%500 != 0 {
+	if got := n.Group(0).Count(); got < uint64(confirmed) || got%500 != 0 {
 		t.Fatalf("after write %d failed, %d records of %d are left", nth, got, confirmed)
 	}
 	n.stop()
@@ -125,7 +125,7 @@ func TestANearlyFullDiskRefusesWritesUntilThereIsRoom(t *testing.T) {
 			t.Fatalf("Commit: %v", err)
 		}
 		n.expectDecided(0, 10)
-		if got := n.group(0).Count(); got != 10 {
+		if got := n.Group(0).Count(); got != 10 {
 			t.Errorf("%d records", got)
 		}
 		n.crash().open()
@@ -208,8 +208,12 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 				if n.tryOpen() != nil {
 					return
 				}
-				header, evidence := n.group(0).Saved()
-				if header.Joined && evidence == replica.Current && confirmed > 0 && n.record(0, fmt.Sprint(confirmed)) != decision(0).Record {
+				header, evidence := n.Group(0).Saved()
+				last, err := n.Group(0).Record(fmt.Sprint(confirmed))
+				if errors.Is(err, syscall.EROFS) {
+					return // it died in the background
+				}
+				if header.Joined && evidence == replica.Current && confirmed > 0 && last != decision(0).Record {
 					t.Fatalf("current without write %d", confirmed)
 				}
 				if blameless && evidence != replica.Current {
@@ -219,7 +223,7 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 					disks = append(disks, n.backup())
 					attempts++
 					// Like a replica that has caught up, it writes what it may lack.
-					update, err := merging(n.group(0), []replica.Entry{
+					update, err := merging(n.Group(0), []replica.Entry{
 						{Slot: fmt.Sprint(confirmed), Record: decision(0).Record}, {Slot: fmt.Sprint(attempts), Record: decision(0).Record},
 					})
 					update.Batch.Header = &replica.Header{Joined: true}

@@ -5,11 +5,10 @@ import (
 	"sync/atomic"
 )
 
-// slotFilter is a Bloom filter of every slot in the groups that were empty when
-// the store was opened. It is for a node that is being refilled: each record
-// that it copies is looked up first, just when Pebble has the most levels to
-// search. Its size is fixed at 8 MiB; beyond ten million slots or so it fills
-// up, and more and more look-ups go to Pebble again.
+// slotFilter is a Bloom filter of the store's slots, so that a new one is looked
+// up without Pebble. Writes add to it, and the first scrub after Open adds the
+// slots that were there before. Its size is fixed at 8 MiB; beyond ten million
+// slots or so it fills up, and more and more look-ups go to Pebble again.
 type slotFilter [1 << 20]atomic.Uint64
 
 // place returns a slot's word, and its four bits in that word.
@@ -21,19 +20,14 @@ func (f *slotFilter) place(group uint32, slot string) (word *atomic.Uint64, bits
 	return &f[h%uint64(len(f))], bits
 }
 
-// add must come before the slot is written. A nil filter ignores it.
+// add must come before the slot is written.
 func (f *slotFilter) add(group uint32, slot string) {
-	if f != nil {
-		word, bits := f.place(group, slot)
-		word.Or(bits)
-	}
+	word, bits := f.place(group, slot)
+	word.Or(bits)
 }
 
-// lacks reports that the slot was never written. A nil filter never knows.
+// lacks reports that the slot was never added.
 func (f *slotFilter) lacks(group uint32, slot string) bool {
-	if f == nil {
-		return false
-	}
 	word, bits := f.place(group, slot)
 	return word.Load()&bits != bits
 }

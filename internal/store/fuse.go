@@ -36,8 +36,8 @@ type fuse struct {
 
 const roomPollInterval = 100 * time.Millisecond
 
-func newFuse(dir *directory, path string) *fuse {
-	return &fuse{FS: zeroedLogs{dir.fs}, dir: dir, path: path, blown: make(chan error, 1)}
+func newFuse(fs vfs.FS, dir *directory, path string) *fuse {
+	return &fuse{FS: fs, dir: dir, path: path, blown: make(chan error, 1)}
 }
 
 func (f *fuse) err() error {

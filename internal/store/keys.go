@@ -13,7 +13,8 @@ const formatVersion = 2
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
 	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
-	logSpace      = 'l' // group, seq   -> change
+	journalSpace  = 'j' // place        -> for each group, its id and changes
+	logSpace      = 'l' // group, seq   -> the changes up to seq
 	metaSpace     = 'm' // name         -> value
 	positionSpace = 'p' //              -> position
 	recordSpace   = 'r' // group, slot  -> paxos.Record
@@ -28,6 +29,10 @@ var (
 )
 
 func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }
+
+func journalKey(place uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{journalSpace}, place)
+}
 
 func groupKey(to []byte, space byte, group uint32) []byte {
 	return binary.BigEndian.AppendUint32(append(to, space), group)

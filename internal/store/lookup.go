@@ -3,8 +3,6 @@ package store
 import (
 	"hash/maphash"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/replica"
 	"github.com/verdict-project/verdict/internal/wire"
@@ -22,7 +20,8 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 // lookUp serves the two cases on the path of a decision without reading a data
 // block: a slot that was written a moment ago, and one that never was.
 func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
-	if g.filter.lacks(g.id, slot) {
+	filtered := g.filtered.Load()
+	if filtered && g.store.filter.lacks(g.id, slot) {
 		return paxos.Record{}, nil
 	}
 	g.mu.Lock()
@@ -32,13 +31,15 @@ func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
 		return cached.Record, nil
 	}
 	key := recordKey(make([]byte, 0, groupKeyLen+len(slot)), g.id, slot)
-	// Pebble's Get expects to find its key, and so skips the last level's filters.
-	err = g.store.iterate(&pebble.IterOptions{UseL6Filters: true}, func(it *pebble.Iterator) (err error) {
-		if it.SeekPrefixGE(key) {
-			record, err = decodeRecord(it.Value())
-		}
+	decode := func(value []byte) (err error) {
+		record, err = decodeRecord(value)
 		return err
-	})
+	}
+	if filtered {
+		err = g.store.get(key, decode)
+	} else {
+		err = g.store.getUnlikely(key, decode)
+	}
 	return record, err
 }
 

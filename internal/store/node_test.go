@@ -86,16 +86,9 @@ func (n *node) swap(disk *vfs.MemFS) *node {
 
 func (n *node) crash() *node { return n.swap(n.backup()) }
 
-func (n *node) group(id uint32) *store.Group {
-	n.t.Helper()
-	g, err := n.Group(id)
-	must(n.t, err)
-	return g
-}
-
 func (n *node) record(group uint32, slot string) paxos.Record {
 	n.t.Helper()
-	r, err := n.group(group).Record(slot)
+	r, err := n.Group(group).Record(slot)
 	must(n.t, err)
 	return r
 }
@@ -115,7 +108,7 @@ func merging(g *store.Group, entries []replica.Entry) (store.Update, error) {
 
 func (n *node) merge(group uint32, entries ...replica.Entry) {
 	n.t.Helper()
-	update, err := merging(n.group(group), entries)
+	update, err := merging(n.Group(group), entries)
 	must(n.t, err)
 	must(n.t, n.Commit([]store.Update{update}))
 }
@@ -135,11 +128,7 @@ func (n *node) tryDecide(from, to int) error {
 		e := decision(i)
 		batch.Writes = append(batch.Writes, replica.Write{Slot: e.Slot, Now: e.Record})
 	}
-	g, err := n.Group(0)
-	if err != nil {
-		return err
-	}
-	return n.Commit([]store.Update{{Group: g, Batch: batch}})
+	return n.Commit([]store.Update{{Group: n.Group(0), Batch: batch}})
 }
 
 func (n *node) decide(from, to int) {
@@ -159,12 +148,12 @@ func (n *node) expectDecided(from, to int) {
 // join commits a header, as a replica does when it has taken note of the evidence.
 func (n *node) join(group uint32) {
 	n.t.Helper()
-	must(n.t, n.Commit([]store.Update{{Group: n.group(group), Batch: replica.Batch{Header: &replica.Header{Joined: true}}}}))
+	must(n.t, n.Commit([]store.Update{{Group: n.Group(group), Batch: replica.Batch{Header: &replica.Header{Joined: true}}}}))
 }
 
 func (n *node) evidence(group uint32) replica.Standing {
 	n.t.Helper()
-	_, evidence := n.group(group).Saved()
+	_, evidence := n.Group(group).Saved()
 	return evidence
 }
 

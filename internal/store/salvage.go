@@ -6,7 +6,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -42,7 +41,7 @@ func (s *Store) salvage(from string) error {
 	}
 	sv := salvager{store: s, unsound: unsoundGroups(names), pending: map[uint32]map[string]paxos.Record{}}
 	for _, name := range names {
-		if strings.HasSuffix(name, ".sst") && sv.err == nil {
+		if isTable(name) && sv.err == nil {
 			if err := s.readTable(s.dir.fs.PathJoin(from, name), sv.readTable); err != nil {
 				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
 			}
@@ -164,10 +163,8 @@ func (sv *salvager) commit() {
 }
 
 // merging returns the update that merges records into a group.
-func (s *Store) merging(id uint32, records map[string]paxos.Record) (u Update, err error) {
-	if u.Group, err = s.Group(id); err != nil {
-		return u, err
-	}
+func (s *Store) merging(id uint32, records map[string]paxos.Record) (Update, error) {
+	u := Update{Group: s.Group(id)}
 	for _, slot := range slices.Sorted(maps.Keys(records)) {
 		was, err := u.Group.Record(slot)
 		if err != nil {

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,22 +14,17 @@ import (
 )
 
 // Scrub makes one pass over the store, reading about pace bytes a second, or
-// as fast as it can if pace is 0. It checks every block of every table on the
-// disk, and then each group's records against its digest and count. It returns
+// as fast as it can if pace is 0. It checks each group's records against its
+// digest and count, and then every block of every table on the disk. It returns
 // ErrDamaged if it finds rot, and ends early with ctx or with Close.
 func (s *Store) Scrub(ctx context.Context, pace int) error {
 	p := &pacer{ctx: ctx, store: s, bytesPerSecond: pace}
-	if err := s.use(func() error { return s.scrubTables(p) }); err != nil {
-		return err
+	for _, g := range s.allGroups() {
+		if err := cmp.Or(g.scrub(p), p.stopped()); err != nil {
+			return err
+		}
 	}
-	ids, err := s.groupsIn(logSpace)
-	for i := 0; i < len(ids) && err == nil && p.stopped() == nil; i++ {
-		err = s.use(func() error { return s.scrubGroup(ids[i], p) })
-	}
-	if err != nil {
-		return err
-	}
-	return p.stopped()
+	return cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped())
 }
 
 // scrubTables reads the files themselves: the cache would hide rot in the
@@ -83,34 +80,45 @@ func (s *Store) readTable(path string, read func(*sstable.Reader) error) error {
 	return errors.Join(read(table), table.Close())
 }
 
-func (s *Store) scrubGroup(id uint32, p *pacer) error {
-	// One iterator sees the log and the records as of the same commit.
-	return s.iterate(groupBounds(logSpace, id), func(it *pebble.Iterator) error {
-		want, err := lastChange(it)
-		if err != nil {
-			return err
-		}
-		records := groupBounds(recordSpace, id)
-		it.SetBounds(records.LowerBound, records.UpperBound)
-		var got change
-		for ok := it.First(); ok; ok = it.Next() {
-			got.count++
-			got.digest = plus(got.digest, hashRecord(slotOf(it.Key()), it.Value()))
-			if !p.spend(len(it.Key()) + len(it.Value())) {
-				return nil
-			}
-		}
-		if err := it.Error(); err != nil {
-			return err
-		}
-		if got.count != want.count || got.digest != want.digest {
-			return errors.Join(
-				fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
-					ErrDamaged, id, got.count, got.digest, want.count, want.digest),
-				s.dir.note(s.fuse.path, fmt.Sprintf(unsoundNote, id)))
-		}
-		return nil
+// scrub holds commits off just long enough to see records and head as of the same one.
+func (g *Group) scrub(p *pacer) error {
+	s := g.store
+	s.writing.Lock()
+	resume := sync.OnceFunc(s.writing.Unlock)
+	defer resume()
+	head := g.staged.log.head
+	return s.use(func() error {
+		return s.iterate(groupBounds(recordSpace, g.id), func(it *pebble.Iterator) error {
+			resume()
+			return g.checkRecords(it, head, p)
+		})
 	})
+}
+
+// checkRecords also completes the filter, which is thus trusted only after a
+// scan that is known to have missed nothing.
+func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
+	var got change
+	for ok := it.First(); ok; ok = it.Next() {
+		slot := slotOf(it.Key())
+		g.store.filter.add(g.id, slot)
+		got.count++
+		got.digest = plus(got.digest, hashRecord(slot, it.Value()))
+		if !p.spend(len(it.Key()) + len(it.Value())) {
+			return nil
+		}
+	}
+	if err := it.Error(); err != nil {
+		return err
+	}
+	if got.count != want.count || got.digest != want.digest {
+		return errors.Join(
+			fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
+				ErrDamaged, g.id, got.count, got.digest, want.count, want.digest),
+			g.store.dir.note(g.store.fuse.path, fmt.Sprintf(unsoundNote, g.id)))
+	}
+	g.filtered.Store(true)
+	return nil
 }
 
 // pacer spreads a scrub over time.

@@ -14,6 +14,7 @@ import (
 	"io"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,11 +53,12 @@ type Options struct {
 
 // Store is a node's durable state. Its methods may be called concurrently.
 type Store struct {
-	dir  *directory
-	db   *pebble.DB
-	fuse *fuse
-	mark *markFile // nil while the database is being built or inspected
-	lock io.Closer // of dir; nil likewise
+	dir   *directory
+	db    *pebble.DB
+	fuse  *fuse
+	files *keptFiles
+	mark  *markFile // nil while the database is being built or inspected
+	lock  io.Closer // of dir; nil likewise
 
 	// inUse is held for reading by each call, because Pebble panics if it is
 	// closed under one.
@@ -64,16 +66,20 @@ type Store struct {
 	closing chan struct{}
 	close   func() error
 
-	writing  sync.Mutex
-	position position // guarded by writing
-	limits   limits
+	writing  sync.Mutex // guards the three below
+	position position
+	journal  journal
+	stager   stager
+
+	hurry  atomic.Bool // the last commit was large
+	limits limits
+	filter *slotFilter
 
 	// doubts is fixed once Open has returned.
 	doubts doubts
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
-	filter   *slotFilter // made when a group first needs it
 }
 
 // Open opens the store in opts.Dir, or creates it. Damage is not an error: the
@@ -105,6 +111,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, mark.close(), lock.Close())
 	}
 	s.lock = lock
+	s.files.release()
 	s.fuse.waitForRoom(s.closing)
 	return s, nil
 }
@@ -118,18 +125,21 @@ func start(dir *directory, mark *markFile) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	finding, err := inspect(dir, mark)
+	if dir.damageNoted() {
+		return nil, fmt.Errorf("%w: that was found while it last ran", ErrDamaged)
+	}
+	s, err := openDatabase(dir, dir.live())
 	if err != nil {
 		return nil, err
 	}
-	if found.live && finding.standing == replica.Behind {
-		dir.copyLogsAside(found.lastDamaged + 1)
+	finding, err := s.inspect(mark)
+	if err == nil {
+		if found.live && finding.standing == replica.Behind {
+			dir.copyLogsAside(found.lastDamaged + 1)
+		}
+		err = s.beginLife(mark, finding)
 	}
-	s, err := openDatabase(dir, dir.live(), readWrite)
 	if err != nil {
-		return nil, err
-	}
-	if err := s.beginLife(mark, finding); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -141,16 +151,17 @@ func build(dir *directory, lastDamaged int) error {
 	if err := dir.fs.RemoveAll(dir.unfinished()); err != nil {
 		return err
 	}
-	s, err := openDatabase(dir, dir.unfinished(), create)
+	s, err := openDatabase(dir, dir.unfinished())
 	if err != nil {
 		return err
 	}
+	s.files.release()
 	if lastDamaged > 0 {
 		s.position.doubts.behindAt = 1
 		err = s.salvage(dir.damaged(lastDamaged))
 	}
 	if err == nil {
-		err = s.write(func(*pebble.Batch) {})
+		err = s.write(func(*stager) {})
 	}
 	if err = errors.Join(err, s.Close()); err != nil {
 		return err
@@ -221,5 +232,5 @@ func (s *Store) SetMeta(key string, value []byte) error {
 	if err := s.checkRoom(len(value)); err != nil {
 		return err
 	}
-	return s.write(func(b *pebble.Batch) { set(b, metaKey(key), value) })
+	return s.write(func(st *stager) { set(st.batch, metaKey(key), value) })
 }

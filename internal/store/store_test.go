@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -16,18 +17,18 @@ import (
 func TestWhatWasCommittedSurvivesAPowerLoss(t *testing.T) {
 	n := newNode(t)
 	header := replica.Header{Seat: 3, Term: 2, Joined: true, Cursors: [paxos.MaxSeats]replica.Cursor{1: "somewhere"}}
-	must(t, n.Commit([]store.Update{{Group: n.group(7), Batch: replica.Batch{Header: &header}}}))
+	must(t, n.Commit([]store.Update{{Group: n.Group(7), Batch: replica.Batch{Header: &header}}}))
 	must(t, n.SetMeta("map", []byte("five nodes")))
 	n.decide(0, 6000)
-	digest := n.group(0).Digest()
+	digest := n.Group(0).Digest()
 
 	n.crash().open()
 
 	n.expectDecided(0, 6000)
-	if g := n.group(0); g.Count() != 6000 || g.Digest() != digest {
+	if g := n.Group(0); g.Count() != 6000 || g.Digest() != digest {
 		t.Errorf("count %d and digest %x, want 6000 and %x", g.Count(), g.Digest(), digest)
 	}
-	if got, evidence := n.group(7).Saved(); got != header || evidence != replica.Current {
+	if got, evidence := n.Group(7).Saved(); got != header || evidence != replica.Current {
 		t.Errorf("saved %+v, %v", got, evidence)
 	}
 	if got := n.Groups(); !slices.Equal(got, []uint32{7}) {
@@ -40,6 +41,33 @@ func TestWhatWasCommittedSurvivesAPowerLoss(t *testing.T) {
 		t.Errorf("group 7 sees group 0's record %+v", got)
 	}
 	must(t, n.Scrub(t.Context(), 0))
+	n.expectDecided(0, 6000) // now by way of the filter
+}
+
+func TestAQuietGroupOutlastsManyCommitsOfABusyOne(t *testing.T) {
+	n := newNode(t)
+	for life := range 3 {
+		n.merge(1, decision(life))
+		for i := range 100 * (life + 1) {
+			n.merge(0, decision(1000*life+i))
+		}
+		n.crash().open()
+		if got := n.Group(1).Count(); got != uint64(life+1) {
+			t.Fatalf("life %d: the quiet group counts %d records", life, got)
+		}
+		must(t, n.Scrub(t.Context(), 0))
+	}
+}
+
+func TestAScrubThatIsCutShortLeavesEverySlotInSight(t *testing.T) {
+	n := newNode(t)
+	n.decide(0, 3000)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if err := n.crash().open().Scrub(ctx, 0); !errors.Is(err, context.Canceled) {
+		t.Errorf("Scrub: %v", err)
+	}
+	n.expectDecided(0, 3000)
 }
 
 func TestDigestDependsOnTheRecordsAndNotOnHowTheyCame(t *testing.T) {
@@ -47,11 +75,11 @@ func TestDigestDependsOnTheRecordsAndNotOnHowTheyCame(t *testing.T) {
 	n.merge(1, decision(1), decision(2))
 	n.merge(2, replica.Entry{Slot: decision(2).Slot, Record: paxos.Record{Promised: paxos.Ballot{Round: 1}}})
 	n.merge(2, decision(1))
-	if n.group(1).Digest() == n.group(2).Digest() {
+	if n.Group(1).Digest() == n.Group(2).Digest() {
 		t.Error("a promise and a decision have one digest")
 	}
 	n.merge(2, decision(2))
-	if n.group(1).Digest() != n.group(2).Digest() || n.group(2).Count() != 2 {
+	if n.Group(1).Digest() != n.Group(2).Digest() || n.Group(2).Count() != 2 {
 		t.Error("equal records differ in digest or count")
 	}
 }
@@ -114,7 +142,7 @@ func TestANodeRunsOnlyOnce(t *testing.T) {
 
 func TestCallsAfterCloseFail(t *testing.T) {
 	n := newNode(t)
-	g := n.group(0)
+	g := n.Group(0)
 	n.stop()
 	if _, err := g.Record("slot"); !errors.Is(err, store.ErrClosed) {
 		t.Errorf("Record: %v", err)
