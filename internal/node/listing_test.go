@@ -49,15 +49,12 @@ func (c *cluster) plant(i int, records map[string]paxos.Record) {
 		c.t.Fatal(err)
 	}
 	defer s.Close()
-	update := store.Update{}
-	if update.Group, err = s.Group(0); err == nil {
-		for slot, record := range records {
-			update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Now: record})
-		}
-		slices.SortFunc(update.Batch.Writes, func(a, b replica.Write) int { return strings.Compare(a.Slot, b.Slot) })
-		err = s.Commit([]store.Update{update})
+	update := store.Update{Group: s.Group(0)}
+	for slot, record := range records {
+		update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Now: record})
 	}
-	if err != nil {
+	slices.SortFunc(update.Batch.Writes, func(a, b replica.Write) int { return strings.Compare(a.Slot, b.Slot) })
+	if err := s.Commit([]store.Update{update}); err != nil {
 		c.t.Fatal(err)
 	}
 }

@@ -18,7 +18,7 @@ func TestAScanShowsOneGroupsCommitsInOrder(t *testing.T) {
 	expect := func(prefix, after string, limit int, want ...string) {
 		t.Helper()
 		var got []string
-		must(t, n.group(1).Scan(prefix, after, func(e replica.Entry) bool {
+		must(t, n.Group(1).Scan(prefix, after, func(e replica.Entry) bool {
 			if e.Record != record {
 				t.Errorf("%s has the record %v", e.Slot, e.Record)
 			}
