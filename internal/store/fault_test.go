@@ -163,6 +163,29 @@ func TestBackgroundWorkWaitsOutADiskThatOthersFilled(t *testing.T) {
 	n.crash().open().expectDecided(0, 20)
 }
 
+func TestADiskThatFillsDuringACommitFailsAsFullAndOpensAgain(t *testing.T) {
+	var full atomic.Bool
+	n := workingNode(t).crash().inject(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}).open()
+	full.Store(true)
+	if err := n.tryDecide(10, 20); !errors.Is(err, store.ErrFull) {
+		t.Errorf("Commit: %v", err)
+	}
+	if err := <-n.Failed(); !errors.Is(err, store.ErrFull) {
+		t.Errorf("Failed: %v", err)
+	}
+	n.stop()
+
+	full.Store(false)
+	n.open().expectEvidence(0, replica.Current)
+	n.decide(10, 20)
+	n.expectDecided(0, 20)
+}
+
 func TestOpenOnAFullDiskSaysSoAndSetsNothingAside(t *testing.T) {
 	n := workingNode(t).crash().inject(func(op errorfs.Op) error {
 		if op.Kind == errorfs.OpFileWrite {

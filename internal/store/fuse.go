@@ -70,7 +70,9 @@ func (f *fuse) do(change func() error) bool {
 		return false
 	}
 	err := change()
-	if err != nil {
+	if outOfRoom(err) {
+		f.blow(explainFull(err))
+	} else if err != nil {
 		f.blow(fmt.Errorf("writing to %s failed; check the disk, then start the node again: %w", f.dir.path, err))
 	}
 	return err == nil

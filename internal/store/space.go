@@ -8,9 +8,12 @@ import (
 	"github.com/verdict-project/verdict/internal/paxos"
 )
 
-// reserveBytes is left free for Pebble's own work: new logs, the flush of every
-// memtable and the compactions in progress. A small disk reserves a quarter.
-const reserveBytes = 256 << 20
+// Room that is left for Pebble's own work. On a small disk each is scaled down,
+// so that the larger is a quarter of it.
+const (
+	reserveBytes     = 256 << 20 // new logs, flushes and the compactions in progress
+	openReserveBytes = 32 << 20  // the table that the logs become
+)
 
 // checkRoom refuses a write of about size bytes before the disk would.
 func (s *Store) checkRoom(size int) error {
@@ -20,14 +23,17 @@ func (s *Store) checkRoom(size int) error {
 	if s.fuse.waiting.Load() > 0 {
 		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
 	}
-	usage, err := s.dir.fs.GetDiskUsage(s.dir.path)
+	return s.dir.checkRoom(reserveBytes, 2*uint64(size)) // a write goes to the log, and later to a table
+}
+
+func (d *directory) checkRoom(reserve, size uint64) error {
+	usage, err := d.fs.GetDiskUsage(d.path)
 	if err != nil {
 		return nil // not every file system can tell, and the fuse is still there
 	}
-	// A write goes to the log and later to a table.
-	if need := min(reserveBytes, usage.TotalBytes/4) + 2*uint64(size); usage.AvailBytes < need {
+	if need := min(reserve, usage.TotalBytes/(4*reserveBytes/reserve)) + size; usage.AvailBytes < need {
 		return fmt.Errorf("%w: %s has %d MiB free and needs %d MiB; make room, and writing resumes",
-			ErrFull, s.dir.path, usage.AvailBytes>>20, need>>20+1)
+			ErrFull, d.path, usage.AvailBytes>>20, need>>20+1)
 	}
 	return nil
 }
@@ -50,9 +56,9 @@ func outOfRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// explainFull marks an error of Open that more room would cure.
+// explainFull marks an error that more room would cure.
 func explainFull(err error) error {
-	if outOfRoom(err) {
+	if outOfRoom(err) && !errors.Is(err, ErrFull) {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err

@@ -27,7 +27,9 @@ var (
 	// store and open it again: that sets them aside, and it comes back Behind.
 	ErrDamaged = errors.New("the store is damaged")
 	// ErrFull reports that Commit, SetMeta or Open found too little room on the
-	// disk. Nothing was lost, and the call may be made again.
+	// disk. Nothing was lost, and the call may be made again. If the disk filled
+	// in the middle of a write, it comes from Failed too: that is like a crash,
+	// and the store must be closed and opened again.
 	ErrFull = errors.New("the disk is full")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
@@ -118,6 +120,10 @@ func Open(opts Options) (*Store, error) {
 
 // start opens the database for a new life.
 func start(dir *directory, mark *markFile) (*Store, error) {
+	// An attempt that runs out of room leaves files behind, and attempts are repeated.
+	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
+		return nil, err
+	}
 	found, err := dir.survey()
 	if err == nil && !found.live {
 		err = build(dir, found.lastDamaged)
