@@ -1,10 +1,12 @@
 package results
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"image/color"
 	"math"
+	"os"
 	"path/filepath"
 	"strconv"
 
@@ -13,6 +15,7 @@ import (
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/verdict-project/verdict/internal/lab/load"
 )
@@ -38,11 +41,26 @@ func (s *Set) Plot(dir string) error {
 		if err := draw(p, workload); err != nil {
 			return fmt.Errorf("plot %s: %w", workload, err)
 		}
-		if err := p.Save(20*vg.Centimeter, 10*vg.Centimeter, filepath.Join(dir, workload+".svg")); err != nil {
+		if err := save(p, filepath.Join(dir, workload+".svg")); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// save adds a margin, which a plot does not have of itself.
+func save(p *plot.Plot, path string) error {
+	const margin = 4 * vg.Millimeter
+	svg := vgsvg.New(21*vg.Centimeter, 11*vg.Centimeter)
+	page := draw.New(svg)
+	page.SetColor(color.White)
+	page.Fill(page.Rectangle.Path())
+	p.Draw(draw.Crop(page, margin, -margin, margin, -margin))
+	var text bytes.Buffer
+	if _, err := svg.WriteTo(&text); err != nil {
+		return err
+	}
+	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
 func (s *Set) drawPercentiles(p *plot.Plot, workload string) error {
@@ -68,6 +86,7 @@ func (s *Set) drawTimeline(p *plot.Plot, workload string) error {
 		}
 		return points
 	})}
+	p.X.Min, p.X.Max = 0, math.Ceil(p.X.Max)
 	for _, f := range s.sample(workload).Faults {
 		ends := plotter.XYs{{X: f.Fault.AtSeconds, Y: p.Y.Min}, {X: f.Fault.AtSeconds, Y: p.Y.Max}}
 		mark := &plotter.Line{XYs: ends, LineStyle: draw.LineStyle{Color: grey, Width: 0.7, Dashes: []vg.Length{3, 3}}}
