@@ -14,7 +14,7 @@ type stage struct {
 	// header is set if the header is part of the batch, and gate if every
 	// message must wait for that.
 	header, gate bool
-	held         []Message
+	held         []*Message // see held.go
 }
 
 // Urgency says how soon a replica wants a flush.
@@ -62,8 +62,8 @@ func (r *Replica) BeginFlush() Batch {
 func (r *Replica) EndFlush() {
 	held := r.flushing.held
 	r.flushing = stage{}
-	for i := range held {
-		r.release(&held[i])
+	for _, m := range held {
+		r.release(m)
 	}
 }
 
@@ -95,6 +95,10 @@ func (r *Replica) write(slot string, was, now paxos.Record) {
 		r.waiting.writes = map[string]Write{}
 	}
 	r.waiting.writes[slot] = Write{Slot: slot, Was: was, Now: now}
+	if now.Decided {
+		r.waiting.dropReply(slot)
+		r.flushing.dropReply(slot)
+	}
 }
 
 // saveHeader stops all messages until the header, as it is now, is durable.
@@ -129,16 +133,6 @@ func (s *stage) blocks(m *Message) bool {
 	}
 	_, unflushed := s.writes[m.Slot]
 	return unflushed
-}
-
-// hold keeps one copy of m, so that resends cannot pile up behind a slow disk.
-func (s *stage) hold(m *Message) {
-	for i := range s.held {
-		if s.held[i].Slot == m.Slot && s.held[i] == *m {
-			return
-		}
-	}
-	s.held = append(s.held, *m)
 }
 
 func (r *Replica) release(m *Message) {

@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// A stage holds only the latest message on each topic, in the order of topics.
+// That is safe because any message may be lost. So resends and duels cannot pile
+// up behind a slow disk, and what a replica holds does not depend on the order in
+// which it came, which spares the model checker most of its local states.
+
+// compareTopics returns 0 if the later of two messages makes the other pointless.
+// A slot's promises and votes are one topic, whomever they are for: the ballot of
+// an earlier one has been overtaken, and its proposer will hear the decision.
+func compareTopics(a, b *Message) int {
+	order := cmp.Or(strings.Compare(a.Slot, b.Slot), cmp.Compare(a.topic(), b.topic()))
+	if order != 0 || a.topic() == Promise {
+		return order
+	}
+	return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.To, b.To), cmp.Compare(a.Query.Request, b.Query.Request))
+}
+
+// topic treats the messages of phase two as those of phase one.
+func (m *Message) topic() Kind {
+	switch m.Kind {
+	case Accept:
+		return Prepare
+	case Accepted:
+		return Promise
+	}
+	return m.Kind
+}
+
+func (s *stage) hold(m *Message) {
+	kept := *m
+	i, found := slices.BinarySearchFunc(s.held, m, compareTopics)
+	if !found {
+		s.held = slices.Insert(s.held, i, &kept)
+	} else if old := s.held[i]; old.Kind != Accepted || m.Kind != Promise || old.Ballot != m.Ballot {
+		s.held[i] = &kept // but a late Prepare does not undo its own ballot's vote
+	}
+}
+
+// dropReply forgets the promise or vote for a slot that is now decided.
+func (s *stage) dropReply(slot string) {
+	if i, found := slices.BinarySearchFunc(s.held, &Message{Kind: Promise, Slot: slot}, compareTopics); found {
+		s.held = slices.Delete(s.held, i, i+1)
+	}
+}
