@@ -37,11 +37,12 @@ func (s *search) audit(whole bool) error {
 // draft returns the search's result as a proof, and the views in expanded boxes.
 func (s *search) draft() (p *proof.Proof, used []uint32) {
 	p = &proof.Proof{Graph: s.graph, Folded: s.uses(Fold), Views: make([]proof.View, s.views.Len()),
-		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next}
+		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next, Sealed: &s.sealed}
 	inboxes := s.fullInboxes()
 	include := func(id uint32) *proof.View {
 		v, c, drafted := s.views.At(id), s.coreOf(id), &p.Views[id]
 		drafted.Roots, drafted.Spent, drafted.Inbox, drafted.Muted = c.roots, c.spent, inboxes[v.core], v.heard
+		drafted.Limit = c.limit
 		return drafted
 	}
 	for id := range uint32(len(p.Views)) {
@@ -73,6 +74,9 @@ func (s *search) fullInboxes() []table.Bits {
 			}
 			next[id] = append(next[id], arrival.core)
 		}
+		for seal := range s.cores.At(id).seals.All() {
+			next[id] = append(next[id], seal)
+		}
 	}
 	for id := range uint32(s.views.Len()) {
 		if v := s.views.At(id); v.used.Load() {
@@ -98,17 +102,20 @@ func (s *search) fullInboxes() []table.Bits {
 // blame notes the messages whose absence may have made some views wrong. It takes
 // the narrowest kind of suspect of which there is any.
 func (s *search) blame(p *proof.Proof, views []uint32) {
-	var aside, distinct, unexpected []*local.OutputInfo
+	var aside, distinct, unexpected []guess
 	accuse := func(id uint32) {
-		behave := s.distinctInputs(id, p.Views[id].Inbox)
+		c, behave := s.coreOf(id), s.distinctInputs(id, p.Views[id].Inbox)
 		for in := range p.Views[id].Inbox.All() {
-			_, o := s.graph.Input(s.coreOf(id).node, local.Input(in))
-			if message := s.graph.Output(o); !s.kept[message] {
+			message := guess{s.message(c.node, local.Input(in)), c.open}
+			if s.wrong[message] && !slices.Contains(c.inbox, local.Input(in)) {
+				message.open = false // it was set aside before the seal began
+			}
+			if !s.wrong[message] {
 				aside = append(aside, message)
 				if behave.Has(in) {
 					distinct = append(distinct, message)
 				}
-				if behave.Has(in) && !s.isNoise(message) {
+				if behave.Has(in) && !s.isNoise(message.output, c.open) {
 					unexpected = append(unexpected, message)
 				}
 			}
@@ -124,7 +131,7 @@ func (s *search) blame(p *proof.Proof, views []uint32) {
 			}
 		}
 	}
-	for _, suspects := range [][]*local.OutputInfo{unexpected, distinct, aside} {
+	for _, suspects := range [][]guess{unexpected, distinct, aside} {
 		if len(suspects) > 0 {
 			s.note(func() {
 				for _, message := range suspects {

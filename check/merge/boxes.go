@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/table"
 )
 
@@ -12,6 +13,8 @@ import (
 type box []uint32
 
 func (b box) views() []uint32 { return b[:len(b)-1] }
+
+func (b box) monitor() local.Monitor { return local.Monitor(b[len(b)-1]) }
 
 // boxSet numbers boxes in the order in which they are found. It compares whole
 // boxes, so no collision of hashes can hide one.

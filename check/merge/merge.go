@@ -16,8 +16,11 @@ package merge
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -45,8 +48,10 @@ const (
 	Dead
 	Twins
 	Noise
+	Detours
+	Seals
 
-	AllReductions = Fold | Sets | Dead | Twins | Noise
+	AllReductions = Fold | Sets | Dead | Twins | Noise | Detours | Seals
 )
 
 var descriptions = []string{
@@ -55,6 +60,20 @@ var descriptions = []string{
 	"dead: a message that does nothing is set aside",
 	"twins: of messages that do the same, one is kept",
 	"noise: messages that the system calls noise are set aside",
+	"detours: a node sends all that it could have sent on its way to the same states",
+	"seals: a state is not expanded if it is safe even when every node says all that it might",
+}
+
+// ParseReductions returns the reductions with the names that a report gives them.
+func ParseReductions(names []string) (set Reductions, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(descriptions, func(description string) bool { return strings.HasPrefix(description, name+":") })
+		if i < 0 {
+			return 0, fmt.Errorf("there is no reduction %q, only these:\n  %s", name, strings.Join(descriptions, "\n  "))
+		}
+		set |= 1 << i
+	}
+	return set, nil
 }
 
 // Search explores sys until it has covered every run, found a violation, or ctx
@@ -67,14 +86,14 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 	if err != nil {
 		return check.Report{}, err
 	}
-	kept := map[*local.OutputInfo]bool{}
+	wrong := map[guess]bool{}
 	var attempt atomic.Pointer[search]
-	attempt.Store(newSearch(ctx, graph, opts, kept))
+	attempt.Store(newSearch(ctx, graph, opts, wrong))
 	ctx, stop := watch.Start(ctx, opts.Options, func() check.Report { return attempt.Load().figures(began) })
 	defer stop()
 
 	for {
-		s := newSearch(ctx, graph, opts, kept)
+		s := newSearch(ctx, graph, opts, wrong)
 		attempt.Store(s)
 		if err := s.run(); err != nil {
 			return check.Report{}, err
@@ -82,14 +101,16 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 		if s.bad != nil || len(s.mistakes) == 0 || ctx.Err() != nil {
 			return s.conclude(began)
 		}
-		maps.Copy(kept, s.mistakes)
+		maps.Copy(wrong, s.mistakes)
 	}
 }
 
 // run searches until it is done, or finds a violation or a wrong guess. It also
 // audits early on, when starting again is cheap.
 func (s *search) run() error {
-	s.start()
+	e := s.newExpander()
+	e.start()
+	s.boxes.intern(e.to)
 	for due := int64(1 << 8); s.ctx.Err() == nil && s.bad == nil && len(s.mistakes) == 0; {
 		switch n := s.expanded.Load(); {
 		case n == int64(s.boxes.Len()):

@@ -35,30 +35,45 @@ func (s *search) moveBetween(from, to uint32) move {
 	panic("check: a box is not a successor of its parent")
 }
 
+// legsTo returns the exits that lead from the start to the end of a move.
+func (s *search) legsTo(last move) (legs []leg) {
+	moves := []move{last}
+	for parents := s.parents(); last.box != 0; {
+		last = s.moveBetween(parents[last.box], last.box)
+		moves = append(moves, last)
+	}
+	e := s.newExpander()
+	e.legs = &legs
+	e.start()
+	for _, m := range slices.Backward(moves) {
+		e.take(m)
+	}
+	return legs
+}
+
 // unfold returns the steps of a run from the start that ends with the given move.
 //
-// It goes backwards, because only a node's next move says in which of its roots
-// it has to be. Each node takes its silent steps just before its own next move.
-func (s *search) unfold(last move) []check.Step {
-	var steps []check.Step
-	parents, needed := s.parents(), map[int]local.State{}
-	for m := last; ; m = s.moveBetween(parents[m.box], m.box) {
-		to, ok := needed[m.node]
+// It goes backwards, because only a node's next exit says in which of its roots
+// it has to be. Each node takes its silent steps just before its own next exit.
+func (s *search) unfold(last move) (steps []check.Step) {
+	needed := map[int]local.Point{}
+	for _, l := range slices.Backward(s.legsTo(last)) {
+		target := s.coreOf(l.exit.to)
+		to, ok := needed[target.node]
 		if !ok {
-			to = s.coreOf(m.exit.to).roots[0]
+			to = target.roots[0]
 		}
-		w := s.newWalk(s.views.At(s.boxes.Row(m.box)[m.node]))
-		ways := w.effects[m.exit.effect].all
-		i := slices.IndexFunc(ways, func(way step) bool { return way.to == local.Point{State: to, Spent: m.exit.spent} })
+		w := s.newWalk(s.views.At(l.view))
+		ways := w.effects[l.exit.effect].all
+		i := slices.IndexFunc(ways, func(way step) bool { return way.to == to })
 		for way := ways[i].way; way.from >= 0; way = w.ways[way.from] {
-			steps = append(steps, s.stepOf(m.node, way.input))
-			needed[m.node] = w.reached.Points[way.from].State
+			steps = append(steps, s.stepOf(target.node, way.input))
+			needed[target.node] = w.reached.Points[way.from]
 		}
-		if w.release(); m.box == 0 {
-			slices.Reverse(steps)
-			return steps
-		}
+		w.release()
 	}
+	slices.Reverse(steps)
+	return steps
 }
 
 func (s *search) stepOf(node int, in local.Input) check.Step {

@@ -27,17 +27,29 @@ type view struct {
 
 	plus  table.Memo[local.Input, uint32]
 	quiet table.Memo[uint64, uint32]
+	// detours holds, by the place of an exit, the way to take it that sends the most.
+	detours table.Memo[int, *detour]
 }
 
 // summary is what a view's states can do, as the rest of the system sees it.
 type summary struct {
 	exits []exit
+	// free is the place of a free exit, or -1.
+	free int
 	// loud lists the outputs of exits that are not muted, cheapest way first.
 	loud []costed
 	// heard lists the outputs that were muted, listed or not.
 	heard []local.Output
-	noise []*local.OutputInfo
-	goals []costed
+	// unasked are those of them that were muted without asking their receiver.
+	unasked []*local.OutputInfo
+	goals   []costed
+	// initiatives lists what the node will have spent after each step that both
+	// spends and says something, such as a client's request or a timeout.
+	initiatives []local.Spent
+	// dearest is enough for the node to say all that it says in a seal.
+	dearest    local.Spent
+	// announcements counts the effects, in a seal, that are several messages.
+	announcements int
 	// wants holds, for each budget, the most that the node would spend of it.
 	wants [local.MostBudgets]uint8
 }
@@ -49,6 +61,9 @@ type exit struct {
 	spent  local.Spent
 	// to is the view that they lead to, not yet summarised.
 	to uint32
+	// sendsOnly is set if the effect is nothing but messages and goals. Such an
+	// exit is free if it leads back to the same roots, so commits the node to nothing.
+	sendsOnly, free bool
 }
 
 // costed is an output, with what the node will have spent once it has made it.

@@ -21,8 +21,9 @@ type walk struct {
 	// ways says how each point of reached was first come by.
 	ways []way
 	// effects holds the steps that had any, by their effect.
-	effects map[local.Effect]*steps
-	wants   [local.MostBudgets]uint8
+	effects     map[local.Effect]*steps
+	wants       [local.MostBudgets]uint8
+	initiatives []local.Spent
 
 	// Scratch space.
 	later   []step
@@ -43,6 +44,7 @@ type step struct {
 // steps are those with one effect. Of silent ones, only the cheapest are kept.
 type steps struct {
 	silent bool
+	says   bool // more than goals
 	all    []step
 }
 
@@ -52,10 +54,11 @@ func (s *search) newWalk(v *view) *walk {
 	w := walks.Get().(*walk)
 	w.search, w.view, w.core = s, v, s.cores.At(v.core)
 	w.inbox, w.ways, w.wants = table.BitsOf(w.core.inbox), w.ways[:0], [local.MostBudgets]uint8{}
+	w.initiatives = nil
 	w.reached.Reset()
 	clear(w.effects)
 	for _, root := range w.core.roots {
-		w.later = append(w.later, step{way{from: -1}, local.Point{State: root, Spent: w.core.spent}})
+		w.later = append(w.later, step{way{from: -1}, root})
 	}
 	// Steps that spend wait until the others are done. Most lead to states that
 	// have been reached for less by then.
@@ -100,6 +103,9 @@ func (w *walk) visit(at int) {
 		s := step{way{at, e.Input}, to}
 		if e.Effect != local.NoEffect || !w.uses(Fold) {
 			group := w.stepsWith(e.Effect)
+			if group.says && e.Budget != local.Free && !slices.Contains(w.initiatives, to.Spent) {
+				w.initiatives = append(w.initiatives, to.Spent)
+			}
 			if !group.silent || !slices.ContainsFunc(group.all, func(old step) bool { return old.to.Spent.Within(to.Spent) }) {
 				group.all = append(group.all, s)
 			}
@@ -118,16 +124,14 @@ func (w *walk) visit(at int) {
 // follow returns where an edge leads, if it can be taken.
 func (w *walk) follow(from local.Point, e local.Edge) (local.Point, bool) {
 	to := local.Point{State: e.To, Spent: from.Spent + e.Budget.One()}
-	if e.Delivery {
-		return to, w.inbox.Has(uint32(e.Input))
-	}
-	return to, to.Spent.Within(w.graph.Limit)
+	return to, to.Spent.Within(w.core.limit) && (!e.Delivery || w.inbox.Has(uint32(e.Input)))
 }
 
 func (w *walk) stepsWith(effect local.Effect) *steps {
 	group := w.effects[effect]
 	if group == nil {
 		group = &steps{silent: w.isSilent(effect)}
+		group.says = slices.ContainsFunc(w.graph.Outputs(effect), func(o local.Output) bool { return w.graph.Output(o).Kind != local.Goal })
 		w.effects[effect] = group
 	}
 	return group
@@ -139,15 +143,21 @@ func (w *walk) isSilent(effect local.Effect) bool {
 
 func (w *walk) isMuted(o local.Output) bool {
 	info := w.graph.Output(o)
-	return info.Kind == local.Goal || slices.Contains(w.view.muted, o) || w.uses(Fold) && w.isNoise(info)
+	return w.core.open || info.Kind == local.Goal || slices.Contains(w.view.muted, o) || w.uses(Fold) && w.isNoise(info, false)
 }
 
 func (w *walk) summarise() *summary {
-	sum := &summary{wants: w.wants}
-	for _, effect := range slices.Sorted(maps.Keys(w.effects)) {
+	sum := &summary{wants: w.wants, initiatives: w.initiatives}
+	for _, effect := range slices.SortedFunc(maps.Keys(w.effects), w.graph.CompareEffects) {
 		group := w.effects[effect]
 		if !group.silent {
 			sum.exits = w.appendExits(sum.exits, effect, group.all)
+		}
+		if w.core.open && group.says {
+			sum.dearest = sum.dearest.Max(group.all[0].to.Spent)
+			if w.isAnnouncement(effect) {
+				sum.announcements++
+			}
 		}
 		for _, o := range w.graph.Outputs(effect) {
 			switch {
@@ -161,13 +171,23 @@ func (w *walk) summarise() *summary {
 			}
 		}
 	}
+	sum.free = slices.IndexFunc(sum.exits, func(x exit) bool { return x.free })
 	sum.heard = slices.Clone(sortedSet(sum.heard))
 	for _, o := range sum.heard {
-		if info := w.graph.Output(o); w.isNoise(info) {
-			sum.noise = append(sum.noise, info)
+		if info := w.graph.Output(o); w.core.open && info.Kind == local.Message || w.isNoise(info, false) {
+			sum.unasked = append(sum.unasked, info)
 		}
 	}
 	return sum
+}
+
+// isAnnouncement reports whether an effect is several messages, and no event.
+func (w *walk) isAnnouncement(effect local.Effect) bool {
+	var kinds [local.Panic + 1]int
+	for _, o := range w.graph.Outputs(effect) {
+		kinds[w.graph.Output(o).Kind]++
+	}
+	return kinds[local.Message] > 1 && kinds[local.Events] == 0
 }
 
 // appendCosts lists the cheapest ways in which the steps make an output.
@@ -183,19 +203,27 @@ func appendCosts(list []costed, o local.Output, steps []step) []costed {
 // appendExits sums up the steps with one effect. What it sends is muted from
 // then on, because sending it again changes nothing.
 func (w *walk) appendExits(exits []exit, effect local.Effect, steps []step) []exit {
-	muted := slices.Clone(w.view.muted)
+	muted, sendsOnly := slices.Clone(w.view.muted), w.uses(Fold)
 	for _, o := range w.graph.Outputs(effect) {
 		if w.uses(Fold) && w.graph.Output(o).Kind == local.Message {
 			muted = append(muted, o)
+		} else if w.graph.Output(o).Kind != local.Goal {
+			sendsOnly = false
 		}
 	}
 	muted = sortedSet(muted)
 	for points := w.sources(steps); len(points) > 0; {
-		spent, roots := points[0].Spent, []local.State(nil)
-		for ; len(points) > 0 && points[0].Spent == spent && (roots == nil || w.uses(Sets)); points = points[1:] {
-			roots = append(roots, points[0].State)
-		}
-		exits = append(exits, exit{effect, spent, w.intern(w.newCore(roots, spent, w.core.inbox), muted)})
+		// A view has one least root, so that budgets can be added up exactly.
+		roots := []local.Point{points[0]}
+		points = slices.DeleteFunc(points[1:], func(p local.Point) bool {
+			joins := w.uses(Sets) && roots[0].Spent.Within(p.Spent)
+			if joins {
+				roots = append(roots, p)
+			}
+			return joins
+		})
+		exits = append(exits, exit{effect: effect, spent: roots[0].Spent, to: w.intern(w.newCore(w.newPlace(roots), w.core.inbox, false, w.core.limit), muted),
+			sendsOnly: sendsOnly, free: sendsOnly && slices.Equal(roots, w.core.roots)})
 	}
 	return exits
 }

@@ -43,6 +43,9 @@ func (n *node) offers(offer offer) {
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
 	n.offerDiskLoss(offer)
+	if n.group.ReadErrors > 0 && !n.disk.failing {
+		offer("make the next read of the disk fail", readErrors, func(*check.Env) { n.disk.failing = true })
+	}
 }
 
 // offerRequests offers what clients and their timers do. A replica that does
@@ -115,6 +118,8 @@ func (n *node) offerCopying(offer offer) {
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
 		offer("settle for the copies made", "", func(*check.Env) { n.replica.Settle() })
+	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
+		offer(pull, "", pullAll)
 	case n.group.Repairs > 0:
 		offer("repair from the others", repairs, pullAll)
 	}

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -54,6 +55,8 @@ type disk struct {
 	flushing *image
 	// showing is set if reads already see flushing.
 	showing bool
+	// failing is set if the next read of a record fails.
+	failing bool
 	paged   bool
 }
 
@@ -72,7 +75,13 @@ func (d *disk) endFlush(kept bool) {
 	d.flushing, d.showing = nil, false
 }
 
-func (d *disk) Record(slot string) (paxos.Record, error) { return d.visible()[slotIndex(slot)], nil }
+func (d *disk) Record(slot string) (paxos.Record, error) {
+	if d.failing {
+		d.failing = false
+		return paxos.Record{}, errors.New("unreadable")
+	}
+	return d.visible()[slotIndex(slot)], nil
+}
 
 // Digest says nothing. A replica only passes it on to Changes, which here has
 // no use for it.

@@ -69,7 +69,7 @@ func (g *group) newNode(id int) *node {
 	}
 	// Only a slot's home can tell its first process from a later one, so the
 	// others begin as later ones, whose crashes lead back to known states.
-	if len(g.formation[id]) > 0 && id >= len(g.slots()) {
+	if len(g.formation[id]) > 0 && !g.isHome(id) {
 		n.restart(replica.Current)
 	}
 	return n

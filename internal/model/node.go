@@ -48,21 +48,23 @@ func (n *node) start(evidence replica.Standing) {
 	cfg := n.group.config(n.id, n.settled)
 	cfg.Boot = bootID(n.boots)
 	n.process = process{replica: replica.Start(cfg, &n.disk, n.disk.durable.savedHeader(), evidence)}
+	n.noteClaim()
 }
 
 // restart loses the process and whatever is not durable. A new id would only
 // multiply the states if nothing can hold the old one.
 func (n *node) restart(evidence replica.Standing) {
-	if n.shown || n.claimed() {
+	if n.shown {
 		n.boots++
 	}
 	n.disk.endFlush(false)
 	n.start(evidence)
 }
 
-func (n *node) claimed() bool {
+// noteClaim notes a life that bears this process's id.
+func (n *node) noteClaim() {
 	header := n.replica.Header()
-	return header.Epoch[header.Seat].Boot == bootID(n.boots)
+	n.shown = n.shown || header.Epoch[header.Seat].Boot == bootID(n.boots)
 }
 
 func (n *node) open(r request) replica.RequestID {
@@ -97,11 +99,11 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 func (n *node) handle(env *check.Env, event func()) {
 	voted, retired := n.replica.Voting(), n.replica.Retired()
 	event()
+	n.noteClaim()
 	if !voted && n.replica.Voting() {
 		env.Reach(goalCaughtUp)
 	}
 	if !retired && n.replica.Retired() {
-		n.shown = true
 		env.Reach(goalRetired)
 	}
 	effects := n.replica.Effects()

@@ -33,11 +33,16 @@ type Scenario struct {
 	DiskLosses int
 	// Repairs are pulls by a replica that votes.
 	Repairs int
+	// ReadErrors make a disk fail to read a record.
+	ReadErrors int
 
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
 	// Forming starts from empty disks, instead of from a group that has formed.
 	Forming bool
+	// Renewal lets a home that has restarted copy, claim a life and copy again,
+	// which earns it a new home ballot.
+	Renewal bool
 	// Anywhere lets the proposers be any of the nodes.
 	Anywhere bool
 	// Twins gives rival proposals the same value or the same key.
@@ -68,8 +73,10 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "reboots", Count: &s.Reboots, Help: "crashes after which nothing shows that the disk is current"},
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
+		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
+		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "try every placing of the proposers, not only the slot's home and the next seats"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
@@ -141,6 +148,9 @@ func (s *Scenario) nodes() int {
 	}
 	return s.Replicas
 }
+
+// isHome reports whether a node holds, or will hold, the home seat of a slot.
+func (s *Scenario) isHome(id int) bool { return id < len(s.slots()) || id == s.Replicas }
 
 // mayPropose reports whether clients propose at a node. A new holder is the
 // home of the first slot, as the old one was.

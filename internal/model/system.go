@@ -18,6 +18,7 @@ const (
 	diskLosses = "disk losses"
 	unnoticed  = "unnoticed rollbacks"
 	repairs    = "repairs"
+	readErrors = "read errors"
 )
 
 // The goals, without which a search proves too little.
@@ -60,7 +61,7 @@ func (s *Scenario) budgets() map[string]int {
 	budgets := map[string]int{}
 	for name, limit := range map[string]int{
 		proposals: s.Proposers * len(s.slots()), retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
-		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs,
+		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
 		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
 	} {
 		if limit > 0 {

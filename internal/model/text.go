@@ -97,6 +97,9 @@ func ballotText(b paxos.Ballot) string {
 	if b.IsZero() {
 		return "none"
 	}
+	if b.IsHome() {
+		return fmt.Sprintf("home-%s#%x.%x", nodeName(int(b.Seat)), b.Era, b.Boot)
+	}
 	return fmt.Sprintf("%d%s.%x", b.Round, nodeName(int(b.Seat)), b.Boot)
 }
 

@@ -1,6 +1,7 @@
 package crosscheck
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/merge"
 )
 
 // tlcStates is what TLC counts for Lamport's specification of Paxos with three
@@ -19,7 +21,11 @@ const tlcStates = 3921
 // counts how many different ones it is ever brought to.
 func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
 	plain := search{name: "plain"}
-	for _, s := range append(fullyReduced(), plain) {
+	// A seal shows the monitor more than can happen, which would be counted too.
+	unsealed := search{name: "merge", run: func(ctx context.Context, sys *check.System) (check.Report, error) {
+		return merge.Search(ctx, sys, merge.Options{Without: merge.Seals})
+	}}
+	for _, s := range []search{fullyReduced()[0], unsealed, plain} {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			var sets sync.Map

@@ -29,7 +29,10 @@ func everySearch() (searches []search) {
 		}})
 	}
 	for without := range merge.AllReductions + 1 {
-		searches = append(searches, search{fmt.Sprintf("merge without %05b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
+		if needFold := merge.Detours | merge.Seals; without&merge.Fold != 0 && without&needFold != needFold {
+			continue
+		}
+		searches = append(searches, search{fmt.Sprintf("merge without %07b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return merge.Search(ctx, sys, merge.Options{Options: options, Without: without})
 		}})
 	}

@@ -69,6 +69,11 @@ func (g *Graph) CompareOutputs(a, b Output) int {
 	return slices.Compare(g.Output(a).Hash[:], g.Output(b).Hash[:])
 }
 
+// CompareEffects orders effects by their content.
+func (g *Graph) CompareEffects(a, b Effect) int {
+	return slices.CompareFunc(g.Outputs(a), g.Outputs(b), g.CompareOutputs)
+}
+
 // AppendKey appends a list of numbers to a key.
 func AppendKey[T ~uint32](key []byte, list []T) []byte {
 	key = binary.AppendUvarint(key, uint64(len(list)))

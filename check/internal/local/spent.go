@@ -37,3 +37,11 @@ func (s Spent) Within(limit Spent) bool { return ((limit|guards)-s)&guards == gu
 
 // Valid reports whether s could have come from adding up costs.
 func (s Spent) Valid() bool { return s&guards == 0 && s < guards }
+
+// Max returns the greater of each count.
+func (s Spent) Max(other Spent) (greater Spent) {
+	for b := range Free {
+		greater += b.One() * Spent(max(s.Of(b), other.Of(b)))
+	}
+	return greater
+}

@@ -12,19 +12,30 @@ import (
 // Check returns the proof's flaws, or some of them. If it returns none and ctx
 // has not ended, the proof holds.
 func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
+	for id, v := range p.Views {
+		if slices.ContainsFunc(v.Roots, func(root local.Point) bool { return !v.Spent.Within(root.Spent) }) {
+			return []*Flaw{flaw(nil, "view %d overstates what it has spent", id)}
+		}
+	}
 	if f := p.checkStart(); f != nil {
 		return []*Flaw{f}
 	}
 	used := make([]atomic.Bool, len(p.Views))
 	var first atomic.Pointer[Flaw]
 	table.Parallel(ctx, workers, 0, p.Boxes.Len(), func() func(uint32) {
+		var seal []uint32
 		return func(id uint32) {
-			for _, view := range p.views(id) {
+			views, check := p.views(id), p.checkBox
+			if *p.Sealed.At(id) {
+				seal = p.successors(id, len(views), seal[:0])
+				views, check = seal, p.checkSeal
+			}
+			for _, view := range views {
 				if !used[view].Load() {
 					used[view].Store(true)
 				}
 			}
-			if f := p.checkBox(id); f != nil {
+			if f := check(id, views); f != nil {
 				first.CompareAndSwap(nil, f)
 			}
 		}
@@ -44,6 +55,31 @@ func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 
 func (p *Proof) views(box uint32) []uint32 { return p.Boxes.Row(box)[:p.Boxes.Width-1] }
 
+// successors appends the first n entries of Next for a box.
+func (p *Proof) successors(box uint32, n int, to []uint32) []uint32 {
+	for i := range uint32(n) {
+		to = append(to, *p.Next.At(*p.First.At(box) + i))
+	}
+	return to
+}
+
+// spare returns what is left of the budgets in a box, if they allow it at all.
+func (p *Proof) spare(views []uint32) (local.Spent, *Flaw) {
+	spare := p.Graph.Limit
+	for _, view := range views {
+		if !p.Views[view].Spent.Within(spare) {
+			return 0, flaw(nil, "a state has overspent a budget")
+		}
+		spare -= p.Views[view].Spent
+	}
+	for _, view := range views {
+		if v := &p.Views[view]; !(v.Spent + spare).Within(v.Limit) {
+			return 0, flaw(nil, "view %d leaves out steps that the budgets allow", view)
+		}
+	}
+	return spare, nil
+}
+
 func (p *Proof) monitor(box uint32) local.Monitor {
 	return local.Monitor(p.Boxes.Row(box)[p.Boxes.Width-1])
 }
@@ -53,7 +89,7 @@ func (p *Proof) checkStart() *Flaw {
 		return flaw(nil, "it does not hold the start")
 	}
 	for node, view := range p.views(0) {
-		if v := &p.Views[view]; v.Spent != 0 || !slices.Contains(v.Roots, local.State(node)) {
+		if !slices.Contains(p.Views[view].Roots, local.Point{State: local.State(node)}) {
 			return flaw(nil, "it does not hold the start of %s", p.Graph.System.Nodes[node])
 		}
 	}
@@ -62,13 +98,10 @@ func (p *Proof) checkStart() *Flaw {
 
 // checkBox checks that each silent step stays in the box, and that each exit
 // breaks no promise and leads into a box.
-func (p *Proof) checkBox(id uint32) *Flaw {
-	views, spare := p.views(id), p.Graph.Limit
-	for _, view := range views {
-		if !p.Views[view].Spent.Within(spare) {
-			return flaw(nil, "state %d has overspent a budget", id)
-		}
-		spare -= p.Views[view].Spent
+func (p *Proof) checkBox(id uint32, views []uint32) *Flaw {
+	spare, f := p.spare(views)
+	if f != nil {
+		return f
 	}
 	next := *p.First.At(id)
 	for node, view := range views {
@@ -82,7 +115,7 @@ func (p *Proof) checkBox(id uint32) *Flaw {
 			if !x.Spent.Within(spare + v.Spent) {
 				continue
 			}
-			if x.To == Nowhere || int(next) >= p.Next.Len() {
+			if x.To == Nowhere || int(next) >= p.Next.Len() || int(*p.Next.At(next)) >= p.Boxes.Len() {
 				return flaw(nil, "state %d lacks a successor after %s", id, p.describe(p.Graph.Outputs(x.Effect)...))
 			}
 			if f := p.checkExit(id, node, x, *p.Next.At(next)); f != nil {

@@ -30,16 +30,21 @@ type Proof struct {
 	// Next lists, from First[box] on, the box that holds the result of each exit
 	// that the budgets allow, by node and then by exit.
 	First, Next *table.Rows[uint32]
+	// Sealed marks the boxes for which Next lists, instead, a view for each node.
+	// Those include the box's own, and no step leads out of them at all.
+	Sealed *table.Rows[bool]
 }
 
 // View is a set of states of one node: those that silent steps lead to from
 // Roots, each with at least as much spent as it takes to get there. A step is
 // silent if it is an action or delivers from Inbox, and all its outputs are Muted.
 type View struct {
-	Roots []local.State
-	Spent local.Spent
-	Inbox table.Bits
-	Muted []local.Output // sorted
+	Roots []local.Point
+	// Spent is no more than any root has spent. No step goes beyond Limit, so a
+	// box can use the view only if the others leave the node no more than that.
+	Spent, Limit local.Spent
+	Inbox        table.Bits
+	Muted        []local.Output // sorted
 	// Exits must account for every step that is not silent. Only a view in a box
 	// needs them.
 	Exits []Exit

@@ -173,12 +173,15 @@ func (r *reader) state() {
 }
 
 func (r *reader) view() {
-	v := View{Roots: pickList(r, r.states), Spent: r.spent()}
+	v := View{Spent: r.spent(), Limit: r.spent()}
+	for n := r.count(); n > 0 && r.flaw == nil; n-- {
+		v.Roots = append(v.Roots, local.Point{State: pick(r, r.states), Spent: r.spent()})
+	}
 	if !r.require(len(v.Roots) > 0, malformed) {
 		return
 	}
-	node := r.Graph.Node(v.Roots[0])
-	r.require(!slices.ContainsFunc(v.Roots, func(s local.State) bool { return r.Graph.Node(s) != node }), malformed)
+	node := r.Graph.Node(v.Roots[0].State)
+	r.require(!slices.ContainsFunc(v.Roots, func(p local.Point) bool { return r.Graph.Node(p.State) != node }), malformed)
 	for _, message := range pickList(r, r.outputs) {
 		v.Inbox.Add(uint32(r.input(node, message)))
 	}
@@ -192,32 +195,40 @@ func (r *reader) view() {
 
 // isViewOf reports whether a number is that of a view of the node.
 func (r *reader) isViewOf(node int, view uint32) bool {
-	return int(view) < len(r.Views) && r.Graph.Node(r.Views[view].Roots[0]) == node
+	return int(view) < len(r.Views) && r.Graph.Node(r.Views[view].Roots[0].State) == node
 }
 
 func (r *reader) checkExits() {
 	for _, v := range r.Views {
 		for _, x := range v.Exits {
-			r.require(x.To == Nowhere || r.isViewOf(r.Graph.Node(v.Roots[0]), x.To), malformed)
+			r.require(x.To == Nowhere || r.isViewOf(r.Graph.Node(v.Roots[0].State), x.To), malformed)
 		}
 	}
 }
 
+func (r *reader) viewOf(node int) uint32 {
+	view := uint32(r.below(len(r.Views)))
+	r.require(r.isViewOf(node, view), malformed)
+	return view
+}
+
 func (r *reader) boxes() {
 	nodes, count := len(r.Graph.System.Nodes), r.count()
-	r.Boxes, r.First, r.Next = &table.Rows[uint32]{Width: nodes + 1}, &table.Rows[uint32]{}, &table.Rows[uint32]{}
+	r.Boxes, r.Sealed = &table.Rows[uint32]{Width: nodes + 1}, &table.Rows[bool]{}
+	r.First, r.Next = &table.Rows[uint32]{}, &table.Rows[uint32]{}
 	for r.Boxes.Len() < count && r.flaw == nil {
 		box := r.Boxes.Row(r.Boxes.Add(1))
 		for node := range nodes {
-			box[node] = uint32(r.below(len(r.Views)))
-			r.require(r.isViewOf(node, box[node]), malformed)
+			box[node] = r.viewOf(node)
 		}
 		box[nodes] = uint32(pick(r, r.monitors))
-		successors := r.count()
-		first := r.Next.Add(successors)
-		*r.First.At(r.First.Add(1)) = first
-		for i := range uint32(successors) {
-			*r.Next.At(first + i) = uint32(r.below(count))
+		successors := r.below(len(r.rest)+1) - 1
+		*r.Sealed.At(r.Sealed.Add(1)), *r.First.At(r.First.Add(1)) = successors < 0, uint32(r.Next.Len())
+		for node := 0; successors < 0 && node < nodes; node++ {
+			*r.Next.At(r.Next.Add(1)) = r.viewOf(node)
+		}
+		for range successors {
+			*r.Next.At(r.Next.Add(1)) = uint32(r.below(count))
 		}
 	}
 	r.require(len(r.rest) == 0, malformed)

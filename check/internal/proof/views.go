@@ -48,7 +48,7 @@ func (c *viewChecker) check(id uint32) *Flaw {
 		missing := c.uncovered(v, effect, c.loud[effect], &c.targets)
 		if len(missing) > 0 && len(c.uncovered(v, effect, missing, nil)) > 0 {
 			return flaw([]uint32{id}, "in view %d, it does not cover all that follows from %s at %s",
-				id, c.describe(c.Graph.Outputs(effect)...), c.Graph.System.Nodes[c.Graph.Node(v.Roots[0])])
+				id, c.describe(c.Graph.Outputs(effect)...), c.Graph.System.Nodes[c.Graph.Node(v.Roots[0].State)])
 		}
 	}
 	return nil
@@ -73,10 +73,7 @@ func (c *viewChecker) uncovered(v *View, effect local.Effect, points []local.Poi
 // that is not silent. If within is set, it leaves out what is not in there.
 func (c *viewChecker) walk(v *View, within *local.Set, loud func(local.Effect, local.Point)) {
 	c.states.Reset()
-	var later []local.Point // those that cost something, which mostly turn out covered
-	for _, root := range v.Roots {
-		later = append(later, local.Point{State: root, Spent: v.Spent})
-	}
+	later := slices.Clone(v.Roots) // and then steps that cost something, which mostly turn out covered
 	for at := 0; len(later) > 0; {
 		for _, p := range later {
 			c.states.Add(p)
@@ -87,7 +84,7 @@ func (c *viewChecker) walk(v *View, within *local.Set, loud func(local.Effect, l
 			for _, e := range edges {
 				to := local.Point{State: e.To, Spent: from.Spent + e.Budget.One()}
 				switch {
-				case e.Delivery && !v.Inbox.Has(uint32(e.Input)), !to.Spent.Within(c.Graph.Limit):
+				case e.Delivery && !v.Inbox.Has(uint32(e.Input)), !to.Spent.Within(v.Limit):
 				case !c.Folded || !subset(c.Graph.Outputs(e.Effect), v.Muted):
 					loud(e.Effect, to)
 				case within != nil && !within.Covers(to):

@@ -13,7 +13,8 @@ import (
 //
 //	the system's name, and Folded
 //	entries, each beginning with its tag, up to tagEnd
-//	the number of boxes, and for each its views, its monitor and its successors
+//	the number of boxes, and for each its views, its monitor, and either
+//	0 and the views of its seal, or 1 + a count and its successors
 //
 // It holds no state of any node. It says how to get there from an earlier one,
 // so whoever reads it has to run their own handlers. An entry refers to earlier
@@ -25,7 +26,7 @@ const (
 	tagState   // a state, then an input: an action's name, or "" and an output. The starts come first, unlisted.
 	tagOutput  // the hash of an output that the step of an earlier tagState had
 	tagMonitor // the outputs that lead to it. The start comes first, unlisted.
-	tagView    // roots, spent, inbox, muted, and exits, whose To is 0 or 1 + a view that may come later
+	tagView    // spent, limit, roots, inbox, muted, and exits, whose To is 0 or 1 + a view that may come later
 )
 
 // Write writes a proof that holds as a certificate.
@@ -144,10 +145,13 @@ func (w *writer) writeViews() []int {
 func (w *writer) view(v *View, views []int) {
 	var inbox []local.Output
 	for in := range v.Inbox.All() {
-		_, message := w.Graph.Input(w.Graph.Node(v.Roots[0]), local.Input(in))
+		_, message := w.Graph.Input(w.Graph.Node(v.Roots[0].State), local.Input(in))
 		inbox = append(inbox, message)
 	}
-	entry := append(append([]int{tagView}, list(v.Roots, w.stateNumber)...), int(v.Spent))
+	entry := []int{tagView, int(v.Spent), int(v.Limit), len(v.Roots)}
+	for _, root := range v.Roots {
+		entry = append(entry, w.stateNumber(root.State), int(root.Spent))
+	}
 	entry = append(append(entry, list(inbox, w.outputNumber)...), list(v.Muted, w.outputNumber)...)
 	entry = append(entry, len(v.Exits))
 	for _, x := range v.Exits {
@@ -161,21 +165,25 @@ func (w *writer) view(v *View, views []int) {
 }
 
 func (w *writer) box(id uint32, views []int) {
-	spare := w.Graph.Limit
-	for _, view := range w.views(id) {
-		w.numbers(views[view] - 1)
-		spare -= w.Views[view].Spent
-	}
+	spare, _ := w.spare(w.views(id))
 	count := 0
 	for _, view := range w.views(id) {
+		w.numbers(views[view] - 1)
 		for _, x := range w.Views[view].Exits {
 			if x.Spent.Within(spare + w.Views[view].Spent) {
 				count++
 			}
 		}
 	}
-	w.numbers(w.monitors[w.monitor(id)], count)
-	for i := range uint32(count) {
-		w.numbers(int(*w.Next.At(*w.First.At(id) + i)))
+	if w.numbers(w.monitors[w.monitor(id)]); *w.Sealed.At(id) {
+		w.numbers(0)
+		for _, view := range w.successors(id, len(w.views(id)), nil) {
+			w.numbers(views[view] - 1)
+		}
+		return
+	}
+	w.numbers(1 + count)
+	for _, successor := range w.successors(id, count, nil) {
+		w.numbers(int(successor))
 	}
 }

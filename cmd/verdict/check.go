@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/dpor"
+	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/sample"
+	"github.com/verdict-project/verdict/check/trace"
+	"github.com/verdict-project/verdict/internal/model"
+)
+
+func init() { register(groupTest, newCheckCommand()) }
+
+// defaultSearchGiB leaves a machine of 16 GiB room to breathe.
+const defaultSearchGiB = 14
+
+// checker holds the flags of "verdict check".
+type checker struct {
+	scenario    model.Scenario
+	stateless   bool
+	samples     int64
+	seed        uint64
+	budget      time.Duration
+	memoryGiB   float64
+	without     []string
+	trace       string
+	certificate string
+	json        bool
+
+	options merge.Options
+}
+
+func newCheckCommand() *cobra.Command {
+	c := &checker{scenario: model.Scenario{Replicas: 3, Proposers: 2, Crashes: 1}}
+	cmd := &cobra.Command{
+		Use:   "check",
+		Short: "Search every schedule of the real handlers for a broken promise",
+		Long: `Check drives the replica code that 'serve' runs through every order of messages,
+flushes and faults within the given bounds, with any number of drops and duplicates.
+It tries smaller sizes first. With no bounds given, it climbs a ladder of small
+scenarios that between them hold every kind of fault.
+
+It exits 0 if all is safe and complete within the bounds that it prints, 3 after
+writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.`,
+		Example: `  verdict check
+  verdict check --replicas 5 --proposers 3 --crashes 2 --certificate safe.cert
+  verdict check --replicas 3 --proposers 2 --stateless
+  verdict check --replicas 5 --proposers 3 --disk-losses 2 --samples 100000`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return c.run(cmd) },
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	for _, setting := range c.scenario.Settings() {
+		if setting.Count != nil {
+			flags.IntVar(setting.Count, setting.Name, *setting.Count, setting.Help)
+		} else {
+			flags.BoolVar(setting.Flag, setting.Name, false, setting.Help)
+		}
+	}
+	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
+	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
+	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
+	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
+	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB, "stop before using this many `GiB`")
+	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
+	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
+	flags.StringVar(&c.certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
+	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without")
+	return cmd
+}
+
+// ladder returns the searches that the command line asks for.
+func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
+	bounded := c.stateless || c.samples > 0 || c.certificate != ""
+	for _, setting := range c.scenario.Settings() {
+		bounded = bounded || cmd.Flags().Changed(setting.Name)
+	}
+	switch err := c.scenario.Validate(); {
+	case err != nil:
+		return nil, err
+	case c.budget <= 0 || c.memoryGiB <= 0 || c.samples < 0:
+		return nil, errors.New("--budget, --memory and --samples must be positive")
+	case !bounded:
+		return model.Ladder(), nil
+	case c.samples > 0:
+		return []model.Rung{{Scenario: c.scenario, Samples: c.samples}}, nil
+	}
+	return c.scenario.Approach(), nil
+}
+
+func (c *checker) run(cmd *cobra.Command) error {
+	ladder, err := c.ladder(cmd)
+	if err == nil {
+		c.options.Without, err = merge.ParseReductions(c.without)
+	}
+	if err != nil {
+		return exit(exitUsage, err)
+	}
+	ctx, cancel := context.WithTimeout(cmd.Context(), c.budget)
+	defer cancel()
+	c.options.MemoryBytes = tuneForSearch(c.memoryGiB)
+	out := newCheckOutput(cmd, c.json)
+	c.options.Progress = out.progress
+
+	for i, rung := range ladder {
+		system := rung.System()
+		report, err := c.search(ctx, system, rung.Samples, i == len(ladder)-1)
+		if err != nil {
+			return err
+		}
+		if rung.Samples > 0 && report.Outcome == check.Sampled && report.Runs < rung.Samples {
+			report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
+		}
+		out.add(report)
+		if report.Outcome == check.Violated {
+			return c.explain(out, system, report.Violation)
+		} else if report.Outcome == check.Incomplete {
+			break
+		}
+	}
+	return out.conclude()
+}
+
+// tuneForSearch trades memory for fewer collections, up to the limit, and returns
+// the live heap at which a search should give up.
+func tuneForSearch(memoryGiB float64) uint64 {
+	limit := memoryGiB * (1 << 30)
+	debug.SetGCPercent(300)
+	debug.SetMemoryLimit(int64(limit))
+	return uint64(0.8 * limit)
+}
+
+func (c *checker) search(ctx context.Context, system *check.System, samples int64, last bool) (check.Report, error) {
+	switch {
+	case samples > 0:
+		return sample.Search(ctx, system, sample.Options{Options: c.options.Options, Seed: c.seed, Runs: samples}), nil
+	case c.stateless:
+		report, err := dpor.Search(ctx, system, dpor.Options{Options: c.options.Options})
+		if err == nil && last && report.Outcome == check.Safe {
+			report.UnreducedRuns, _ = dpor.EstimateUnreduced(ctx, system, 2000) // 0 if time is up
+		}
+		return report, err
+	case last && c.certificate != "":
+		return c.certify(ctx, system)
+	}
+	return merge.Search(ctx, system, c.options)
+}
+
+// certify leaves a certificate only if the system is safe.
+func (c *checker) certify(ctx context.Context, system *check.System) (check.Report, error) {
+	file, err := os.Create(c.certificate)
+	if err != nil {
+		return check.Report{}, err
+	}
+	options := c.options
+	options.Certificate = file
+	report, err := merge.Search(ctx, system, options)
+	err = errors.Join(err, file.Close())
+	if written, _ := os.Lstat(c.certificate); written != nil && written.Mode().IsRegular() && (err != nil || report.Outcome != check.Safe) {
+		err = errors.Join(err, os.Remove(c.certificate))
+	}
+	return report, err
+}
+
+// explain shrinks and replays a violation, and only then reports it.
+func (c *checker) explain(out *checkOutput, system *check.System, violation *check.Violation) error {
+	shrunk, err := trace.New(system, violation)
+	if err != nil {
+		return err
+	}
+	if err := shrunk.Save(system, c.trace); err != nil {
+		return err
+	}
+	return out.violation(shrunk, c.trace)
+}

@@ -1,0 +1,91 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/trace"
+)
+
+// checkOutput tells how a ladder of searches goes, and chooses the exit code.
+type checkOutput struct {
+	stdout, stderr io.Writer
+	json, terminal bool
+	reports        []check.Report
+}
+
+// checkResult is the output of --json: the report that decided the exit code.
+type checkResult struct {
+	check.Report
+	Trace    string         `json:"trace,omitempty"`
+	Searches []check.Report `json:"searches"`
+}
+
+func newCheckOutput(cmd *cobra.Command, json bool) *checkOutput {
+	return &checkOutput{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, terminal: isTerminal(cmd.ErrOrStderr())}
+}
+
+// progress keeps one line up to date on a terminal, and otherwise logs now and then.
+func (o *checkOutput) progress(r check.Report) {
+	if o.terminal {
+		r.HandlerCalls = 0 // to fit the line
+		fmt.Fprintf(o.stderr, "\r\x1b[K%s", r.Figures())
+	} else if r.Elapsed.Round(time.Second)%(10*time.Second) == 0 {
+		fmt.Fprintf(o.stderr, "%s: so far %s\n", r.System, r.Figures())
+	}
+}
+
+func (o *checkOutput) add(r check.Report) {
+	if o.terminal {
+		fmt.Fprint(o.stderr, "\r\x1b[K")
+	}
+	o.reports = append(o.reports, r)
+	if !o.json {
+		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs),
+			map[bool]string{true: "states", false: "runs"}[r.Runs == 0], r.Elapsed.Round(time.Millisecond))
+	}
+}
+
+func (o *checkOutput) violation(shrunk *trace.Trace, path string) error {
+	last := o.reports[len(o.reports)-1]
+	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
+	return errors.Join(o.print(last, path, text), exit(exitNo, nil))
+}
+
+// conclude reports the worst of the searches, or else the last complete one.
+// Samples taken besides complete searches add to their claim, and take nothing from it.
+func (o *checkOutput) conclude() error {
+	for _, verdict := range []struct {
+		outcome check.Outcome
+		status  error
+	}{
+		{check.Vacuous, errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")},
+		{check.Incomplete, exit(exitUnknown, nil)},
+		{check.Safe, nil},
+		{check.Sampled, exit(exitUnknown, nil)},
+	} {
+		for _, r := range slices.Backward(o.reports) {
+			if r.Outcome == verdict.outcome {
+				return errors.Join(o.print(r, "", r.String()), verdict.status)
+			}
+		}
+	}
+	return nil
+}
+
+func (o *checkOutput) print(r check.Report, tracePath, text string) error {
+	if !o.json {
+		_, err := fmt.Fprint(o.stdout, "\n", text)
+		return err
+	}
+	encoder := json.NewEncoder(o.stdout)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(checkResult{r, tracePath, o.reports})
+}

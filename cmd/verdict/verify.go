@@ -1,0 +1,59 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/certificate"
+	"github.com/verdict-project/verdict/internal/model"
+)
+
+func init() { register(groupTest, newVerifyCommand()) }
+
+func newVerifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Confirm a certificate from 'verdict check' against this binary's handlers",
+		Long: `Verify confirms, without searching, that the certificate's set of states holds the
+start, is closed under every step of this binary's handlers, and has no step that
+breaks a promise. It exits 0 if so, and 3 if not.`,
+		Example: `  verdict check --replicas 3 --proposers 2 --certificate safe.cert
+  verdict verify safe.cert`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			tuneForSearch(defaultSearchGiB)
+			v, err := certificate.Verify(cmd.Context(), file, openScenario)
+			if errors.Is(err, certificate.ErrRejected) {
+				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
+			} else if err != nil {
+				return fmt.Errorf("%s: %w", args[0], err)
+			}
+			out := cmd.OutOrStdout()
+			fmt.Fprintf(out, "%s: the certificate holds, so no run within these bounds breaks a promise\n", v.System.Name)
+			for _, bound := range v.System.Bounds {
+				fmt.Fprintf(out, "  %s\n", bound)
+			}
+			fmt.Fprintf(out, "  checked %d states, %d local states, %d handler calls, %v\n",
+				v.States, v.LocalStates, v.HandlerCalls, v.Elapsed.Round(time.Millisecond))
+			return nil
+		},
+	}
+}
+
+func openScenario(name string) (*check.System, error) {
+	scenario, err := model.Parse(name)
+	if err != nil {
+		return nil, err
+	}
+	return scenario.System(), nil
+}
