@@ -97,7 +97,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 		g.giveUp(s)
 	}
 	if s.asked.IsZero() {
-		if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch() {
+		if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch(g.replica.Voting()) {
 			c.fetching, c.pages = s, 0
 		}
 		if c.fetching == s || !now.Before(s.due) || g.needs(seat) && s.misses == 0 {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/paxos"
@@ -16,6 +17,8 @@ type group struct {
 	node *Node
 	id   uint32
 	disk *store.Group
+
+	refusal atomic.Pointer[refusal]
 
 	mu      sync.Mutex
 	replica *replica.Replica

@@ -15,6 +15,8 @@ import (
 )
 
 const (
+	// The first scrub comes soon, because it also makes look-ups of new slots cheap.
+	firstScrubPause     = 3 * time.Second
 	scrubPause          = time.Minute
 	scrubBytesPerSecond = 1 << 20
 )
@@ -112,7 +114,7 @@ func (h *host) run(ctx context.Context) (err error) {
 // scrub reads the whole store over and over, slowly, to find rot while the other
 // replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
-	for sleep(ctx, scrubPause) {
+	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
 		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
 			h.fail(err)
 			return

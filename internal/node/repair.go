@@ -73,9 +73,10 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	return next
 }
 
-// beginFetch takes one of the places to fetch in, if one is free.
-func (r *repair) beginFetch() bool {
-	if r.fetches.Add(1) > maxFetches {
+// beginFetch takes one of the places to fetch in, if one is free. Half of them
+// are kept for replicas that cannot vote until they are done.
+func (r *repair) beginFetch(voting bool) bool {
+	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxFetches/2 {
 		r.fetches.Add(-1)
 		return false
 	}

@@ -74,12 +74,31 @@ func (n *Node) Ready() error {
 	return nil
 }
 
+// refusal is a reason that was worked out a moment ago. In an outage clients ask
+// again and again, and saying no must not take the time that catching up needs.
+type refusal struct {
+	reason string
+	at     time.Time
+}
+
+const refusalLasts = 100 * time.Millisecond
+
 func (n *Node) unavailable(group uint32) Result {
+	g := n.group(group)
+	if g != nil {
+		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
+			return Result{Outcome: Unavailable, Reason: last.reason}
+		}
+	}
 	trouble := "no majority of its voting replicas answered in time"
-	if s, ok := n.group(group).status(); ok && s.Trouble != "" {
+	if s, ok := g.status(); ok && s.Trouble != "" {
 		trouble = s.Trouble
 	}
-	return Result{Outcome: Unavailable, Reason: fmt.Sprintf("group %d: %s", group, trouble)}
+	reason := fmt.Sprintf("group %d: %s", group, trouble)
+	if g != nil {
+		g.refusal.Store(&refusal{reason, time.Now()})
+	}
+	return Result{Outcome: Unavailable, Reason: reason}
 }
 
 func (g *group) status() (ReplicaStatus, bool) {
