@@ -34,8 +34,8 @@ func (m *Message) topic() Kind {
 }
 
 func (s *stage) hold(m *Message) {
-	kept := *m
-	i, found := slices.BinarySearchFunc(s.held, m, compareTopics)
+	kept := *m // m itself must not escape, or every message would be on the heap
+	i, found := slices.BinarySearchFunc(s.held, &kept, compareTopics)
 	if !found {
 		s.held = slices.Insert(s.held, i, &kept)
 	} else if old := s.held[i]; old.Kind != Accepted || m.Kind != Promise || old.Ballot != m.Ballot {
@@ -45,7 +45,10 @@ func (s *stage) hold(m *Message) {
 
 // dropReply forgets the promise or vote for a slot that is now decided.
 func (s *stage) dropReply(slot string) {
-	if i, found := slices.BinarySearchFunc(s.held, &Message{Kind: Promise, Slot: slot}, compareTopics); found {
+	i, found := slices.BinarySearchFunc(s.held, slot, func(m *Message, slot string) int {
+		return cmp.Or(strings.Compare(m.Slot, slot), cmp.Compare(m.topic(), Promise))
+	})
+	if found {
 		s.held = slices.Delete(s.held, i, i+1)
 	}
 }

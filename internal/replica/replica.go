@@ -13,7 +13,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/paxos"
@@ -152,4 +151,11 @@ func (r *Replica) broadcast(m Message, except paxos.Seats) {
 	}
 }
 
-func sortedSlots[V any](m map[string]V) []string { return slices.Sorted(maps.Keys(m)) }
+func sortedSlots[V any](m map[string]V) []string {
+	slots := make([]string, 0, len(m))
+	for slot := range m {
+		slots = append(slots, slot)
+	}
+	slices.Sort(slots)
+	return slots
+}
