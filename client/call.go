@@ -23,8 +23,9 @@ const (
 // call is the course of one request over the nodes. It belongs to the caller's
 // goroutine, and links reach it only through events.
 type call struct {
-	client  *Client
-	request stream.Call
+	client   *Client
+	request  stream.Call
+	deadline time.Time
 	// events has room for all that the attempts in flight can send, which is
 	// two each, so a link never waits for a caller.
 	events chan event
@@ -42,35 +43,11 @@ type call struct {
 	cause error // the latest failure
 }
 
-// attempt is one sending of a request to one node.
-type attempt struct {
-	link   *link
-	events chan<- event
-	// hedged says whether the link is to report the attempt when it is late.
-	hedged bool
-
-	// The link sets these as it sends.
-	id     uint64
-	sentAt time.Time
-
-	// The link sets these before it sends the last event.
-	reply stream.Reply
-	err   error
-
-	ended bool // the call has seen the last event
-}
-
-// event says that an attempt has ended, or else that it is late.
-type event struct {
-	*attempt
-	late bool
-}
-
 // ask sends the request to one node after another, until one answers or ctx
 // ends. The reply's outcome is Won, Decided or Undecided.
 func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, error) {
 	call := call{client: c, request: request, events: make(chan event, 2*maxInFlight), wanted: true, pause: firstPause}
-	defer call.withdraw()
+	call.deadline, _ = ctx.Deadline()
 	for {
 		dialled := c.links.nextDial()
 		if c.open.Err() != nil {
@@ -111,12 +88,15 @@ func (call *call) advance() bool {
 		if l == nil || call.paused && !l.allowRetry() {
 			return false
 		}
-		a := &attempt{link: l, events: call.events, hedged: call.request.Wait == 0}
-		call.request.Direct = direct
-		if l.send(a, call.request) {
+		a := &attempt{
+			link: l, request: call.request, deadline: call.deadline, events: call.events,
+			prompt: call.request.Wait == 0, scout: call.inFlight > 0,
+		}
+		a.request.Direct = direct
+		if l.send(a) {
 			call.attempts = append(call.attempts, a)
 			call.inFlight++
-			call.sent, call.wanted, call.paused, call.pauseEnd = true, false, false, nil
+			call.wanted, call.paused, call.pauseEnd = false, false, nil
 			return true
 		}
 	}
@@ -159,11 +139,12 @@ func (call *call) choose() (_ *link, direct bool) {
 // handle reports whether the event answers the call.
 func (call *call) handle(e event) bool {
 	if e.late {
-		call.wanted = true
+		call.wanted, call.sent = true, true
 		return false
 	}
 	e.ended = true
 	call.inFlight--
+	call.sent = call.sent || !e.sentAt.IsZero()
 	if e.err == nil {
 		return true
 	}
@@ -183,9 +164,11 @@ func (call *call) startPause() {
 }
 
 func (call *call) endPause() {
-	if !call.shed { // the call had run out of nodes, so a new pass begins
-		call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool { return a.ended })
-	}
+	// A call that had run out of nodes begins a new pass. One that was shed goes
+	// on with the first node that has not seen it.
+	call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool {
+		return a.ended && (!call.shed || a.sentAt.IsZero())
+	})
 	call.shed, call.paused = false, call.sent
 	call.pauseEnd, call.pause = nil, min(2*call.pause, maxPause)
 }
@@ -196,10 +179,11 @@ func (call *call) endPause() {
 // is sick if it refused what another could do, or if another did it in less than
 // half the time that the first has had.
 func (call *call) finish(winner *attempt) (stream.Reply, error) {
+	call.withdraw()
 	if winner.reply.Outcome == stream.Invalid {
 		return stream.Reply{}, because(ErrInvalid, errors.New(winner.reply.Value))
 	}
-	if !winner.hedged {
+	if !winner.prompt {
 		return winner.reply, nil // its time says nothing about the nodes
 	}
 	took := time.Since(winner.sentAt)
@@ -217,8 +201,12 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 // withdraw tells the links that nobody waits for the attempts still in flight.
 func (call *call) withdraw() {
 	for _, a := range call.attempts {
-		if !a.ended {
-			a.link.forget(a)
+		switch {
+		case a.ended:
+		case a.withdraw():
+			call.sent = true
+		default:
+			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
 		}
 	}
 }
@@ -226,6 +214,7 @@ func (call *call) withdraw() {
 // giveUp returns the error of a call that was ended, for the given reason,
 // before it had an answer.
 func (call *call) giveUp(reason error) error {
+	call.withdraw()
 	if call.cause != nil {
 		reason = fmt.Errorf("%w, after %w", reason, call.cause)
 	}

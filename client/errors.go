@@ -19,7 +19,7 @@ var (
 	ErrUnavailable = errors.New("the cluster is unavailable")
 
 	// ErrOverloaded comes with ErrUnavailable or an UnknownOutcomeError when the
-	// last node to reply was shedding load.
+	// last node tried was shedding load, or had a long queue of this client's calls.
 	ErrOverloaded = errors.New("the node is overloaded")
 
 	// ErrClosed comes with ErrUnavailable or an UnknownOutcomeError once the

@@ -2,15 +2,11 @@ package client_test
 
 import (
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/stream"
 )
 
 func TestAFrozenNodeIsPassedOverAndProbedWithNoCallersRequest(t *testing.T) {
@@ -91,72 +87,4 @@ func TestAWaitOutlivesAConnectionThatFallsSilent(t *testing.T) {
 	}
 	c.nodes[0].strand()
 	mustWin(t, connect(t, c.endpoints()[1:]), slot)
-}
-
-// standIn starts a node that decides nothing, and gives every proposal the outcome
-// that the function returns. No real node sheds load on cue, or costs nothing.
-func standIn(t testing.TB, outcome func() stream.Outcome) (endpoints []string) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		conn, err := stream.Accept(w, "cluster")
-		for err == nil {
-			var calls []stream.Call
-			calls, err = conn.Receive()
-			for _, call := range calls {
-				if call.Kind == stream.Propose {
-					conn.Send(stream.Reply{ID: call.ID, Outcome: outcome(), Value: call.Value})
-				}
-			}
-		}
-	}))
-	t.Cleanup(node.Close)
-	return []string{node.Listener.Addr().String()}
-}
-
-func TestCallsThatAreShedRetryInATrickleUntilTheNodeRecovers(t *testing.T) {
-	t.Parallel()
-	const calls, trickleGap = 1000, 10 * time.Millisecond
-	var shed atomic.Int32
-	var recovered atomic.Bool
-	c := connect(t, standIn(t, func() stream.Outcome {
-		if recovered.Load() {
-			return stream.Won
-		}
-		shed.Add(1)
-		return stream.Overloaded
-	}))
-
-	began := time.Now()
-	var callers sync.WaitGroup
-	for range calls {
-		callers.Go(func() { mustWin(t, c, freshSlot()) })
-	}
-	_, err := c.Propose(within(t, 2*time.Second), freshSlot(), nil)
-	if expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
-		t.Errorf("%v does not say that the node is overloaded", err)
-	}
-	if got, allowed := int(shed.Load()), calls+2+int(time.Since(began)/trickleGap); got > allowed {
-		t.Errorf("%d calls made %d attempts, and may make %d", calls, got, allowed)
-	}
-
-	recovered.Store(true)
-	callers.Wait()
-}
-
-// BenchmarkPropose measures the client and the stream alone.
-func BenchmarkPropose(b *testing.B) {
-	c, err := client.New(standIn(b, func() stream.Outcome { return stream.Won }))
-	if err != nil {
-		b.Fatal(err)
-	}
-	defer c.Close()
-	value := make([]byte, 32)
-	b.ReportAllocs()
-	b.SetParallelism(256)
-	b.RunParallel(func(pb *testing.PB) {
-		for pb.Next() {
-			if _, err := c.Propose(b.Context(), "batch/2025-03-14-1", value); err != nil {
-				b.Error(err)
-			}
-		}
-	})
 }

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -17,9 +16,6 @@ const (
 	redialGap = 200 * time.Millisecond
 )
 
-// errRefused is a node's word that it cannot reach a majority.
-var errRefused = errors.New("refused")
-
 // link is the client's tie to one address: a stream while one is open, the
 // attempts in flight on it, and an opinion of the node's health.
 type link struct {
@@ -32,9 +28,10 @@ type link struct {
 	redialAt time.Time
 	fault    error // why the link is not open, if it has failed
 
-	pending map[uint64]*attempt
+	pending map[uint64]*attempt // written and not answered, wanted or not
 	lastID  uint64
 
+	window   window
 	watch    watch
 	health   health
 	throttle throttle
@@ -72,9 +69,7 @@ func (l *link) run() {
 			l.hangUp(conn, err)
 			return
 		}
-		for _, reply := range replies {
-			l.deliver(reply)
-		}
+		l.deliver(replies)
 		l.client.links.refreshMap(l, replies[0].MapVersion)
 	}
 }
@@ -129,76 +124,68 @@ func (l *link) close(cause error) {
 		l.failed(cause)
 		l.suspect(cause)
 	}
+	l.pending, l.window = nil, window{}
 }
 
 // send starts an attempt, unless the link has closed.
-func (l *link) send(a *attempt, request stream.Call) bool {
-	a.sentAt = time.Now()
+func (l *link) send(a *attempt) bool {
 	l.mu.Lock()
-	conn := l.conn
-	if conn != nil {
-		l.lastID++
-		a.id, request.ID = l.lastID, l.lastID
-		l.pending[a.id] = a
-		l.watchAttempt(a)
+	defer l.mu.Unlock()
+	if l.conn != nil {
+		l.enqueue(a)
 	}
-	l.mu.Unlock()
-	if conn != nil {
-		conn.Send(request)
+	return l.conn != nil
+}
+
+func (l *link) write(a *attempt) {
+	l.lastID++
+	a.request.ID, a.sentAt = l.lastID, time.Now()
+	l.pending[l.lastID] = a
+	if a.prompt {
+		l.window.used++
 	}
-	return conn != nil
+	l.watchAttempt(a)
+	l.conn.Send(a.request)
 }
 
 // exchange makes one attempt on the client's own behalf, and waits for its end.
 func (l *link) exchange(request stream.Call) (stream.Reply, error) {
 	events := make(chan event, 1)
-	a := &attempt{events: events}
-	if !l.send(a, request) {
+	a := &attempt{request: request, events: events}
+	if !l.send(a) {
 		return stream.Reply{}, ErrUnavailable
 	}
 	<-events
 	return a.reply, a.err
 }
 
-func (l *link) deliver(reply stream.Reply) {
-	err := refusal(reply)
-	l.mu.Lock()
-	a := l.pending[reply.ID]
-	delete(l.pending, reply.ID)
-	l.watch.heard = true
-	if err == nil {
-		l.throttle.answered()
-	} else {
-		l.throttle.refused()
-	}
-	l.mu.Unlock()
-	if a != nil {
-		a.reply, a.err = reply, err
-		a.events <- event{attempt: a}
-	}
-}
-
-func refusal(reply stream.Reply) error {
-	switch reply.Outcome {
-	case stream.Unavailable:
-		return because(errRefused, errors.New(reply.Value))
-	case stream.Overloaded:
-		return ErrOverloaded
-	}
-	return nil
-}
-
-// abandon fails every attempt in flight, so that their calls move on.
-func (l *link) abandon(cause error) {
-	for _, a := range l.pending {
-		a.err = cause
-		a.events <- event{attempt: a}
-	}
-	clear(l.pending)
-}
-
-func (l *link) forget(a *attempt) {
+func (l *link) deliver(replies []stream.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	delete(l.pending, a.id)
+	for _, reply := range replies {
+		a := l.pending[reply.ID]
+		if a == nil {
+			continue // the link has just closed
+		}
+		delete(l.pending, reply.ID)
+		if a.prompt {
+			l.window.used--
+		}
+		err := refusal(reply)
+		l.throttle.record(err)
+		a.end(reply, err)
+	}
+	l.watch.heard = true
+	l.refill()
+}
+
+// abandon fails every attempt, so that its call moves on.
+func (l *link) abandon(cause error) {
+	for _, a := range l.pending {
+		a.end(stream.Reply{}, cause)
+	}
+	for _, a := range l.window.queue {
+		a.end(stream.Reply{}, cause)
+	}
+	l.window.queue = nil
 }

@@ -42,13 +42,21 @@ func (p *pace) hedgeDelay() time.Duration {
 }
 
 // median estimates the median of recent durations, in nanoseconds, by stepping
-// towards each by a fixed share. Racing updates may be lost, which does no harm.
-type median struct{ atomic.Int64 }
+// towards each by a share of itself. The first steps are long, because the first
+// answers are slow. Racing updates may be lost, which does no harm.
+type median struct {
+	atomic.Int64
+	steps atomic.Int64 // the share is one in this many
+}
 
 func (m *median) observe(d time.Duration) {
-	const steps = 32
+	const maxSteps = 32
+	steps := m.steps.Load()
+	if steps < maxSteps {
+		steps = m.steps.Add(1)
+	}
 	switch now := m.Load(); {
-	case now == 0:
+	case steps == 1:
 		m.Store(int64(d))
 	case int64(d) > now:
 		m.Store(now + now/steps + 1)

@@ -21,8 +21,14 @@ type throttle struct {
 	trickleAt time.Time
 }
 
-func (t *throttle) answered() { t.credit = min(t.credit+1, maxCredit) }
-func (t *throttle) refused()  { t.credit = max(t.credit-refusalCost, minCredit) }
+// record takes note of a reply: an answer, unless refusal is set.
+func (t *throttle) record(refusal error) {
+	if refusal == nil {
+		t.credit = min(t.credit+1, maxCredit)
+	} else {
+		t.credit = max(t.credit-refusalCost, minCredit)
+	}
+}
 
 // allowRetry reports whether a call that has paused may try this link now.
 func (l *link) allowRetry() bool {

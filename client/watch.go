@@ -46,7 +46,7 @@ func (l *link) watchAttempt(a *attempt) {
 		w.owedFrom = a.sentAt
 	}
 	patience := quietLimit
-	if a.hedged {
+	if a.prompt {
 		patience = l.client.pace.hedgeDelay()
 	}
 	if due := a.sentAt.Add(patience); due.Before(w.due) {
@@ -93,7 +93,7 @@ func (l *link) reportLate(now time.Time) time.Duration {
 	delay := l.client.pace.hedgeDelay()
 	for w := &l.watch; w.cursor <= l.lastID; w.cursor++ {
 		a := l.pending[w.cursor]
-		if a == nil || !a.hedged {
+		if a == nil || !a.prompt || a.events == nil {
 			continue
 		}
 		if age := now.Sub(a.sentAt); age < delay {

@@ -1,0 +1,117 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/stream"
+)
+
+// standIn starts a node that decides nothing, and gives every proposal the outcome
+// that the function returns. No real node sheds load on cue, or costs nothing.
+func standIn(t testing.TB, outcome func(slot string) stream.Outcome) (endpoints []string) {
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, err := stream.Accept(w, "cluster")
+		for err == nil {
+			var calls []stream.Call
+			calls, err = conn.Receive()
+			for _, call := range calls {
+				if call.Kind == stream.Propose {
+					conn.Send(stream.Reply{ID: call.ID, Outcome: outcome(call.Slot), Value: call.Value})
+				}
+			}
+		}
+	}))
+	t.Cleanup(node.Close)
+	return []string{node.Listener.Addr().String()}
+}
+
+func TestCallsThatAreShedRetryInATrickleUntilTheNodeRecovers(t *testing.T) {
+	t.Parallel()
+	const calls, trickleGap = 1000, 10 * time.Millisecond
+	var shed atomic.Int32
+	var recovered atomic.Bool
+	c := connect(t, standIn(t, func(string) stream.Outcome {
+		if recovered.Load() {
+			return stream.Won
+		}
+		shed.Add(1)
+		return stream.Overloaded
+	}))
+
+	began := time.Now()
+	var callers sync.WaitGroup
+	for range calls {
+		callers.Go(func() { mustWin(t, c, freshSlot()) })
+	}
+	_, err := c.Propose(within(t, 2*time.Second), freshSlot(), nil)
+	if expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
+		t.Errorf("%v does not say that the node is overloaded", err)
+	}
+	if got, allowed := int(shed.Load()), calls+2+int(time.Since(began)/trickleGap); got > allowed {
+		t.Errorf("%d calls made %d attempts, and may make %d", calls, got, allowed)
+	}
+
+	recovered.Store(true)
+	callers.Wait()
+}
+
+func TestCallsQueueInTheClientAndThoseGivenUpThereAreNeverSent(t *testing.T) {
+	t.Parallel()
+	var served sync.Map
+	stuck := make(chan struct{})
+	c := connect(t, standIn(t, func(slot string) stream.Outcome {
+		<-stuck
+		served.Store(slot, true)
+		return stream.Won
+	}))
+	var callers sync.WaitGroup
+	for range 1500 { // more than may be on their way to one node
+		callers.Go(func() { mustWin(t, c, freshSlot()) })
+	}
+
+	var givenUp string
+	err := eventually(func() error {
+		givenUp = freshSlot()
+		_, err := c.Propose(within(t, 20*time.Millisecond), givenUp, nil)
+		if errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrUnavailable) {
+			return nil
+		}
+		return err
+	})
+	if err != nil {
+		t.Errorf("no call was held back; the last ended with: %v", err)
+	}
+
+	close(stuck)
+	callers.Wait()
+	mustWin(t, c, freshSlot()) // behind all that was queued
+	if _, sent := served.Load(givenUp); sent {
+		t.Error("the node got a proposal whose caller was told that it had not been sent")
+	}
+}
+
+// BenchmarkPropose measures the client and the stream alone.
+func BenchmarkPropose(b *testing.B) {
+	c, err := client.New(standIn(b, func(string) stream.Outcome { return stream.Won }))
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer c.Close()
+	value := make([]byte, 32)
+	b.ReportAllocs()
+	b.SetParallelism(256)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			if _, err := c.Propose(b.Context(), "batch/2025-03-14-1", value); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}
