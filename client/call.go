@@ -49,17 +49,17 @@ func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, er
 	call := call{client: c, request: request, events: make(chan event, 2*maxInFlight), wanted: true, pause: firstPause}
 	call.deadline, _ = ctx.Deadline()
 	for {
-		dialled := c.links.nextDial()
+		news := c.links.news()
 		if c.open.Err() != nil {
 			return stream.Reply{}, call.giveUp(ErrClosed)
 		}
 		if err := ctx.Err(); err != nil {
 			return stream.Reply{}, call.giveUp(err)
 		}
-		if !call.advance() {
-			call.startPause()
+		if call.advance() {
+			news = nil
 		} else {
-			dialled = nil
+			call.startPause()
 		}
 		select {
 		case e := <-call.events:
@@ -68,7 +68,7 @@ func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, er
 			}
 		case <-call.pauseEnd:
 			call.endPause()
-		case <-dialled:
+		case <-news:
 		case <-ctx.Done():
 		}
 	}

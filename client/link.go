@@ -58,10 +58,11 @@ func (l *link) dial(isEndpoint bool) bool {
 func (l *link) run() {
 	conn, err := l.connect()
 	l.opened(conn, err)
-	l.client.links.announceDial()
 	if err != nil {
+		l.client.links.wakeOne()
 		return
 	}
+	l.client.links.wakeAll()
 	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
 	for {
 		replies, err := conn.Receive()

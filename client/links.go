@@ -31,9 +31,9 @@ type links struct {
 	client    *Client
 	endpoints []*link // shuffled, so that clients with one list spread over it
 
-	layout   atomic.Pointer[layout] // nil until fetched
-	fetching atomic.Bool
-	dialled  atomic.Pointer[chan struct{}]
+	layout      atomic.Pointer[layout] // nil until fetched
+	fetching    atomic.Bool
+	newsChannel atomic.Pointer[chan struct{}]
 
 	mu          sync.Mutex
 	byAddress   map[string]*link
@@ -54,7 +54,7 @@ func newLinks(c *Client, endpoints []string) *links {
 	for _, i := range mathrand.Perm(len(endpoints)) {
 		ls.endpoints = append(ls.endpoints, ls.to(endpoints[i]))
 	}
-	ls.dialled.Store(new(make(chan struct{})))
+	ls.newsChannel.Store(new(make(chan struct{}, 1)))
 	return ls
 }
 
@@ -129,16 +129,30 @@ func (ls *links) start(isEndpoint bool, run func()) bool {
 
 // wait returns when the connections of a closed client have ended.
 func (ls *links) wait() {
-	ls.mu.Lock() // a start that saw the client open has now counted itself
-	ls.announceDial()
-	ls.mu.Unlock()
+	ls.wakeAll() // after its lock, a start that saw the client open has counted itself
 	ls.running.Wait()
 }
 
-// nextDial returns a channel that is closed when a dial next ends, well or badly.
-func (ls *links) nextDial() <-chan struct{} { return *ls.dialled.Load() }
+// news returns a channel that tells paused calls when to look for a link again.
+func (ls *links) news() <-chan struct{} { return *ls.newsChannel.Load() }
 
-func (ls *links) announceDial() { close(*ls.dialled.Swap(new(make(chan struct{})))) }
+// wakeAll is for a link that has opened, which every paused call may want.
+func (ls *links) wakeAll() {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	close(*ls.newsChannel.Swap(new(make(chan struct{}, 1))))
+}
+
+// wakeOne is for a dial that has failed. One call is enough to dial the next
+// address, and in an outage there may be tens of thousands.
+func (ls *links) wakeOne() {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	select {
+	case *ls.newsChannel.Load() <- struct{}{}:
+	default:
+	}
+}
 
 // admit keeps the client to one cluster. An address may lead to another from
 // where the client stands, and that one's decisions are no answer to its calls.
