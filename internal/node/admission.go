@@ -9,14 +9,19 @@ const (
 	// minAdmitted calls may always be in flight, however slow. They cost little,
 	// and clients that each wait for an answer slow down of their own accord.
 	minAdmitted = 1 << 10
+	// minChoked replaces it while calls time out. Each is then tried again and again
+	// on every replica, and a small part of the usual load keeps the cluster choked.
+	minChoked = 64
 	// maxAdmitted and maxAdmittedBytes bound memory when nothing can be decided.
-	maxAdmitted      = 1 << 15
+	maxAdmitted      = 1 << 14
 	maxAdmittedBytes = 256 << 20
 	// maxWaiting bounds the reads that wait for a decision.
 	maxWaiting = 1 << 16
 
 	// maxQueueing is how much longer than at their best calls may take on average.
 	maxQueueing = 100 * time.Millisecond
+	// chokedFor outlasts the wait for the next calls to time out, if they are going to.
+	chokedFor = deadline + 3*admissionPeriod
 	// admissionPeriod is how often the limit is revised.
 	admissionPeriod = 100 * time.Millisecond
 )
@@ -26,8 +31,8 @@ const (
 // (Little's law). Otherwise the limit drifts up and out of the way, so a burst
 // is absorbed.
 //
-// Only answers count as evidence. Calls also pile up when a majority is down,
-// and then the truth is "unavailable", not "overloaded".
+// Calls also pile up when a majority is down, and then the truth is "unavailable",
+// not "overloaded". So a lack of answers counts only while a majority is in reach.
 type admission struct {
 	mu           sync.Mutex
 	calls, bytes int // in flight
@@ -37,6 +42,7 @@ type admission struct {
 	answered int
 	waited   time.Duration // by those answered, in all
 	best     time.Duration // the least mean wait of any period: distance and disks, not queues
+	choked   time.Time     // when one of many calls last timed out with a majority in reach
 }
 
 func newAdmission() *admission { return &admission{limit: maxAdmitted, best: deadline} }
@@ -70,6 +76,17 @@ func (a *admission) release(size int, took time.Duration) {
 	}
 }
 
+// timedOut notes a call that met its deadline.
+func (a *admission) timedOut(majority bool, now time.Time) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if !majority {
+		a.choked = time.Time{}
+	} else if a.calls >= minChoked {
+		a.choked = now
+	}
+}
+
 func (a *admission) revise(now time.Time) {
 	periods := float64(now.Sub(a.since)) / float64(admissionPeriod)
 	limit := float64(a.limit) * (1 + periods/4)
@@ -83,5 +100,8 @@ func (a *admission) revise(now time.Time) {
 		}
 	}
 	a.limit = int(min(max(limit, minAdmitted), maxAdmitted))
+	if now.Sub(a.choked) < chokedFor {
+		a.limit = min(a.limit, max(int(float64(a.answered)/periods), minChoked))
+	}
 	a.since, a.answered, a.waited = now, 0, 0
 }

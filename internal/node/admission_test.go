@@ -12,6 +12,7 @@ type queueing struct {
 	now      time.Time
 	perMilli int // calls served
 	distance time.Duration
+	majority bool
 	queue    []time.Time
 }
 
@@ -21,7 +22,7 @@ type tally struct {
 }
 
 func newQueueing(perMilli int, distance time.Duration) *queueing {
-	return &queueing{door: newAdmission(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance}
+	return &queueing{door: newAdmission(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
 }
 
 func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
@@ -40,6 +41,7 @@ func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 				q.door.release(32, took)
 				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
 			} else if took >= deadline {
+				q.door.timedOut(q.majority, q.now)
 				q.door.release(32, 0)
 			} else {
 				break
@@ -80,9 +82,24 @@ func TestBurstsAreAbsorbed(t *testing.T) {
 func TestALostMajorityIsNotTakenForOverload(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	q.offer(10, time.Second)
-	q.perMilli = 0
+	q.perMilli, q.majority = 0, false
 	if got := q.offer(10, 10*time.Second); got.shed > 0 {
 		t.Errorf("while nothing is answered: %+v", got)
+	}
+}
+
+func TestAMajorityThatAnswersNobodyIsGivenRoomToRecover(t *testing.T) {
+	q := newQueueing(0, time.Millisecond)
+	q.offer(10, 4*time.Second)
+	for range 50 {
+		if q.offer(10, 100*time.Millisecond); len(q.queue) > minChoked {
+			t.Fatalf("%d calls are in flight", len(q.queue))
+		}
+	}
+	q.perMilli = 20
+	q.offer(10, time.Second)
+	if got := q.offer(10, time.Second); got.shed > 0 {
+		t.Errorf("a second after it answers again: %+v", got)
 	}
 }
 

@@ -136,6 +136,8 @@ func (c *call) expired() {
 		return
 	}
 	if now.Sub(c.began) >= deadline {
+		status, member := n.group(c.route.Group).status()
+		n.admission.timedOut(member && status.Trouble == "", now)
 		c.finish(n.unavailable(c.route.Group))
 		return
 	}
