@@ -16,6 +16,8 @@ const (
 	reprobeDelay = 100 * time.Millisecond
 	// missesBeforeFetch is how many such probes in a row start a fetch.
 	missesBeforeFetch = 3
+	// maxReprobeDoublings slows the probes of a seat that waits for its turn to be fetched.
+	maxReprobeDoublings = 4
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
 	// sourcePatience is how long a seat must be silent to be left out of a
@@ -163,9 +165,11 @@ func (g *group) takePage(t *turn, m *replica.Message) {
 	case c.fetching == s:
 		c.pages++
 		g.pull(m.Seat, now)
+	case m.Page.Next != m.Pull.After && !g.replica.CatchingUp():
+		g.reachedEnd(s, now) // it held all that the seat did a moment ago
 	default:
 		s.misses++
-		s.due = now.Add(reprobeDelay * time.Duration(min(max(1, s.misses-missesBeforeFetch), 5)))
+		s.due = now.Add(reprobeDelay << min(max(0, s.misses-missesBeforeFetch), maxReprobeDoublings))
 		if s.misses == 1 {
 			repair.wake()
 		}

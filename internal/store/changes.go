@@ -47,10 +47,16 @@ func decodeCursor(encoded replica.Cursor) cursor {
 func (g *Group) Changes(after replica.Cursor, have replica.Digest, probe bool) (replica.Changes, error) {
 	log, held := g.locate(have)
 	p := page{group: g, log: log, at: decodeCursor(after)}
-	if held == log.head.point {
+	if held == log.head.point || probe && held.seq > p.at.seq {
 		p.at = cursor{point: held}
 	}
-	if err := g.store.use(func() error { return p.fill(held, probe) }); err != nil {
+	err := g.store.use(func() error {
+		if probe {
+			return nil // probes are many, and under load most miss, so they never read the disk
+		}
+		return p.fill(held)
+	})
+	if err != nil {
 		return replica.Changes{}, err
 	}
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
@@ -89,7 +95,7 @@ func (p *page) add(slot string, record paxos.Record) {
 }
 
 // fill advances the page, given a point whose records the caller holds.
-func (p *page) fill(held point, probe bool) error {
+func (p *page) fill(held point) error {
 	if p.done() {
 		return nil
 	}
@@ -105,9 +111,6 @@ func (p *page) fill(held point, probe bool) error {
 		if shortcut {
 			p.at, valid = cursor{point: held}, true
 		}
-	}
-	if probe {
-		return nil
 	}
 	if !valid {
 		p.at = cursor{point: p.log.head.point, scanning: true}
