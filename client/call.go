@@ -116,7 +116,7 @@ func (call *call) choose() (_ *link, direct bool) {
 			sick = true
 			continue
 		}
-		open, suspect, fault := l.status()
+		open, suspect := l.open.Load(), l.health.suspect.Load()
 		switch {
 		case open && !suspect:
 			return l, sick || !detour && !isEndpoint
@@ -129,8 +129,8 @@ func (call *call) choose() (_ *link, direct bool) {
 			dialling = l.dial(isEndpoint)
 		}
 		detour, sick = true, sick || suspect
-		if !call.sent && fault != nil {
-			call.cause = fault
+		if fault := l.fault.Load(); fault != nil && !call.sent {
+			call.cause = *fault
 		}
 	}
 	return lastResort, true

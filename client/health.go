@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/stream"
@@ -19,7 +20,7 @@ var errOutpaced = errors.New("other replicas answer sooner")
 // health is what the client thinks of a node. Calls pass over a suspect, and
 // only a probe clears it, so no caller pays for finding out.
 type health struct {
-	suspect   bool
+	suspect   atomic.Bool // changed only under the link's lock
 	clearedAt time.Time
 
 	probing  bool
@@ -31,7 +32,7 @@ type health struct {
 func (l *link) convict() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.health.suspect {
+	if !l.health.suspect.Load() {
 		l.suspect(errOutpaced)
 	}
 }
@@ -39,10 +40,10 @@ func (l *link) convict() {
 // suspect makes calls pass the node over, those in flight included.
 func (l *link) suspect(cause error) {
 	h := &l.health
-	if !h.suspect && time.Since(h.clearedAt) > 2*h.probeGap {
+	if !h.suspect.Load() && time.Since(h.clearedAt) > 2*h.probeGap {
 		h.probeGap = 0
 	}
-	h.suspect = true
+	h.suspect.Store(true)
 	l.deferProbe()
 	l.abandon(cause)
 }
@@ -86,11 +87,12 @@ func (l *link) judge(took time.Duration, err error) {
 	h := &l.health
 	h.probing = false
 	switch {
-	case !h.suspect && errors.Is(err, errRefused):
+	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
-	case !h.suspect:
+	case !h.suspect.Load():
 	case err == nil && took < l.client.pace.hedgeDelay():
-		h.suspect, h.clearedAt = false, time.Now()
+		h.suspect.Store(false)
+		h.clearedAt = time.Now()
 	default:
 		l.deferProbe()
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/stream"
@@ -22,12 +23,14 @@ type link struct {
 	client  *Client
 	address string
 
-	mu       sync.Mutex
-	conn     *stream.ClientEnd // nil unless open
-	dialling bool
-	redialAt time.Time
-	fault    error // why the link is not open, if it has failed
+	// In an outage, tens of thousands of calls look at every link again and
+	// again, so what they look at takes no lock.
+	open  atomic.Bool
+	taken atomic.Bool           // it is opening, open, or resting after a failure
+	fault atomic.Pointer[error] // why it is not open, if it has failed
 
+	mu      sync.Mutex
+	conn    *stream.ClientEnd   // nil unless open
 	pending map[uint64]*attempt // written and not answered, wanted or not
 	lastID  uint64
 
@@ -37,31 +40,27 @@ type link struct {
 	throttle throttle
 }
 
-func (l *link) status() (open, suspect bool, fault error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.conn != nil, l.health.suspect, l.fault
-}
-
 // dial starts to open the link, and reports whether it did.
 func (l *link) dial(isEndpoint bool) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn != nil || l.dialling || time.Now().Before(l.redialAt) {
+	if l.taken.Load() || l.taken.Swap(true) {
 		return false
 	}
-	l.dialling = l.client.links.start(isEndpoint, l.run)
-	return l.dialling
+	started := l.client.links.start(isEndpoint, l.run)
+	if !started {
+		l.taken.Store(false)
+	}
+	return started
 }
 
 // run is the life of one connection.
 func (l *link) run() {
 	conn, err := l.connect()
-	l.opened(conn, err)
 	if err != nil {
+		l.failed(err)
 		l.client.links.wakeOne()
 		return
 	}
+	l.opened(conn)
 	l.client.links.wakeAll()
 	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
 	for {
@@ -89,22 +88,19 @@ func (l *link) connect() (*stream.ClientEnd, error) {
 	return conn, nil
 }
 
-func (l *link) opened(conn *stream.ClientEnd, err error) {
+func (l *link) opened(conn *stream.ClientEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conn, l.dialling, l.fault = conn, false, nil
-	if err != nil {
-		l.failed(err)
-		return
-	}
-	l.pending = map[uint64]*attempt{}
+	l.conn, l.pending = conn, map[uint64]*attempt{}
 	l.startWatch()
+	l.fault.Store(nil)
+	l.open.Store(true)
 }
 
 // failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
 func (l *link) failed(cause error) {
-	l.fault = fmt.Errorf("%s: %v", l.address, cause)
-	l.redialAt = time.Now().Add(redialGap/2 + rand.N(redialGap))
+	l.fault.Store(new(fmt.Errorf("%s: %v", l.address, cause)))
+	time.AfterFunc(redialGap/2+rand.N(redialGap), func() { l.taken.Store(false) })
 }
 
 // hangUp ends conn for the given cause, unless it has ended already.
@@ -120,10 +116,13 @@ func (l *link) hangUp(conn *stream.ClientEnd, cause error) {
 func (l *link) close(cause error) {
 	go l.conn.Close() // TLS may block as it says goodbye
 	l.conn = nil
+	l.open.Store(false)
 	l.watch.timer.Stop()
 	if cause != nil {
 		l.failed(cause)
 		l.suspect(cause)
+	} else {
+		l.taken.Store(false)
 	}
 	l.pending, l.window = nil, window{}
 }
