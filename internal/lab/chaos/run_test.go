@@ -4,10 +4,12 @@ import (
 	"encoding/xml"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -37,6 +39,7 @@ func TestNoConfirmedDecisionIsLostInABlackout(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the nodes are processes of their own, which the race detector does not see")
 	}
+	t.Parallel()
 	report := run(t, chaos.Config{Workload: builtIn(t, "blackout"), Binary: localtest.Binary(t)})
 	if !report.Kept() || report.Decisions == 0 || report.Findings[history.Durable].Tested != 5*report.Decisions {
 		t.Error(report)
@@ -45,6 +48,36 @@ func TestNoConfirmedDecisionIsLostInABlackout(t *testing.T) {
 	if err != nil || xml.Unmarshal(picture, new(any)) != nil || !strings.Contains(string(picture), "power-loss") {
 		t.Errorf("the timeline is no picture of the run: %v\n%.500s", err, picture)
 	}
+}
+
+func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the nodes are processes of their own, which the race detector does not see")
+	}
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	// The run's first words come when the load has ended, before it reads back.
+	forgetAll := sync.OnceFunc(func() {
+		localtest.Apply(t, cluster, "kill", 0, 1, 2)
+		localtest.Apply(t, cluster, "wipe", 0, 1, 2)
+		for _, n := range cluster.Nodes {
+			os.RemoveAll(n.MarkDir)
+		}
+		localtest.StartAll(t, cluster)
+	})
+	traffic := &workload.Workload{Phases: []workload.Phase{{Seconds: 2, Rate: 50}}}
+	report := run(t, chaos.Config{Workload: traffic, Endpoints: cluster.Endpoints(), Log: listener(forgetAll)})
+	if lost := report.Findings[history.Durable].Broken; lost == 0 || lost != 3*report.Decisions {
+		t.Error(report)
+	}
+}
+
+// listener is a log that does something whenever it is written to.
+type listener func()
+
+func (l listener) Write(p []byte) (int, error) {
+	l()
+	return len(p), nil
 }
 
 // plantedBugs lists, for each file in testdata, a workload that exposes the bug

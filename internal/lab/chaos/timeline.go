@@ -41,7 +41,7 @@ var ailments = []ailment{
 		return s.faults[n].Role == fault.Joining || s.faults[n].Role == fault.Leaving
 	}},
 	{"slow or lossy links", "#a5d8ff", 1, anyLink(func(l netfault.Link) bool { return l != netfault.Link{} })},
-	{"links cut", blue, 1, func(s situation, n int) bool { return s.mostCut(n) }},
+	{"links cut", blue, 1, situation.mostCut},
 	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.memory[n] == rotten }},
 	{"bad disk", "#9c36b5", 2, func(s situation, n int) bool { return s.faults[n].Disk != diskfault.Condition{} }},
 }
@@ -113,9 +113,13 @@ func (t *timeline) legend() {
 
 func (t *timeline) lane(c *chronicle, node int) {
 	const stripe, labels = 8, 12
-	t.label(t.y+labels+16, fmt.Sprint("node ", node))
 	present := func(s situation) bool { return s.present(node) }
-	t.bars(c.perhaps(t.end, present), t.y+labels, 3*stripe, "#f1f3f5", "")
+	life := c.perhaps(t.end, present)
+	if len(life) == 0 {
+		return // the run ended before it was added
+	}
+	t.label(t.y+labels+16, fmt.Sprint("node ", node))
+	t.bars(life, t.y+labels, 3*stripe, "#f1f3f5", "")
 	for _, a := range ailments {
 		spans := c.perhaps(t.end, func(s situation) bool { return present(s) && a.holds(s, node) })
 		t.bars(spans, t.y+labels+float64(a.stripe*stripe), stripe, a.colour, a.name)

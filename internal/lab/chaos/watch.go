@@ -53,7 +53,7 @@ func (r *run) noticeExit(node int) {
 // watchMachine notes when this machine fails to run a process, or to flush a
 // file, within a quarter of a second. The nodes share its processors and its
 // disk, so they were not up then in any sense that a promise could rest on.
-// The measure owes nothing to Verdict, so Verdict cannot hide behind it.
+// It asks no node, so a node that is merely slow gets no excuse from it.
 func (r *run) watchMachine(ctx context.Context, scratch *os.File) {
 	const limit = 250 * time.Millisecond
 	last := r.now()
