@@ -80,27 +80,26 @@ func (l listener) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// plantedBugs lists, for each file in testdata, a workload that exposes the bug
-// and a promise that it must be found to break.
+// plantedBugs lists, for each bug, a workload that exposes it and a promise that
+// it must be found to break. Those that the checker is not given are in testdata.
 var plantedBugs = []struct {
 	name, workload string
 	breaks         history.Promise
 }{
 	{"never-redial", "long-cut", history.Progress},
 	{"trust-any-disk", "old-disk", history.OneDecision},
-	{"three-unknown-suffice", "rolled-back-machine", history.OneDecision},
+	{"unknown-needs-only-majority", "rolled-back-machine", history.OneDecision},
 	{"log-not-synced", "blackout", history.Durable},
 	{"undecided-alone", "split", history.Linearizable},
-	{"won-by-value", "split", history.OneWinner},
+	{"equal-value-wins", "split", history.OneWinner},
 	{"slow-refusal", "split", history.Prompt},
 }
 
 func plantedBug(t *testing.T, name string) plant.Bug {
-	text, err := os.ReadFile("testdata/" + name + ".diff")
-	if err != nil {
-		t.Fatal(err)
+	bug, err := plant.Find(name)
+	if text, missing := os.ReadFile("testdata/" + name + ".diff"); missing == nil {
+		bug, err = plant.Parse(name, string(text))
 	}
-	bug, err := plant.Parse(name, string(text))
 	if err != nil {
 		t.Fatal(err)
 	}

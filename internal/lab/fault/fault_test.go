@@ -24,7 +24,7 @@ func faults(t *testing.T, list string) (parsed []workload.Fault) {
 
 // equip lays out three nodes that are never started.
 func equip(t *testing.T, list string) (*local.Cluster, *fault.Rig, error) {
-	cluster, err := local.Layout(local.Config{Binary: "verdict", Dir: t.TempDir(), Nodes: 3})
+	cluster, err := local.New(local.Config{Dir: t.TempDir(), Nodes: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
