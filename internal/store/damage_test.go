@@ -78,13 +78,16 @@ func (n *node) audit() (missing int, err error) {
 
 // spoilt calls try for each of many ways to spoil each file of an aged node.
 func spoilt(t *testing.T, try func(t *testing.T, n *node)) {
-	aged := agedNode(t)
+	aged, samples := agedNode(t), damageSamples
+	if testing.Short() {
+		samples = 2
+	}
 	rng := rand.New(rand.NewPCG(1, 2))
 	for _, file := range aged.files(dataDir) {
 		whole := aged.readFile(file)
 		ways := map[string]func(*node){"deleted": func(n *node) { must(n.t, n.disk.Remove(file)) }}
-		for i := 0; i < min(len(whole), damageSamples); i++ {
-			cut, offset, bit := i*len(whole)/min(len(whole), damageSamples), rng.IntN(len(whole)), rng.UintN(8)
+		for i := 0; i < min(len(whole), samples); i++ {
+			cut, offset, bit := i*len(whole)/min(len(whole), samples), rng.IntN(len(whole)), rng.UintN(8)
 			ways[fmt.Sprint("cut to ", cut)] = func(n *node) { n.writeFile(file, whole[:cut]) }
 			ways[fmt.Sprint("flipped at ", offset, ".", bit)] = func(n *node) { n.flip(file, offset, bit) }
 		}
