@@ -15,7 +15,7 @@ set a sound store aside:
 
 - EIO from creating Pebble's directory or lock was taken for damage.
 - Pebble creates a new manifest and the marker that names it, and only then syncs the directory. A power loss can keep the
-  marker alone. The fuse now syncs in between. We had blamed our own zeroing of logs, which was new that minute.
+  marker alone. The fuse now syncs in between.
 
 ## Damage
 
