@@ -22,6 +22,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		connections: factory.NewGauge(prometheus.GaugeOpts{Name: "verdict_peer_connections", Help: "Open connections with other nodes."}),
 		refusals:    counter("verdict_peer_refusals_total", "Peer connections ended for a fault that the log explains.", "reason"),
 	}
+	m.refusals.WithLabelValues("version") // an alert on a family with no series could not be tested
 	frames := counter("verdict_peer_sent_frames_total", "Frames sent to other nodes, heartbeats included.", "lane")
 	messages := counter("verdict_peer_sent_messages_total", "Messages sent to other nodes.", "lane")
 	bytes := counter("verdict_peer_sent_bytes_total", "Bytes sent to other nodes.", "lane")

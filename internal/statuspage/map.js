@@ -65,7 +65,7 @@ function drawMap(map, view) {
   });
   map.setAttribute('height', plan.bands * plan.bandHeight - bandGap);
   map.replaceChildren(
-    ...Object.entries(paths).map(([colour, cells]) => svg('path', {class: colour, 'data-cells': cells.length, d: cells.join('')})),
+    ...Object.entries(paths).map(([colour, cells]) => svg('path', {class: colour, d: cells.join('')})),
     ...Array.from({length: plan.bands}, (_, band) => labels(plan, band, view.groups.length)).flat());
   document.getElementById('map-title').textContent = plan.byNode ? 'Groups by nodes' : 'Groups by seats: each cell is a node';
 

@@ -52,7 +52,7 @@ function announce(health, summary, advice) {
 
 function showTrend(name, value) {
   const values = trends[name] = [...trends[name], value].slice(-trendLength), top = Math.max(...values) || 1;
-  const points = values.map((v, i) => `${110 * i / Math.max(values.length - 1, 1)},${34 - 34 * v / top}`);
+  const points = values.map((v, i) => `${110 * i / Math.max(values.length - 1, 1)},${28 - 28 * v / top}`);
   $(`${name}-line`).replaceChildren(svg('polyline', {points: points.join(' ')}));
 }
 
@@ -63,7 +63,7 @@ function showFigures() {
     'nodes-up': `${whole(count('up'))} of ${whole(nodes.length)}`,
     'nodes-note': listed({'down': count('down'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full')}, 'all vote'),
     'groups-full': `${whole(counts.full)} of ${whole(view.groups.length)}`,
-    'groups-note': listed({'stopped': counts.stopped, 'one failure from stopping': counts.fragile, 'short of a replica': counts.short}, 'none is short'),
+    'groups-note': listed({'stopped': counts.stopped, 'at a bare majority': counts.fragile, 'short': counts.short}, 'none is short'),
     'rate': whole(traffic.decisions_per_second),
     'rate-note': `${whole(traffic.requests_per_second)} requests, ${whole(traffic.refusals_per_second)} refused`,
     'wait': millis(traffic.p99_seconds),

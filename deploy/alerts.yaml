@@ -1,0 +1,83 @@
+# Prometheus alert rules, for one cluster scraped under the job "verdict".
+# "critical" means that callers are being refused, or will be after one more failure.
+groups:
+  - name: verdict
+    rules:
+      - alert: VerdictGroupsStopped
+        expr: min(verdict_spare_voters) < 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: A node reaches no majority in some of its groups.
+          description: Either they have stopped or it is cut off. 'verdict status' says which, and what to do.
+
+      - alert: VerdictOneFailureFromStopping
+        expr: min(verdict_spare_voters) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Some groups are down to a bare majority.
+          description: Bring a node back, and stop no other unless 'verdict status --can-stop' allows it.
+
+      - alert: VerdictRefusing
+        expr: sum(rate(verdict_requests_total{outcome=~"unavailable|overloaded"}[2m])) / sum(rate(verdict_requests_total[2m])) > 0.01
+        for: 3m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of requests are refused."
+          description: The dashboard's outcomes tell unavailable groups from overloaded nodes.
+
+      - alert: VerdictDiskFull
+        expr: verdict_disk_full == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote, for its disk is full."
+          description: Make room. The other nodes hold as much, and may be next.
+
+      - alert: VerdictNodeDown
+        expr: up{job="verdict"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+          description: Start it again, even on an empty disk, or run 'verdict node replace'.
+
+      - alert: VerdictGroupsShort
+        expr: max(verdict_groups_short) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Some groups have lacked a voter for half an hour.
+          description: A node is down, cut off or still catching up; 'verdict status' shows which.
+
+      - alert: VerdictCatchUpStuck
+        expr: sum without (state) (verdict_replicas{state=~"blank|unknown|behind"}) > 0 and rate(verdict_copied_records_total[5m]) < 100
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has replicas that do not vote, and are hardly copying."
+          description: Its /readyz and its log say what they wait for.
+
+      - alert: VerdictSlowDecisions
+        expr: histogram_quantile(0.99, sum by (le) (rate(verdict_request_duration_seconds_bucket{operation="propose"}[5m]))) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "One proposal in a hundred waits {{ $value | humanizeDuration }} or more."
+          description: Look at the flushes and the processor on the dashboard.
+
+      - alert: VerdictSlowDisk
+        expr: histogram_quantile(0.99, rate(verdict_flush_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Flushes take {{ $value | humanizeDuration }} on {{ $labels.instance }}."
+          description: Callers do not wait for it while three others are quick. Replace the disk before that changes.
+
+      - alert: VerdictPeersRefused
+        expr: increase(verdict_peer_refusals_total[5m]) > 0 or increase(verdict_malformed_messages_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing what reaches its peer port."
+          description: Its log says why, such as another release's protocol or another cluster's file.

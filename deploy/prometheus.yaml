@@ -1,0 +1,8 @@
+global:
+  scrape_interval: 5s
+  evaluation_interval: 5s
+rule_files: [alerts.yaml]
+scrape_configs:
+  - job_name: verdict
+    static_configs:
+      - targets: [a:7400, b:7400, c:7400, d:7400, e:7400]

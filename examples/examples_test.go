@@ -1,0 +1,96 @@
+// Package examples runs the examples as a reader would, against a cluster whose
+// first node is down.
+package examples
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+func TestMain(m *testing.M) { localtest.Main(m) }
+
+func TestExamples(t *testing.T) {
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	localtest.Apply(t, cluster, "kill", 0)
+	t.Setenv("VERDICT_ENDPOINTS", strings.Join(cluster.Endpoints(), ","))
+	built := t.TempDir()
+	program{"go", "build", "-o", built, "./..."}.run(t)
+	inGo := func(name string) program { return program{filepath.Join(built, name)} }
+
+	for language, p := range map[string]program{"go": inGo("batch-owner"), "node": {"node", "batch-owner/main.mjs"}} {
+		t.Run("one worker owns a batch, also after a crash/"+language, func(t *testing.T) {
+			batch := language + " 100%"
+			owner := p.race(t, batch, "WORKER settles batch "+batch, "WORKER leaves batch "+batch+" to WINNER")
+			expect(t, p.run(t, batch, owner), owner+" settles")
+			expect(t, inGo("batch-owner").run(t, batch, "latecomer"), "to "+owner)
+		})
+	}
+	for language, p := range map[string]program{"go": inGo("retry-or-void"), "python": {"python3", "retry-or-void/main.py"}} {
+		t.Run("all say retry, and one does it/"+language, func(t *testing.T) {
+			p = append(p, language)
+			p.race(t, "retry", "WORKER will retry payment "+language, "WORKER does nothing: another will retry payment "+language)
+			expect(t, inGo("retry-or-void").run(t, language, "void", "latecomer"), "another will retry")
+		})
+	}
+	t.Run("a deposed leader is fenced off", func(t *testing.T) {
+		for _, term := range []int{1, 3} {
+			expect(t, inGo("shard-leader").run(t, "7"), fmt.Sprintf(
+				"^alice writes in term %d\n.*\n(bob|carol) writes in term %d\n.*\nalice is refused: term %[1]d is over\n$", term, term+1))
+		}
+	})
+}
+
+// program is the start of a command line.
+type program []string
+
+func (p program) run(t *testing.T, args ...string) string {
+	cmd := exec.Command(p[0], slices.Concat(p[1:], args)...)
+	cmd.Stderr = os.Stderr
+	out, err := cmd.Output()
+	if err != nil {
+		t.Errorf("%v: %v", cmd, err)
+	}
+	return string(out)
+}
+
+// race runs four workers at once, and returns the one that says it has won.
+func (p program) race(t *testing.T, arg, winning, losing string) (winner string) {
+	if _, err := exec.LookPath(p[0]); err != nil {
+		t.Skip("needs", p[0], "on the PATH")
+	}
+	workers := []string{"a", "b", "c", "d"}
+	said := make([]string, len(workers))
+	var running sync.WaitGroup
+	for i, worker := range workers {
+		running.Go(func() { said[i] = strings.TrimSpace(p.run(t, arg, worker)) })
+	}
+	running.Wait()
+	for i, worker := range workers {
+		if said[i] == strings.ReplaceAll(winning, "WORKER", worker) {
+			winner = worker
+		}
+	}
+	for i, worker := range workers {
+		if winner == "" || worker != winner && said[i] != strings.NewReplacer("WORKER", worker, "WINNER", winner).Replace(losing) {
+			t.Fatalf("the workers said %q", said)
+		}
+	}
+	return winner
+}
+
+func expect(t *testing.T, got, pattern string) {
+	t.Helper()
+	if !regexp.MustCompile(pattern).MatchString(got) {
+		t.Errorf("got %q, want %s", got, pattern)
+	}
+}

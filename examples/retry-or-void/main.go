@@ -1,0 +1,42 @@
+// Retry-or-void decides what becomes of a payment that is stuck. Several workers
+// may well come to the same conclusion, and still only one of them may act on it.
+//
+//	go run ./examples/retry-or-void 1042 retry worker-a
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"strings"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+func main() {
+	if len(os.Args) != 4 {
+		log.Fatal("usage: retry-or-void PAYMENT retry|void WORKER")
+	}
+	payment, action, worker := os.Args[1], os.Args[2], os.Args[3]
+	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer verdict.Close()
+
+	// Do not read first: "undecided" is no licence to act. Propose.
+	decision, err := verdict.Propose(context.Background(), "payment/"+payment+"/fate", []byte(action), client.WithKey(worker))
+	if err != nil {
+		log.Fatal("we may have won, so run this again: ", err)
+	}
+	// Look at Won and not at the value, which is "retry" for all who proposed that.
+	if !decision.Won {
+		fmt.Printf("%s does nothing: another will %s payment %s\n", worker, decision.Value, payment)
+		return
+	}
+	// A winner that crashes here wins again when it returns, and cannot know how
+	// far it got. So give the bank the slot's name as its own idempotency key.
+	fmt.Printf("%s will %s payment %s\n", worker, action, payment)
+}
