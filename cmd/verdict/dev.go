@@ -144,7 +144,7 @@ func printWelcome(cmd *cobra.Command, cluster *local.Cluster) {
 	fmt.Fprintf(out, "\nReady. Try these in another terminal; the first proposal wins, for ever:\n\n")
 	fmt.Fprintf(out, "  curl -X PUT -d alice http://%s/v1/slots/batch/42/owner\n", first)
 	fmt.Fprintf(out, "  %s batch/42/owner bob\n\n", propose)
-	fmt.Fprintln(out, "Ctrl-C stops the cluster.")
+	fmt.Fprintf(out, "Watch it at http://%s/status. Ctrl-C stops the cluster.\n", first)
 }
 
 // untilGoRunEnds returns a context that also ends if this process was started

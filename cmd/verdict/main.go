@@ -11,6 +11,10 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/peer"
+	"github.com/verdict-project/verdict/internal/release"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // The headings under which "verdict help" lists the subcommands.
@@ -38,6 +42,7 @@ a slot and be told its one decision, which never changes.`,
 		Example: `  verdict dev                              # a cluster on this machine, until Ctrl-C
   verdict propose batch/42/owner worker-a  # in another terminal
   verdict read batch/42/owner`,
+		Version:       fmt.Sprintf("%s (disk format %d, peer protocol %d)", release.Version(), store.FormatVersion, peer.Protocol),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -1,6 +1,7 @@
 package paxos_test
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -56,4 +57,18 @@ func TestARecordSurvivesItsEncoding(t *testing.T) {
 			t.Fatalf("%+v came back as %+v, %v", record, got, r.Finish())
 		}
 	})
+}
+
+// Records are on every disk and in every page. If this fails, the encoding has
+// changed: raise store.FormatVersion and peer.Protocol with it.
+func TestRecordsAreEncodedAsTheyAlwaysWere(t *testing.T) {
+	proposal, home := paxos.Proposal{Key: "k", Value: "v", At: 300}, paxos.Ballot{Seat: 1, Era: 2, Boot: 3}
+	for want, record := range map[string]paxos.Record{
+		"01016b0176ac02": paxos.Decision(proposal),
+		"00040000000000000000000001030000000000000002016b0176ac02": {Promised: paxos.Ballot{Round: 4}, Voted: home, Proposal: proposal},
+	} {
+		if got := hex.EncodeToString(record.Append(nil)); got != want {
+			t.Errorf("%+v is %s, and was %s", record, got, want)
+		}
+	}
 }

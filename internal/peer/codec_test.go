@@ -51,8 +51,8 @@ func TestAnOversizedFrameIsRefusedUnread(t *testing.T) {
 }
 
 func TestALaterProtocolIsNamed(t *testing.T) {
-	_, err := readHello(bytes.NewReader(envelope(protocol+1, []byte("anything"))))
-	if err == nil || !strings.Contains(err.Error(), fmt.Sprintf("protocol %d and this one %d; upgrade", protocol+1, protocol)) {
+	_, err := readHello(bytes.NewReader(envelope(Protocol+1, []byte("anything"))))
+	if err == nil || !strings.Contains(err.Error(), fmt.Sprintf("protocol %d and this one %d; upgrade", Protocol+1, Protocol)) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -78,7 +78,7 @@ func FuzzHello(f *testing.F) {
 	whole := someHello.encode()
 	f.Add(whole[preamble : len(whole)-4])
 	f.Fuzz(func(t *testing.T, body []byte) {
-		got, err := readHello(bytes.NewReader(envelope(protocol, body)))
+		got, err := readHello(bytes.NewReader(envelope(Protocol, body)))
 		if err != nil {
 			return
 		}

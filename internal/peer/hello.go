@@ -21,9 +21,11 @@ import (
 // tell each other why they will not talk.
 const (
 	magic    = "VERDICT\x00"
-	protocol = 2
 	preamble = len(magic) + 4
 )
+
+// Protocol is the version of all that nodes say to each other: see docs/upgrading.md.
+const Protocol = 2
 
 var errGarbage = &refusal{"garbage", "the other end does not speak Verdict's peer protocol; clients use a node's PORT, and only other nodes PORT+1"}
 
@@ -41,7 +43,7 @@ func (h hello) encode() []byte {
 	body = wire.AppendUint(body, uint64(h.From))
 	body = wire.AppendUint(body, uint64(h.To))
 	body = wire.AppendUint(body, uint64(h.Lane))
-	return envelope(protocol, wire.AppendString(body, h.Address))
+	return envelope(Protocol, wire.AppendString(body, h.Address))
 }
 
 func envelope(version uint16, body []byte) []byte {
@@ -66,8 +68,8 @@ func readHello(in io.Reader) (hello, error) {
 	if little.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
 		return hello{}, errGarbage
 	}
-	if version != protocol {
-		return hello{}, &refusal{"version", fmt.Sprintf("the other node speaks peer protocol %d and this one %d; upgrade the older of the two", version, protocol)}
+	if version != Protocol {
+		return hello{}, &refusal{"version", fmt.Sprintf("the other node speaks peer protocol %d and this one %d; upgrade the older of the two", version, Protocol)}
 	}
 	return decodeHello(b[preamble:end])
 }

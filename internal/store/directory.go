@@ -42,7 +42,7 @@ var (
 )
 
 func newDirectory(opts Options) *directory {
-	name := fmt.Sprintf("store-v%d-%x-%d-%s", formatVersion, opts.Cluster, opts.Node, url.QueryEscape(opts.NodeName))
+	name := fmt.Sprintf("store-v%d-%x-%d-%s", FormatVersion, opts.Cluster, opts.Node, url.QueryEscape(opts.NodeName))
 	return &directory{fs: opts.FS, path: opts.Dir, name: name, opts: opts, log: opts.Logger}
 }
 
@@ -105,8 +105,8 @@ func (d *directory) survey() (contents, error) {
 // refuse explains why a database of the given version and owner is not ours.
 func (d *directory) refuse(version, owner string) error {
 	m := ownerName.FindStringSubmatch(owner)
-	if version != strconv.Itoa(formatVersion) || m == nil {
-		return fmt.Errorf("%s holds data in format %s, and this build reads format %d: run the release that wrote it, or a newer one", d.path, version, formatVersion)
+	if version != strconv.Itoa(FormatVersion) || m == nil {
+		return fmt.Errorf("%s holds data in format %s, and this build reads format %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
 	}
 	if ours := fmt.Sprintf("%x", d.opts.Cluster); m[1] != ours {
 		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory", d.path, m[1], ours)

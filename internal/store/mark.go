@@ -31,7 +31,7 @@ const (
 )
 
 func (m mark) append(b []byte) []byte {
-	for _, word := range [...]uint64{formatVersion, m.lineage, m.flushes, m.boot, m.dataDir} {
+	for _, word := range [...]uint64{FormatVersion, m.lineage, m.flushes, m.boot, m.dataDir} {
 		b = wire.AppendWord(b, word)
 	}
 	return wire.AppendWord(b, uint64(crc32.ChecksumIEEE(b)))
