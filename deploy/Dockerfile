@@ -1,0 +1,21 @@
+# UNTESTED: written where no container engine could run. Build from the repository's root:
+#   docker build -f deploy/Dockerfile --build-arg VERSION=$(git describe --always) -t verdict .
+FROM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG VERSION
+RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
+    -ldflags "-X github.com/verdict-project/verdict/internal/release.version=$VERSION" ./cmd/verdict
+
+FROM alpine:3
+RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /mark
+COPY --from=build /verdict /usr/local/bin/verdict
+USER verdict
+# Give /mark a volume too. The default place for the mark, /dev/shm, ends with the
+# container, and a node would take every restart for a reboot.
+VOLUME /data /mark
+EXPOSE 7400 7401
+HEALTHCHECK CMD ["wget", "-q", "-O", "/dev/null", "http://127.0.0.1:7400/readyz"]
+ENTRYPOINT ["verdict"]
