@@ -17,5 +17,4 @@ USER verdict
 # container, and a node would take every restart for a reboot.
 VOLUME /data /mark
 EXPOSE 7400 7401
-HEALTHCHECK CMD ["wget", "-q", "-O", "/dev/null", "http://127.0.0.1:7400/readyz"]
 ENTRYPOINT ["verdict"]

@@ -112,7 +112,7 @@ func startPrometheus(t *testing.T, cluster *local.Cluster) *prometheus {
 // await repeats a query, and keeps some traffic going, until the result is as wanted.
 func (p *prometheus) await(query string, wanted func([]series) bool) {
 	p.t.Helper()
-	for end := time.Now().Add(time.Minute); ; time.Sleep(20 * time.Millisecond) {
+	for end := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		var answer struct {
 			Status string
 			Data   struct{ Result []series }

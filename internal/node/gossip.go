@@ -148,25 +148,14 @@ func (n *Node) sendMap(t *turn, to uint32) {
 	t.send(to, peer.Bulk, append(t.scratch, m.message...))
 }
 
-// handleMembers acts on the messages about maps and changes of members.
-func (n *Node) handleMembers(t *turn, from uint32, tag byte, r *wire.Reader) error {
+// handleGossip acts on a version, or on a map.
+func (n *Node) handleGossip(t *turn, from uint32, tag byte, r *wire.Reader) error {
 	version := r.Uint32()
-	switch tag {
-	case tagMap:
+	if tag == tagMap {
 		if file := r.Text(); r.Finish() == nil && version > n.Map().Version {
 			return n.learn([]byte(file))
 		}
-		return r.Finish()
-	case tagSurvey:
-		if id := r.Word(); r.Finish() == nil {
-			t.sendReport(from, id, n.report())
-		}
-	case tagReport:
-		if id, rep := r.Word(), (report{from, version, int(r.Uint32()), r.Uint()}); r.Finish() == nil {
-			n.surveys.deliver(id, rep)
-		}
-	}
-	if r.Finish() == nil {
+	} else if r.Finish() == nil {
 		n.compareVersions(t, from, version)
 	}
 	return r.Finish()

@@ -21,8 +21,6 @@ const (
 	tagPong               // that time
 	tagVersion            // the version of the sender's map
 	tagMap                // that, and the map's cluster file
-	tagSurvey             // version, id
-	tagReport             // version, id, seats taken over, records copied
 	tagInquiry            // id, topic, question
 	tagFinding            // id, error, answer
 )
@@ -122,8 +120,8 @@ func (n *Node) handle(t *turn, from uint32, message []byte) error {
 		if stamp := r.Word(); r.Finish() == nil {
 			n.health.pong(t, from, stamp)
 		}
-	case tagVersion, tagMap, tagSurvey, tagReport:
-		return n.handleMembers(t, from, tag, &r)
+	case tagVersion, tagMap:
+		return n.handleGossip(t, from, tag, &r)
 	case tagInquiry, tagFinding:
 		return n.handleInquiry(from, tag, &r)
 	default:

@@ -22,6 +22,9 @@ const (
 	inquiryPatience = 1500 * time.Millisecond
 	// maxInquiries bounds those that a node works on at once.
 	maxInquiries = 256
+	// maxAsked is how many nodes InquireAll asks at once. It is below the number of
+	// links that a node keeps to strangers, so none closes before its answer.
+	maxAsked = 128
 	// maxUrgentFinding is the size from which an answer would delay the votes behind it.
 	maxUrgentFinding = 32 << 10
 )
@@ -73,6 +76,27 @@ func (n *Node) Inquire(ctx context.Context, to uint32, topic string, question []
 			}
 		}
 	}
+}
+
+// InquireAll asks many nodes about a topic, and returns the answers that came.
+func (n *Node) InquireAll(ctx context.Context, nodes []uint32, topic string) map[uint32][]byte {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers, places := map[uint32][]byte{}, make(chan struct{}, maxAsked)
+	for _, id := range nodes {
+		places <- struct{}{}
+		asking.Go(func() {
+			answer, err := n.Inquire(ctx, id, topic, nil)
+			<-places
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
 }
 
 func (n *Node) inform(topic string, question []byte) ([]byte, error) {

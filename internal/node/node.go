@@ -62,7 +62,6 @@ type Node struct {
 	forwards  forwards
 	watchers  watchers
 	gossip    gossip
-	surveys   surveys
 	admission *admission
 
 	inquiries inquiries
@@ -93,6 +92,7 @@ func Start(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.outbox = newOutbox(n)
 	n.gossip.init()
+	n.Inform(topicSeating, n.informSeating)
 	n.Inform(topicRecord, n.informRecord)
 	n.Inform(topicExcerpt, n.informExcerpt)
 	n.metrics = newMetrics(n, cfg.Metrics)

@@ -2,20 +2,14 @@ package node
 
 import (
 	"context"
-	"math/rand/v2"
-	"sync"
-	"time"
 
-	"github.com/verdict-project/verdict/internal/peer"
 	"github.com/verdict-project/verdict/internal/wire"
 )
 
-// surveyPatience is how long a node has to report before it is taken for down.
-const surveyPatience = time.Second
+const topicSeating = "seating"
 
 // report is how far one node has come in taking seats over.
 type report struct {
-	node    uint32
 	version uint32 // of the map that seated counts by
 	seated  int    // the seats being handed to it in which it votes
 	records uint64 // how many it holds for those being handed to it
@@ -23,7 +17,7 @@ type report struct {
 
 func (n *Node) report() report {
 	layout := n.Map()
-	rep := report{node: n.id, version: layout.Version}
+	rep := report{version: layout.Version}
 	for _, id := range layout.Arrivals()[n.id] {
 		s, _ := n.group(id).status()
 		rep.records += s.Records
@@ -34,48 +28,19 @@ func (n *Node) report() report {
 	return rep
 }
 
-func (t *turn) sendReport(to uint32, id uint64, rep report) {
-	b := wire.AppendWord(wire.AppendUint(append(t.scratch, tagReport), uint64(rep.version)), id)
-	t.send(to, peer.Urgent, wire.AppendUint(wire.AppendUint(b, uint64(rep.seated)), rep.records))
+func (n *Node) informSeating([]byte) ([]byte, error) {
+	rep := n.report()
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, uint64(rep.version)), uint64(rep.seated)), rep.records), nil
 }
 
-// surveys holds the channel on which each survey under way awaits its reports.
-type surveys struct{ sync.Map }
-
-func (s *surveys) deliver(id uint64, rep report) {
-	if reports, ok := s.Load(id); ok {
-		select {
-		case reports.(chan report) <- rep:
-		default:
-		}
-	}
-}
-
-// survey returns the reports of those of the nodes that answer in time.
+// survey returns the reports of those of the nodes that answer.
 func (n *Node) survey(ctx context.Context, nodes ...uint32) map[uint32]report {
-	id, arriving := rand.Uint64(), make(chan report, len(nodes))
-	n.surveys.Store(id, arriving)
-	defer n.surveys.Delete(id)
-
-	t := n.begin()
-	for _, to := range nodes {
-		if to == n.id {
-			n.surveys.deliver(id, n.report())
-		} else {
-			t.send(to, peer.Urgent, wire.AppendWord(wire.AppendUint(append(t.scratch, tagSurvey), uint64(n.Map().Version)), id))
-		}
-	}
-	t.end()
-
-	ctx, cancel := context.WithTimeout(ctx, surveyPatience)
-	defer cancel()
+	n.announce(nodes...) // a report by another version of the map is of no use
 	reports := map[uint32]report{}
-	for len(reports) < len(nodes) {
-		select {
-		case rep := <-arriving:
-			reports[rep.node] = rep
-		case <-ctx.Done():
-			return reports
+	for id, answer := range n.InquireAll(ctx, nodes, topicSeating) {
+		r := wire.NewReader(answer)
+		if rep := (report{r.Uint32(), int(r.Uint32()), r.Uint()}); r.Finish() == nil {
+			reports[id] = rep
 		}
 	}
 	return reports

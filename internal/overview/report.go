@@ -8,11 +8,8 @@ package overview
 import (
 	"context"
 	"encoding/json"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/release"
@@ -20,9 +17,6 @@ import (
 
 const (
 	topicReport = "report"
-	// maxAsked is how many nodes are asked at once. It is below the number of
-	// links that a node keeps to strangers, so none closes before its answer.
-	maxAsked = 128
 	// sampleInterval is the time over which rates and waits are measured.
 	sampleInterval = time.Second
 )
@@ -59,21 +53,16 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 // stopped one node and asks about the next must not be told the past.
 func Survey(ctx context.Context, n *node.Node) Overview {
 	layout := n.Map()
-	var mu sync.Mutex
-	reports := map[uint32]NodeReport{}
-	var asking errgroup.Group
-	asking.SetLimit(maxAsked)
+	var ids []uint32
 	for _, other := range layout.Nodes {
-		asking.Go(func() error {
-			var report NodeReport
-			if answer, err := n.Inquire(ctx, other.ID, topicReport, nil); err == nil && json.Unmarshal(answer, &report) == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				reports[other.ID] = report
-			}
-			return nil
-		})
+		ids = append(ids, other.ID)
 	}
-	asking.Wait()
+	reports := map[uint32]NodeReport{}
+	for id, answer := range n.InquireAll(ctx, ids, topicReport) {
+		var report NodeReport
+		if json.Unmarshal(answer, &report) == nil {
+			reports[id] = report
+		}
+	}
 	return Assess(layout, n.Status().Node, reports)
 }
