@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/overview"
+)
+
+func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	watch := exec.CommandContext(ctx, localtest.Binary(t), "status", "--watch", "--json", "--endpoints", strings.Join(cluster.Endpoints(), ","))
+	out, _ := watch.StdoutPipe()
+	if err := watch.Start(); err != nil {
+		t.Fatal(err)
+	}
+	views := json.NewDecoder(out)
+	await := func(health overview.Health) (view overview.Overview) {
+		for view.Health != health {
+			if err := views.Decode(&view); err != nil {
+				t.Fatalf("the watch ended before it said %s: %v", health, err)
+			}
+		}
+		return view
+	}
+
+	asked := await(overview.Full).SeenFrom
+	for i, n := range cluster.Nodes {
+		if n.Name == asked {
+			localtest.Apply(t, cluster, "kill", i)
+		}
+	}
+	await(overview.Fragile)
+	watch.Process.Signal(os.Interrupt)
+	if err := watch.Wait(); err != nil {
+		t.Errorf("after Ctrl-C: %v", err)
+	}
+}
