@@ -9,6 +9,8 @@ const (
 	// minAdmitted calls may always be in flight, however slow. They cost little,
 	// and clients that each wait for an answer slow down of their own accord.
 	minAdmitted = 1 << 10
+	// minShedding replaces it once calls are shed anyway, to keep the others prompt.
+	minShedding = 256
 	// minChoked replaces it while calls time out. Each is then tried again and again
 	// on every replica, and a small part of the usual load keeps the cluster choked.
 	minChoked = 64
@@ -39,6 +41,7 @@ type admission struct {
 	limit        int
 
 	since    time.Time // when the period began
+	shed     bool
 	answered int
 	waited   time.Duration // by those answered, in all
 	best     time.Duration // the least mean wait of any period: distance and disks, not queues
@@ -56,6 +59,7 @@ func (a *admission) admit(size int, now time.Time) bool {
 		a.revise(now)
 	}
 	if a.calls >= a.limit || a.bytes+size > maxAdmittedBytes {
+		a.shed = true
 		return false
 	}
 	a.calls++
@@ -99,9 +103,13 @@ func (a *admission) revise(now time.Time) {
 			limit = float64(a.answered) / periods * float64(tolerable) / float64(admissionPeriod)
 		}
 	}
-	a.limit = int(min(max(limit, minAdmitted), maxAdmitted))
+	floor := minAdmitted
+	if a.shed {
+		floor = minShedding
+	}
+	a.limit = max(int(min(limit, maxAdmitted)), floor)
 	if now.Sub(a.choked) < chokedFor {
 		a.limit = min(a.limit, max(int(float64(a.answered)/periods), minChoked))
 	}
-	a.since, a.answered, a.waited = now, 0, 0
+	a.since, a.shed, a.answered, a.waited = now, false, 0, 0
 }

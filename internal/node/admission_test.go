@@ -68,6 +68,19 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 	}
 }
 
+func TestASlowClusterShedsNoClosedLoopButIsPromptOnceItSheds(t *testing.T) {
+	q := newQueueing(2, time.Millisecond)
+	q.offer(1, time.Second)
+	q.offer(1000, time.Millisecond)
+	if got := q.offer(2, 5*time.Second); got.shed > 0 {
+		t.Errorf("with 1,000 calls always in flight: %+v", got)
+	}
+	q.offer(4, 2*time.Second)
+	if got := q.offer(4, 5*time.Second); got.answered < 9_500 || got.longest > 2*maxQueueing {
+		t.Errorf("at twice capacity: %+v", got)
+	}
+}
+
 func TestBurstsAreAbsorbed(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	q.offer(1, time.Second)
