@@ -45,6 +45,9 @@ var forced = os.Getenv("SAMPLE_ORDER")
 
 // play runs the nth schedule of a seed.
 func play(sys *check.System, seed uint64, n int64, length int) *schedule {
+	if forced == "" {
+		return playPhases(sys, seed, n)
+	}
 	s := &schedule{run: sys.Start(), random: rand.New(rand.NewPCG(seed, uint64(n)))}
 	s.order = newOrder(s.random, length)
 	s.duplicates = []float64{0, 0.03, 0.15}[s.random.IntN(3)]
