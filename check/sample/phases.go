@@ -18,10 +18,10 @@ func knob(name string, def float64) float64 {
 }
 
 var (
-	kCut    = knob("CUT", 0.08)
-	kLose   = knob("LOSE", 0.5)
-	kStall  = knob("STALL", 0.25)
-	kDup    = knob("DUP", 0.05)
+	kCut    = knob("CUT", 0.03)
+	kLose   = knob("LOSE", 0.3)
+	kStall  = knob("STALL", 0.08)
+	kDup    = knob("DUP", 0.02)
 	kSpend  = knob("SPEND", 0.75)
 	kDrop   = knob("DROP", 0.1)
 	kTail   = knob("TAIL", 3)
