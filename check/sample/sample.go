@@ -1,12 +1,20 @@
 // Package sample runs a system under seeded random schedules. It reaches sizes
 // that no complete search does, and proves nothing: its best outcome is
 // [check.Sampled].
+//
+// A run is a series of phases, each with a fault or a call and its own partition
+// (phase.go). Most runs do not start from the beginning, but from a situation
+// that an earlier run found and few have met since (archive.go). A bug that
+// needs several rare things in a row then costs their sum, not their product.
+// journal/finding-deep-bugs.md compares this with PCT and other schedulers.
 package sample
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"runtime"
 	"sync"
@@ -14,6 +22,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/watch"
 )
 
@@ -27,81 +36,112 @@ type Options struct {
 	Runs int64
 }
 
-// tally adds up the runs.
-type tally struct {
-	sys   *check.System
-	seed  uint64
-	began time.Time
-	// next is the number of the next run to begin, and last that of the last one needed.
-	next, last atomic.Int64
+// mostStates is the number of remembered local states at which the search
+// forgets everything and starts afresh, to stay within a few gigabytes.
+const mostStates = 3_000_000
 
-	mu                     sync.Mutex
-	runs, steps, truncated int64
-	mostInFlight           int
-	reached, cut           map[string]bool
-	violation              *check.Violation
+type search struct {
+	sys     *check.System
+	seed    uint64
+	workers int
+	began   time.Time
+
+	graph   *local.Graph
+	traits  *traits
+	archive *archive
+
+	mu     sync.Mutex
+	totals tally
 }
 
+// tally is what the report says of some runs.
+type tally struct {
+	runs, handlerCalls int64
+	mostInFlight       int
+	reached, cut       map[string]bool
+}
+
+func newTally() tally { return tally{reached: map[string]bool{}, cut: map[string]bool{}} }
+
 // Search tries schedules until one breaks a promise, opts.Runs have been tried,
-// or ctx ends.
-func Search(ctx context.Context, sys *check.System, opts Options) check.Report {
-	t := &tally{sys: sys, seed: opts.Seed, began: time.Now(), reached: map[string]bool{}, cut: map[string]bool{}}
-	t.last.Store(cmp.Or(opts.Runs, math.MaxInt64))
-	ctx, stop := watch.Start(ctx, opts.Options, t.report)
+// or ctx ends. Its error wraps [check.ErrNondeterministic] if handlers are so.
+func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	s := &search{sys: sys, seed: opts.Seed, workers: cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), began: time.Now(), totals: newTally()}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	ctx, stop := watch.Start(ctx, opts.Options, s.report)
 	defer stop()
 
-	length := usualLength(sys)
-	var workers sync.WaitGroup
-	for range cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)) {
-		workers.Go(func() {
-			for n := t.next.Add(1); n <= t.last.Load() && ctx.Err() == nil; n = t.next.Add(1) {
-				t.add(n, play(sys, opts.Seed, n, length))
+	var violation *check.Violation
+	for next, last := int64(0), cmp.Or(opts.Runs, math.MaxInt64); next < last && violation == nil && ctx.Err() == nil; {
+		if s.graph == nil || s.graph.States() > mostStates {
+			graph, err := local.New(sys, fail)
+			if err != nil {
+				return check.Report{}, err
 			}
+			s.graph, s.traits, s.archive = graph, &traits{graph: graph}, newArchive(len(sys.Nodes))
+		}
+		size := min(s.archive.generationSize(), last-next)
+		violation = s.generation(ctx, next, size)
+		next += size
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, check.ErrNondeterministic) {
+		return check.Report{}, cause
+	}
+	report := s.report()
+	if violation != nil {
+		report.Outcome, report.Violation = check.Violated, violation
+	}
+	return report, nil
+}
+
+// generation plays the runs numbered from first, and returns the violation of
+// the lowest that has one. The archive changes only between generations, so no
+// run depends on the timing of another.
+func (s *search) generation(ctx context.Context, first, size int64) *check.Violation {
+	finds, violations := make([][]find, size), make([]*check.Violation, size)
+	calls := s.graph.Calls()
+	var next atomic.Int64
+	var violated atomic.Bool
+	var workers sync.WaitGroup
+	for range s.workers {
+		workers.Go(func() {
+			p := newPlayer(s)
+			for !violated.Load() && ctx.Err() == nil {
+				i := next.Add(1) - 1
+				if i >= size {
+					break
+				}
+				if finds[i], violations[i] = p.play(first + i); violations[i] != nil {
+					violated.Store(true)
+				}
+			}
+			s.add(p.tally)
 		})
 	}
 	workers.Wait()
-	return t.report()
+	s.add(tally{handlerCalls: s.graph.Calls() - calls})
+	s.archive.file(finds)
+	return cmp.Or(violations...)
 }
 
-// usualLength is the mean number of steps in a run, over which faults are spread.
-func usualLength(sys *check.System) int {
-	const pilots = 16
-	steps := 0
-	for n := range int64(pilots) {
-		steps += len(play(sys, 0, n, maxSteps).steps)
-	}
-	return steps/pilots + 1
+func (s *search) add(t tally) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals.runs += t.runs
+	s.totals.handlerCalls += t.handlerCalls
+	s.totals.mostInFlight = max(s.totals.mostInFlight, t.mostInFlight)
+	maps.Copy(s.totals.reached, t.reached)
+	maps.Copy(s.totals.cut, t.cut)
 }
 
-func (t *tally) add(n int64, s *schedule) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.runs++
-	t.steps += int64(len(s.steps))
-	t.mostInFlight = max(t.mostInFlight, len(s.sent))
-	if len(s.steps) == maxSteps {
-		t.truncated++
-	}
-	for _, goal := range s.goals {
-		t.reached[goal] = true
-	}
-	for budget, left := range s.run.Left {
-		t.cut[budget] = t.cut[budget] || left == 0
-	}
-	if s.violation != nil && n <= t.last.Load() {
-		t.violation = s.violation
-		t.last.Store(n)
-	}
-}
-
-func (t *tally) report() check.Report {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	r := t.sys.NewReport(fmt.Sprintf("sampling of random schedules, seed %d", t.seed), t.reached, t.cut)
-	r.Bounds = append(r.Bounds, fmt.Sprintf("at most %d steps in a run (cut %d runs short)", maxSteps, t.truncated))
-	r.Runs, r.HandlerCalls, r.MostInFlight, r.Elapsed = t.runs, t.steps, t.mostInFlight, time.Since(t.began)
-	if r.Outcome = check.Sampled; t.violation != nil {
-		r.Outcome, r.Violation = check.Violated, t.violation
-	}
+func (s *search) report() check.Report {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := &s.totals
+	r := s.sys.NewReport(fmt.Sprintf("sampling of random schedules, seed %d", s.seed), t.reached, t.cut)
+	r.Bounds = append(r.Bounds, fmt.Sprintf("at most %d steps in a run", maxSteps))
+	r.Outcome, r.Elapsed = check.Sampled, time.Since(s.began)
+	r.Runs, r.HandlerCalls, r.MostInFlight = t.runs, t.handlerCalls, t.mostInFlight
 	return r
 }

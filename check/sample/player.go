@@ -1,0 +1,150 @@
+package sample
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/table"
+)
+
+const (
+	maxSteps = 400
+	// A run that resumes from the archive adds at most resumedPhases.
+	resumedPhases = 5
+	// A run ends after this many phases with no budget left to spend.
+	finalPhases = 3
+)
+
+// player plays runs, one after another.
+type player struct {
+	*search
+	world
+	source *rand.PCG
+	random *rand.Rand
+	mood   mood
+	phase  phase
+
+	finds     []find
+	violation *check.Violation
+	tally     tally
+	inbox     table.Bits // scratch
+}
+
+func newPlayer(s *search) *player {
+	source := rand.NewPCG(0, 0)
+	return &player{search: s, source: source, random: rand.New(source), tally: newTally()}
+}
+
+// play plays the nth run of the seed, and returns what it found.
+func (p *player) play(n int64) ([]find, *check.Violation) {
+	p.source.Seed(p.seed, mix(uint64(n), 0))
+	p.finds, p.violation, p.mood, p.phase.active = nil, nil, newMood(p.random), 0
+	phases := maxSteps
+	if from := p.archive.choose(p.random); from != nil && p.chance(0.9) {
+		p.set(from)
+		phases = 1 + p.random.IntN(int(kPhases))
+	} else {
+		p.set(&p.archive.start)
+	}
+	for idle := 0; phases > 0 && idle < finalPhases && p.going(); phases-- {
+		if !p.playPhase() {
+			idle++
+		}
+		var sketch uint64
+		for _, state := range p.states {
+			sketch += p.traits.state(state)
+		}
+		p.offer(byStates, sketch)
+	}
+	p.count()
+	return p.finds, p.violation
+}
+
+func (p *player) going() bool { return p.violation == nil && len(p.path) < maxSteps }
+
+func (p *player) chance(of float64) bool { return p.random.Float64() < of }
+
+func (p *player) count() {
+	p.tally.runs++
+	p.tally.mostInFlight = max(p.tally.mostInFlight, len(p.sent))
+	for b, name := range p.graph.Budgets {
+		if !p.affords(local.Budget(b)) && !p.tally.cut[name] {
+			p.tally.cut[name] = true
+		}
+	}
+}
+
+func (p *player) affords(b local.Budget) bool { return (p.spent + b.One()).Within(p.graph.Limit) }
+
+// offer shows the archive the present world, sketched in one way.
+func (p *player) offer(way way, sketch uint64) {
+	s := situation{way, sketch, p.monitor, p.spent}
+	if way == byEffect {
+		s.spent = 0
+	}
+	if kWay >= 0 && int(kWay) != int(way) {
+		return
+	}
+	if p.violation == nil && p.archive.wants(s, &p.world, p.random) {
+		kept := new(world)
+		kept.set(&p.world)
+		p.finds = append(p.finds, find{s, kept})
+	}
+}
+
+// deliver hands a message to its receiver, and reports whether that did anything.
+func (p *player) deliver(message local.Output) bool {
+	info := p.graph.Output(message)
+	node := info.Message.To
+	clear(p.inbox)
+	p.inbox.Add(uint32(info.Input))
+	edges, _ := p.graph.Edges(p.states[node], p.inbox, p.graph.Limit)
+	i := slices.IndexFunc(edges, func(e local.Edge) bool { return e.Input == info.Input })
+	if i >= 0 {
+		p.take(node, edges[i])
+	}
+	return i >= 0
+}
+
+func (p *player) take(node int, e local.Edge) {
+	p.path = append(p.path, move{int32(node), e.Input})
+	p.states[node], p.spent = e.To, p.spent+e.Budget.One()
+	for _, o := range p.graph.Outputs(e.Effect) {
+		switch info := p.graph.Output(o); info.Kind {
+		case local.Message:
+			p.send(o)
+		case local.Goal:
+			p.tally.reached[info.Goal] = true
+		default:
+			var broken *check.Violation
+			if p.monitor, broken = p.graph.Judge(p.monitor, o); broken != nil {
+				p.violation = &check.Violation{Property: broken.Property, Detail: broken.Detail, Steps: p.steps()}
+				return
+			}
+		}
+	}
+	p.offer(byStep, mix(mix(p.traits.input(node, e.Input), p.traits.effect(e.Effect)), uint64(node)))
+	p.offer(byEffect, uint64(e.Effect))
+}
+
+func (p *player) send(message local.Output) {
+	if !slices.Contains(p.sent, message) {
+		p.sent = append(p.sent, message)
+	}
+	if !p.chance(p.mood.drop) && !slices.Contains(p.pending, message) {
+		p.pending = append(p.pending, message)
+	}
+}
+
+func (p *player) steps() (steps []check.Step) {
+	for _, m := range p.path {
+		if action, message := p.graph.Input(int(m.node), m.input); action != "" {
+			steps = append(steps, check.Step{Node: int(m.node), Action: action})
+		} else {
+			steps = append(steps, p.graph.Output(message).Message.Delivery())
+		}
+	}
+	return steps
+}
