@@ -33,8 +33,20 @@ func (w *world) set(other *world) {
 	}
 }
 
-// situation is a rough sketch of a world. It is taken in several ways, by the
-// methods of traits, since each way is blind to some bugs.
+// way is a way of sketching a world. There are several, since each is blind to some bugs.
+type way uint8
+
+const (
+	// byNodes: what the nodes are like and what kinds of message they have sent,
+	// whichever node is which.
+	byNodes way = iota
+	// byStep: which node just took what kind of step, and sent what kinds of message.
+	byStep
+	// byEffect: exactly what the last step sent and showed.
+	byEffect
+)
+
+// situation is a rough sketch of a world.
 type situation struct {
 	way     way
 	sketch  uint64
@@ -46,7 +58,9 @@ type situation struct {
 type archive struct {
 	start       world
 	bySituation map[situation]*landmark
-	byWay       [ways][]*landmark
+	// Landmarks are shelved by all of their situation but the sketch.
+	shelves [][]*landmark
+	shelfOf map[situation]int
 }
 
 type landmark struct {
@@ -64,7 +78,7 @@ type find struct {
 }
 
 func newArchive(nodes int) *archive {
-	a := &archive{bySituation: map[situation]*landmark{}}
+	a := &archive{bySituation: map[situation]*landmark{}, shelfOf: map[situation]int{}}
 	for id := range nodes {
 		a.start.states = append(a.start.states, local.State(id))
 	}
@@ -93,7 +107,8 @@ func (a *archive) file(finds [][]find) {
 		known := a.bySituation[f.situation]
 		if known == nil {
 			known = &landmark{}
-			a.bySituation[f.situation], a.byWay[f.situation.way] = known, append(a.byWay[f.situation.way], known)
+			a.bySituation[f.situation] = known
+			a.shelve(f.situation, known)
 		}
 		if !fresh[f.situation] || len(f.world.path) < len(known.world.path) {
 			known.world, fresh[f.situation] = f.world, true
@@ -104,19 +119,30 @@ func (a *archive) file(finds [][]find) {
 	}
 }
 
-// choose returns the less visited of two landmarks, or nil if there is none.
-func (a *archive) choose(random *rand.Rand) *world {
-	w := random.IntN(len(a.byWay))
-	if kWay >= 0 {
-		w = int(kWay)
+func (a *archive) shelve(s situation, l *landmark) {
+	s.sketch = 0
+	i, ok := a.shelfOf[s]
+	if !ok {
+		i, a.shelfOf[s], a.shelves = len(a.shelves), len(a.shelves), append(a.shelves, nil)
 	}
-	landmarks := a.byWay[w]
-	if len(landmarks) == 0 {
+	a.shelves[i] = append(a.shelves[i], l)
+}
+
+// choose returns a world to go on from, or nil if there is none. Every shelf has
+// the same chance, or the many situations late in a run would crowd out the few
+// early ones. On the shelf, it leans to the seldom visited and the quickly reached.
+func (a *archive) choose(random *rand.Rand) *world {
+	if len(a.shelves) == 0 {
 		return nil
 	}
-	x, y := landmarks[random.IntN(len(landmarks))], landmarks[random.IntN(len(landmarks))]
-	if y.visits < x.visits {
-		x = y
+	shelf := a.shelves[random.IntN(len(a.shelves))]
+	draw := func() *landmark { return shelf[random.IntN(len(shelf))] }
+	best := draw()
+	if rival := draw(); rival.visits < best.visits {
+		best = rival
 	}
-	return x.world
+	if rival := draw(); len(rival.world.path) < len(best.world.path) {
+		best = rival
+	}
+	return best.world
 }

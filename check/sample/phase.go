@@ -2,28 +2,9 @@ package sample
 
 import (
 	"math/rand/v2"
-	"os"
 	"slices"
-	"strconv"
 
 	"github.com/verdict-project/verdict/check/internal/local"
-)
-
-func knob(name string, def float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv(name), 64); err == nil {
-		return v
-	}
-	return def
-}
-
-var (
-	kWay    = knob("WAY", -1)
-	kPhases = knob("PHASES", 5)
-	kOn = knob("ON", 0.35)
-	kLose   = knob("LOSE", 0.4)
-	kKind   = knob("KIND", 0.1)
-	kRare   = knob("RARE", 0.2)
-	kDrop   = knob("DROP", 0.1)
 )
 
 // mood is the chances that hold for one run. Drawing them anew for each run
@@ -48,7 +29,7 @@ type mood struct {
 func newMood(random *rand.Rand) mood {
 	// Each trouble is absent from most runs, or a long exchange would never end.
 	upTo := func(most float64) float64 {
-		if random.Float64() > kOn {
+		if random.Float64() > 0.35 {
 			return 0
 		}
 		return most * random.Float64()
@@ -78,12 +59,16 @@ func (p *player) playPhase() bool {
 		p.pending = append(p.pending, p.sent[p.random.IntN(len(p.sent))])
 	}
 	node, opening, found := p.opening()
-	if found && p.chance(0.75) {
+	switch {
+	case found && p.chance(0.6):
 		p.take(node, opening)
-	} else {
-		node = p.random.IntN(len(p.states))
+		p.partition(node)
+	case len(p.pending) > 0 && p.chance(0.5):
+		m := p.graph.Output(p.pending[p.random.IntN(len(p.pending))]).Message
+		p.phase.active = 1<<m.From | 1<<m.To
+	default:
+		p.partition(p.random.IntN(len(p.states)))
 	}
-	p.partition(node)
 	for p.going() && !p.chance(p.mood.interrupt) && p.step() {
 	}
 	return found

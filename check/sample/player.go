@@ -11,8 +11,9 @@ import (
 
 const (
 	maxSteps = 400
+	maxNodes = 64
 	// A run that resumes from the archive adds at most resumedPhases.
-	resumedPhases = 5
+	resumedPhases = 3
 	// A run ends after this many phases with no budget left to spend.
 	finalPhases = 3
 )
@@ -44,7 +45,7 @@ func (p *player) play(n int64) ([]find, *check.Violation) {
 	phases := maxSteps
 	if from := p.archive.choose(p.random); from != nil && p.chance(0.9) {
 		p.set(from)
-		phases = 1 + p.random.IntN(int(kPhases))
+		phases = 1 + p.random.IntN(resumedPhases)
 	} else {
 		p.set(&p.archive.start)
 	}
@@ -52,11 +53,7 @@ func (p *player) play(n int64) ([]find, *check.Violation) {
 		if !p.playPhase() {
 			idle++
 		}
-		var sketch uint64
-		for _, state := range p.states {
-			sketch += p.traits.state(state)
-		}
-		p.offer(byStates, sketch)
+		p.offer(byNodes, p.sketchNodes())
 	}
 	p.count()
 	return p.finds, p.violation
@@ -81,12 +78,6 @@ func (p *player) affords(b local.Budget) bool { return (p.spent + b.One()).Withi
 // offer shows the archive the present world, sketched in one way.
 func (p *player) offer(way way, sketch uint64) {
 	s := situation{way, sketch, p.monitor, p.spent}
-	if way == byEffect {
-		s.spent = 0
-	}
-	if kWay >= 0 && int(kWay) != int(way) {
-		return
-	}
 	if p.violation == nil && p.archive.wants(s, &p.world, p.random) {
 		kept := new(world)
 		kept.set(&p.world)
@@ -94,18 +85,27 @@ func (p *player) offer(way way, sketch uint64) {
 	}
 }
 
-// deliver hands a message to its receiver, and reports whether that did anything.
-func (p *player) deliver(message local.Output) bool {
+func (p *player) sketchNodes() (sketch uint64) {
+	var kinds [maxNodes]uint64
+	for _, o := range p.sent {
+		info := p.graph.Output(o)
+		kinds[info.Message.From] |= 1 << (p.traits.input(info.Message.To, info.Input) % 64)
+	}
+	for node, state := range p.states {
+		sketch += mix(p.traits.state(state), kinds[node])
+	}
+	return sketch
+}
+
+func (p *player) deliver(message local.Output) {
 	info := p.graph.Output(message)
 	node := info.Message.To
 	clear(p.inbox)
 	p.inbox.Add(uint32(info.Input))
 	edges, _ := p.graph.Edges(p.states[node], p.inbox, p.graph.Limit)
-	i := slices.IndexFunc(edges, func(e local.Edge) bool { return e.Input == info.Input })
-	if i >= 0 {
+	if i := slices.IndexFunc(edges, func(e local.Edge) bool { return e.Input == info.Input }); i >= 0 {
 		p.take(node, edges[i])
 	}
-	return i >= 0
 }
 
 func (p *player) take(node int, e local.Edge) {

@@ -66,6 +66,9 @@ func newTally() tally { return tally{reached: map[string]bool{}, cut: map[string
 // Search tries schedules until one breaks a promise, opts.Runs have been tried,
 // or ctx ends. Its error wraps [check.ErrNondeterministic] if handlers are so.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	if len(sys.Nodes) > maxNodes {
+		return check.Report{}, fmt.Errorf("sampling takes at most %d nodes", maxNodes)
+	}
 	s := &search{sys: sys, seed: opts.Seed, workers: cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), began: time.Now(), totals: newTally()}
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)

@@ -16,9 +16,9 @@ func TestASeedFindsTheSameViolationOnAnyNumberOfCores(t *testing.T) {
 	sys := locks.Service(false)
 	var found [][]check.Step
 	for _, opts := range []sample.Options{{Seed: 1, Options: check.Options{Workers: 1}}, {Seed: 1, Options: check.Options{Workers: 8}}, {Seed: 2}} {
-		report := sample.Search(t.Context(), sys, opts)
-		if report.Outcome != check.Violated {
-			t.Fatal(report)
+		report, err := sample.Search(t.Context(), sys, opts)
+		if err != nil || report.Outcome != check.Violated {
+			t.Fatal(report, err)
 		}
 		if _, err := trace.New(sys, report.Violation); err != nil {
 			t.Fatal(err)
@@ -31,8 +31,8 @@ func TestASeedFindsTheSameViolationOnAnyNumberOfCores(t *testing.T) {
 }
 
 func TestSamplingNeverClaimsAProof(t *testing.T) {
-	report := sample.Search(t.Context(), locks.Service(true), sample.Options{Runs: 20})
-	if report.Outcome != check.Sampled || report.Runs != 20 || !strings.Contains(report.String(), "not a proof") {
+	report, err := sample.Search(t.Context(), locks.Service(true), sample.Options{Runs: 20})
+	if err != nil || report.Outcome != check.Sampled || report.Runs != 20 || !strings.Contains(report.String(), "not a proof") {
 		t.Error(report)
 	}
 }
@@ -41,7 +41,7 @@ func TestSamplingWithoutALimitEndsWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	stopAtFirstReport := check.Options{Workers: 1, Progress: func(check.Report) { cancel() }}
-	if report := sample.Search(ctx, locks.Service(true), sample.Options{Options: stopAtFirstReport}); report.Outcome != check.Sampled {
+	if report, _ := sample.Search(ctx, locks.Service(true), sample.Options{Options: stopAtFirstReport}); report.Outcome != check.Sampled {
 		t.Error(report)
 	}
 }

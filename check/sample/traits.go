@@ -18,18 +18,6 @@ type traits struct {
 	inputs, effects, states lazy
 }
 
-// way is a way of sketching a world.
-type way uint8
-
-const (
-	// byStep: which node just took what kind of step, and sent what kinds of message.
-	byStep way = iota
-	// byStates: what the nodes are like, whichever is which.
-	byStates
-	byEffect
-	ways
-)
-
 // input identifies an action by its name, and a message by its kind.
 func (t *traits) input(node int, in local.Input) uint64 {
 	return t.inputs.get(uint32(in)*uint32(len(t.graph.System.Nodes))+uint32(node), func() uint64 {

@@ -144,7 +144,7 @@ func tuneForSearch(memoryGiB float64) uint64 {
 func (c *checker) search(ctx context.Context, system *check.System, samples int64, last bool) (check.Report, error) {
 	switch {
 	case samples > 0:
-		return sample.Search(ctx, system, sample.Options{Options: c.options.Options, Seed: c.seed, Runs: samples}), nil
+		return sample.Search(ctx, system, sample.Options{Options: c.options.Options, Seed: c.seed, Runs: samples})
 	case c.stateless:
 		report, err := dpor.Search(ctx, system, dpor.Options{Options: c.options.Options})
 		if err == nil && last && report.Outcome == check.Safe {

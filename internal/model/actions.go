@@ -87,21 +87,28 @@ func (n *node) offerFlush(offer offer) {
 	d := &n.disk
 	switch {
 	case d.flushing != nil:
-		offer(endFlush, "", func(*check.Env) {
-			d.endFlush(true)
-			n.replica.EndFlush()
-		})
+		offer(endFlush, "", n.endFlush)
 		if d.paged && !d.showing {
 			offer("show the batch before it is durable", "", func(*check.Env) { d.showing = true })
 		}
 	case n.replica.Urgency() != replica.Clean:
-		offer(beginFlush, "", func(env *check.Env) {
-			batch := n.replica.BeginFlush()
-			if d.flushing = d.durable.with(batch); len(batch.Writes) > 1 {
-				env.Reach(goalShared)
-			}
-		})
+		offer(beginFlush, "", n.beginFlush)
 	}
+	if d.prompt && n.group.Stalls > 0 {
+		offer("stall the disk", stalls, func(*check.Env) { d.prompt = false })
+	}
+}
+
+func (n *node) beginFlush(env *check.Env) {
+	batch := n.replica.BeginFlush()
+	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes) > 1 {
+		env.Reach(goalShared)
+	}
+}
+
+func (n *node) endFlush(*check.Env) {
+	n.disk.endFlush(true)
+	n.replica.EndFlush()
 }
 
 // offerCopying pulls from all seats at once. Since any message may be dropped,

@@ -57,7 +57,9 @@ type disk struct {
 	showing bool
 	// failing is set if the next read of a record fails.
 	failing bool
-	paged   bool
+	// prompt is set while every write is flushed at once.
+	prompt bool
+	paged  bool
 }
 
 func (d *disk) visible() *records {

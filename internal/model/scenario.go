@@ -35,6 +35,8 @@ type Scenario struct {
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
 	ReadErrors int
+	// Stalls make a Prompt disk flush in steps again.
+	Stalls int
 
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
@@ -50,6 +52,9 @@ type Scenario struct {
 	// Paged copies a record at a time, with real cursors, from a disk that may
 	// show a batch before it is durable.
 	Paged bool
+	// Prompt flushes every write in the step that makes it. That hides the bugs of
+	// the flush gate, and so proves less, but brings long catch-ups within reach.
+	Prompt bool
 }
 
 // Setting is a field of a Scenario, by the name that it has in a system's name
@@ -74,12 +79,14 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
+		{Name: "stalls", Count: &s.Stalls, Help: "with --prompt: disks that turn slow, and flush in steps again"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "try every placing of the proposers, not only the slot's home and the next seats"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
+		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 	}
 }
 

@@ -19,6 +19,7 @@ const (
 	unnoticed  = "unnoticed rollbacks"
 	repairs    = "repairs"
 	readErrors = "read errors"
+	stalls     = "stalls"
 )
 
 // The goals, without which a search proves too little.
@@ -62,6 +63,7 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers * len(s.slots()), retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
+		stalls:    s.Stalls,
 		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
 	} {
 		if limit > 0 {
@@ -79,7 +81,7 @@ func (s *Scenario) goals() []string {
 		}
 	}
 	when(s.Proposers > 1, goalPreempted, goalAdopted)
-	when(s.Crashes+s.Reboots > 0, goalWriteLost)
+	when(s.Crashes+s.Reboots > 0 && !s.Prompt, goalWriteLost)
 	when(s.Reads > 0, goalUndecided, goalRead)
 	when(s.Slots > 1, goalShared)
 	when(s.Reboots+s.DiskLosses > 0 || s.Move || s.Forming, goalCaughtUp)
@@ -92,10 +94,14 @@ func (s *Scenario) bounds() []string {
 	if s.Anywhere {
 		where = "any nodes"
 	}
+	flushes := "a flush begins and ends at any time; a crash keeps or loses its batch whole"
+	if s.Prompt {
+		flushes = "every write is flushed at once, unless its disk has stalled"
+	}
 	bounds := []string{
 		fmt.Sprintf("%d replicas, %d slot(s), %d proposer(s) with a ballot each, on %s", s.Replicas, len(s.slots()), s.Proposers, where),
 		"any number of messages dropped, duplicated, delayed and reordered",
-		"a flush begins and ends at any time; a crash keeps or loses its batch whole",
+		flushes,
 		"one fixed series of boot ids, going down and up; an id that was never shown is used again",
 	}
 	var none []string
