@@ -2,8 +2,6 @@ package sample
 
 import (
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 
 	"github.com/verdict-project/verdict/check/internal/local"
 )
@@ -46,103 +44,110 @@ const (
 	byEffect
 )
 
-// situation is a rough sketch of a world.
-type situation struct {
+// shelf is the part of a situation that says how far the run has come.
+type shelf struct {
 	way     way
-	sketch  uint64
 	monitor local.Monitor
 	spent   local.Spent
 }
 
-// archive keeps one world for each situation met.
-type archive struct {
-	start       world
-	bySituation map[situation]*landmark
-	// Landmarks are shelved by all of their situation but the sketch.
-	shelves [][]*landmark
-	shelfOf map[situation]int
+// situation is a rough sketch of a world.
+type situation struct {
+	shelf
+	sketch uint64
 }
 
+func (s situation) key() uint64 {
+	return mix(mix(s.sketch, uint64(s.spent)), uint64(s.monitor)<<8|uint64(s.way))
+}
+
+// archive keeps a landmark for each situation met.
+type archive struct {
+	start   world
+	byKey   map[uint64]*landmark
+	all     []*landmark
+	shelves [][]*landmark
+	shelfOf map[shelf]int
+}
+
+// landmark holds two of the worlds in one situation. The shortest way there
+// disturbs the fewest nodes, but may lack what a bug needs.
 type landmark struct {
-	world *world
-	// visits is the number of times it was met before this generation, and
-	// visiting the number so far.
-	visits   int64
-	visiting atomic.Int64
+	shortest, any *world
+	steps         int   // to the shortest
+	visits        int64 // an estimate
 }
 
 // find is a world that a run offers to the archive.
 type find struct {
 	situation situation
 	world     *world
+	// visits is the number that the find stands for, or 0 if it is only shorter.
+	visits int64
 }
 
 func newArchive(nodes int) *archive {
-	a := &archive{bySituation: map[situation]*landmark{}, shelfOf: map[situation]int{}}
+	a := &archive{byKey: map[uint64]*landmark{}, shelfOf: map[shelf]int{}}
 	for id := range nodes {
 		a.start.states = append(a.start.states, local.State(id))
 	}
 	return a
 }
 
-func (a *archive) generationSize() int64 { return int64(min(64+len(a.bySituation), 1<<15)) }
+func (a *archive) generationSize() int64 { return int64(min(64+len(a.all)/2, 1<<15)) }
 
-// wants reports whether w should stand for its situation. The shortest way there
-// disturbs the fewest nodes, but it may lack what a bug needs, so any other gets
-// its turn too.
-func (a *archive) wants(s situation, w *world, random *rand.Rand) bool {
-	known := a.bySituation[s]
-	if known == nil {
-		return true
-	}
-	if known.visits < 1<<12 { // beyond which counting only makes cores contend
-		known.visiting.Add(1)
-	}
-	return len(w.path) < len(known.world.path) || random.Int64N(known.visits+1) == 0
-}
-
-func (a *archive) file(finds [][]find) {
-	fresh := map[situation]bool{}
-	for _, f := range slices.Concat(finds...) {
-		known := a.bySituation[f.situation]
-		if known == nil {
-			known = &landmark{}
-			a.bySituation[f.situation] = known
-			a.shelve(f.situation, known)
+// consider returns a find if w is worth filing. A situation visited n times
+// takes one visit in n, which both samples its worlds evenly and counts them.
+func (a *archive) consider(s situation, w *world, random *rand.Rand) (find, bool) {
+	f := find{situation: s, visits: 1}
+	if known := a.byKey[s.key()]; known != nil {
+		if f.visits = known.visits; random.Int64N(known.visits) != 0 {
+			f.visits = 0
 		}
-		if !fresh[f.situation] || len(f.world.path) < len(known.world.path) {
-			known.world, fresh[f.situation] = f.world, true
+		if f.visits == 0 && len(w.path) >= known.steps {
+			return f, false
 		}
 	}
-	for _, known := range a.bySituation {
-		known.visits = known.visiting.Load()
+	f.world = new(world)
+	f.world.set(w)
+	return f, true
+}
+
+func (a *archive) file(f find) {
+	l := a.byKey[f.situation.key()]
+	if l == nil {
+		l = &landmark{steps: maxSteps + 1}
+		i, ok := a.shelfOf[f.situation.shelf]
+		if !ok {
+			i, a.shelfOf[f.situation.shelf], a.shelves = len(a.shelves), len(a.shelves), append(a.shelves, nil)
+		}
+		a.byKey[f.situation.key()], a.all, a.shelves[i] = l, append(a.all, l), append(a.shelves[i], l)
+	}
+	if f.visits > 0 {
+		l.any, l.visits = f.world, l.visits+f.visits
+	}
+	if len(f.world.path) < l.steps {
+		l.shortest, l.steps = f.world, len(f.world.path)
 	}
 }
 
-func (a *archive) shelve(s situation, l *landmark) {
-	s.sketch = 0
-	i, ok := a.shelfOf[s]
-	if !ok {
-		i, a.shelfOf[s], a.shelves = len(a.shelves), len(a.shelves), append(a.shelves, nil)
-	}
-	a.shelves[i] = append(a.shelves[i], l)
-}
-
-// choose returns a world to go on from, or nil if there is none. Every shelf has
-// the same chance, or the many situations late in a run would crowd out the few
-// early ones. On the shelf, it leans to the seldom visited and the quickly reached.
+// choose returns a world to go on from, or nil if there is none. Half the time
+// every shelf has the same chance, or the many situations late in a run would
+// crowd out the few early ones. Of two landmarks, it takes the less visited.
 func (a *archive) choose(random *rand.Rand) *world {
-	if len(a.shelves) == 0 {
+	among := a.all
+	if len(among) == 0 {
 		return nil
 	}
-	shelf := a.shelves[random.IntN(len(a.shelves))]
-	draw := func() *landmark { return shelf[random.IntN(len(shelf))] }
-	best := draw()
-	if rival := draw(); rival.visits < best.visits {
-		best = rival
+	if random.IntN(2) == 0 {
+		among = a.shelves[random.IntN(len(a.shelves))]
 	}
-	if rival := draw(); len(rival.world.path) < len(best.world.path) {
-		best = rival
+	l, rival := among[random.IntN(len(among))], among[random.IntN(len(among))]
+	if rival.visits < l.visits {
+		l = rival
 	}
-	return best.world
+	if random.IntN(2) == 0 {
+		return l.shortest
+	}
+	return l.any
 }

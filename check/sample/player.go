@@ -77,11 +77,8 @@ func (p *player) affords(b local.Budget) bool { return (p.spent + b.One()).Withi
 
 // offer shows the archive the present world, sketched in one way.
 func (p *player) offer(way way, sketch uint64) {
-	s := situation{way, sketch, p.monitor, p.spent}
-	if p.violation == nil && p.archive.wants(s, &p.world, p.random) {
-		kept := new(world)
-		kept.set(&p.world)
-		p.finds = append(p.finds, find{s, kept})
+	if f, ok := p.archive.consider(situation{shelf{way, p.monitor, p.spent}, sketch}, &p.world, p.random); ok && p.violation == nil {
+		p.finds = append(p.finds, f)
 	}
 }
 

@@ -124,7 +124,11 @@ func (s *search) generation(ctx context.Context, first, size int64) *check.Viola
 	}
 	workers.Wait()
 	s.add(tally{handlerCalls: s.graph.Calls() - calls})
-	s.archive.file(finds)
+	for _, ofRun := range finds {
+		for _, f := range ofRun {
+			s.archive.file(f)
+		}
+	}
 	return cmp.Or(violations...)
 }
 
