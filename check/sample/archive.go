@@ -13,6 +13,8 @@ type world struct {
 	spent   local.Spent
 	// sent holds every message once, and pending those that are on their way.
 	sent, pending []local.Output
+	// lost holds those that this run has dropped, and that the next need not.
+	lost []local.Output
 	path          []move
 }
 
@@ -22,11 +24,12 @@ type move struct {
 	input local.Input
 }
 
-// set makes w a copy of other, in w's own storage.
+// set makes w a copy of other, in w's own storage, with nothing lost.
 func (w *world) set(other *world) {
 	*w = world{
 		states: append(w.states[:0], other.states...), monitor: other.monitor, spent: other.spent,
-		sent: append(w.sent[:0], other.sent...), pending: append(w.pending[:0], other.pending...),
+		sent: append(w.sent[:0], other.sent...), lost: w.lost[:0],
+		pending: append(append(w.pending[:0], other.pending...), other.lost...),
 		path: append(w.path[:0], other.path...),
 	}
 }
@@ -70,13 +73,17 @@ type archive struct {
 	shelfOf map[shelf]int
 }
 
-// landmark holds two of the worlds in one situation. The shortest way there
-// disturbs the fewest nodes, but may lack what a bug needs.
+// landmark holds one of the worlds in a situation. A short way there disturbs
+// few nodes, so a shorter one always replaces it. But the very shortest may lack
+// what a bug needs, so now and then any other does.
 type landmark struct {
-	shortest, any *world
-	steps         int   // to the shortest
-	visits        int64 // an estimate
+	world  *world
+	steps  int   // to that world
+	visits int64 // an estimate
 }
+
+// mostVisits keeps even the commonest situation changing its world.
+const mostVisits = 1 << 12
 
 // find is a world that a run offers to the archive.
 type find struct {
@@ -116,38 +123,35 @@ func (a *archive) consider(s situation, w *world, random *rand.Rand) (find, bool
 func (a *archive) file(f find) {
 	l := a.byKey[f.situation.key()]
 	if l == nil {
-		l = &landmark{steps: maxSteps + 1}
+		l = &landmark{}
 		i, ok := a.shelfOf[f.situation.shelf]
 		if !ok {
 			i, a.shelfOf[f.situation.shelf], a.shelves = len(a.shelves), len(a.shelves), append(a.shelves, nil)
 		}
 		a.byKey[f.situation.key()], a.all, a.shelves[i] = l, append(a.all, l), append(a.shelves[i], l)
 	}
-	if f.visits > 0 {
-		l.any, l.visits = f.world, l.visits+f.visits
-	}
-	if len(f.world.path) < l.steps {
-		l.shortest, l.steps = f.world, len(f.world.path)
+	if f.visits > 0 || len(f.world.path) < l.steps {
+		*l = landmark{f.world, len(f.world.path), min(l.visits+f.visits, mostVisits)}
 	}
 }
 
-// choose returns a world to go on from, or nil if there is none. Half the time
+// choose returns a world to go on from, or nil if there is none. Mostly
 // every shelf has the same chance, or the many situations late in a run would
-// crowd out the few early ones. Of two landmarks, it takes the less visited.
+// crowd out the few early ones. It leans to the seldom visited and the quickly reached.
 func (a *archive) choose(random *rand.Rand) *world {
 	among := a.all
 	if len(among) == 0 {
 		return nil
 	}
-	if random.IntN(2) == 0 {
+	if random.IntN(4) > 0 {
 		among = a.shelves[random.IntN(len(a.shelves))]
 	}
 	l, rival := among[random.IntN(len(among))], among[random.IntN(len(among))]
 	if rival.visits < l.visits {
 		l = rival
 	}
-	if random.IntN(2) == 0 {
-		return l.shortest
+	if rival := among[random.IntN(len(among))]; rival.steps < l.steps {
+		l = rival
 	}
-	return l.any
+	return l.world
 }

@@ -54,7 +54,7 @@ type phase struct {
 // have nothing more to do. It reports false if no budget was left to spend.
 func (p *player) playPhase() bool {
 	p.phase.salt, p.phase.repeated = p.random.Uint64(), p.phase.repeated[:0]
-	p.pending = slices.DeleteFunc(p.pending, func(local.Output) bool { return p.chance(p.mood.lose) })
+	p.pending = slices.DeleteFunc(p.pending, func(m local.Output) bool { return p.loses(m, p.mood.lose) })
 	for len(p.sent) > 0 && p.chance(p.mood.late) {
 		p.pending = append(p.pending, p.sent[p.random.IntN(len(p.sent))])
 	}

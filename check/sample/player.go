@@ -13,7 +13,7 @@ const (
 	maxSteps = 400
 	maxNodes = 64
 	// A run that resumes from the archive adds at most resumedPhases.
-	resumedPhases = 3
+	resumedPhases = 2
 	// A run ends after this many phases with no budget left to spend.
 	finalPhases = 3
 )
@@ -130,9 +130,17 @@ func (p *player) send(message local.Output) {
 	if !slices.Contains(p.sent, message) {
 		p.sent = append(p.sent, message)
 	}
-	if !p.chance(p.mood.drop) && !slices.Contains(p.pending, message) {
+	if !slices.Contains(p.pending, message) && !p.loses(message, p.mood.drop) {
 		p.pending = append(p.pending, message)
 	}
+}
+
+func (p *player) loses(message local.Output, chance float64) bool {
+	lost := p.chance(chance)
+	if lost && !slices.Contains(p.lost, message) {
+		p.lost = append(p.lost, message)
+	}
+	return lost
 }
 
 func (p *player) steps() (steps []check.Step) {
