@@ -175,7 +175,7 @@ func (n *node) offerDiskLoss(offer offer) {
 	if n.backup != nil {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)
 		lose("restore the backup, unnoticed", unnoticed, n.backup, replica.Unknown)
-	} else if n.group.DiskLosses > 0 {
+	} else if n.group.DiskLosses > 0 && !n.group.Wipes {
 		offer("back up the disk", diskLosses, func(*check.Env) {
 			backup := n.disk.durable
 			n.backup = &backup
@@ -183,6 +183,8 @@ func (n *node) offerDiskLoss(offer offer) {
 	}
 	if n.group.DiskLosses > 0 {
 		lose("wipe the disk, and notice", diskLosses, &image{}, replica.Behind)
+	}
+	if n.group.DiskLosses > 0 && !n.group.Wipes {
 		lose("wipe the disk, and take it for new", diskLosses, &image{}, replica.Current)
 	}
 }

@@ -55,6 +55,8 @@ type Scenario struct {
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
 	Prompt bool
+	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
+	Wipes bool
 }
 
 // Setting is a field of a Scenario, by the name that it has in a system's name
@@ -87,6 +89,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
+		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
 	}
 }
 

@@ -113,6 +113,9 @@ func (s *Scenario) bounds() []string {
 	if len(none) > 0 {
 		bounds = append(bounds, fmt.Sprintf("none of these: %v", none))
 	}
+	if s.Wipes {
+		bounds = append(bounds, "a lost disk is emptied, never put back, and the loss is noticed")
+	}
 	if s.Move {
 		bounds = append(bounds, "one change of members: a new node takes over the first seat")
 	}
