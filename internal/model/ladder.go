@@ -11,56 +11,87 @@ type Rung struct {
 }
 
 // Ladder returns the searches of a plain "verdict check", cheapest first. Each
-// adds one kind of trouble, and says what needs it.
-func Ladder() []Rung {
-	complete := []Scenario{
-		{Replicas: 3, Proposers: 1},                           // validity, the codec
-		{Replicas: 3, Proposers: 2},                           // the rules of Paxos
-		{Replicas: 3, Proposers: 2, Crashes: 1},               // the flush gate
-		{Replicas: 3, Proposers: 1, Reads: 1},                 // a stale "undecided"
-		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},   // a ballot used again by a later process
-		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},   // or by the same one
-		{Replicas: 3, Proposers: 2, Twins: true},              // two winners with one value
-		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},  // or with one key
-		{Replicas: 3, Proposers: 2, ReadErrors: 1},            // an error taken for "no vote"
-		{Replicas: 5, Proposers: 2},                           // counting, where two are no majority
-		{Replicas: 3, Proposers: 2, Crashes: 2},               // two replies that both outran their flush
-		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},     // a reply taken for a later read's
-		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},     // a reader that finishes a vote
-		{Replicas: 3, Proposers: 3},                           // the highest of several votes
-		{Replicas: 3, Proposers: 2, Retries: 1},               // a reply counted for a later ballot
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
+// adds one kind of trouble, and says what needs it. docs/planted-bugs.md shows
+// which rung catches what.
+func Ladder() (ladder []Rung) {
+	climb := func(samples int64, scenarios []Scenario) {
+		for _, s := range scenarios {
+			ladder = append(ladder, Rung{s, samples})
+		}
 	}
-	sampled := []Scenario{
-		{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 2, Reads: 1, Crashes: 1, Cancels: 1, Renewal: true},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Reads: 1, DiskLosses: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Reads: 1, DiskLosses: 2, Crashes: 1, Paged: true},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Crashes: 1, Move: true},
-		{Replicas: 3, Proposers: 2, Anywhere: true, DiskLosses: 2, Forming: true},
-		{Replicas: 5, Proposers: 3, Anywhere: true, Retries: 2, Reads: 1, Crashes: 1, Reboots: 2, DiskLosses: 2},
-	}
-	var ladder []Rung
-	for _, s := range complete {
-		ladder = append(ladder, Rung{Scenario: s})
-	}
-	for _, s := range sampled {
-		ladder = append(ladder, Rung{s, 20_000})
-	}
+	climb(0, small)
+	climb(50_000, slices.Concat(deep, broad))
+	climb(0, medium)
+	climb(1_500_000, deep)
+	climb(0, large)
 	return ladder
 }
+
+// These are searched completely.
+var (
+	small = []Scenario{
+		{Replicas: 3, Proposers: 1},                                        // validity, the codec
+		{Replicas: 3, Proposers: 1, Reads: 1},                              // a stale "undecided"
+		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1},                  // a vote that outran its flush
+		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1},               // an error taken for "no vote"
+		{Replicas: 3, Proposers: 2, Twins: true},                           // the rules of Paxos; two winners with one value
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},               // or with one key
+		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                // a ballot used again by a later process
+		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                // or by the same one
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                  // a reader that finishes a vote
+		{Replicas: 3, Proposers: 2, Crashes: 2},                            // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                  // a reply taken for a later read's
+		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                // counting, where two are no majority
+		{Replicas: 3, Proposers: 3, Prompt: true},                          // the highest of several votes
+		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},              // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true}, // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                  // a change of members
+	}
+	medium = []Scenario{
+		{Replicas: 3, Proposers: 2, ReadErrors: 1},
+		{Replicas: 5, Proposers: 2},
+		{Replicas: 3, Proposers: 3},
+		{Replicas: 3, Proposers: 2, Retries: 1},
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
+	}
+	large = []Scenario{
+		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
+		{Replicas: 5, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, Wipes: true},
+	}
+)
+
+// These are sampled. The deep ones have just enough for some long chain of
+// mishaps, and the broad ones mix everything, for what nobody has thought of.
+var (
+	deep = []Scenario{
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                               // a restarted proposer's ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Crashes: 1},                  // flushing while catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 2, Prompt: true},                // a source that has forgotten too
+		{Replicas: 3, Proposers: 3, DiskLosses: 1, Prompt: true, Wipes: true},             // a forgotten promise
+		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true}, // a home's next life
+		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1},                   // rounds behind an unflushed epoch
+	}
+	broad = []Scenario{
+		{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1},
+		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true},
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 2, Reads: 1, Crashes: 1, Cancels: 1, Renewal: true},
+		{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Repairs: 1, Move: true},
+		{Replicas: 3, Proposers: 2, Anywhere: true, DiskLosses: 2, Forming: true, Prompt: true},
+		{Replicas: 5, Proposers: 3, Retries: 2, Reads: 1, Crashes: 1, Reboots: 2, DiskLosses: 2, Prompt: true},
+	}
+)
 
 // Approach returns complete searches that lead up to s, and end with it.
 func (s Scenario) Approach() (ladder []Rung) {
 	quiet := Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
-	small, five, three := s, s, s
-	small.Replicas, small.Proposers = 3, quiet.Proposers
+	least, five, three := s, s, s
+	least.Replicas, least.Proposers = 3, quiet.Proposers
 	five.Proposers = quiet.Proposers
 	three.Replicas, three.Proposers = 3, min(s.Proposers, 3)
 	if s.Replicas > 3 {
 		three.Crashes = 0
 	}
-	for _, step := range []Scenario{quiet, small, five, three} {
+	for _, step := range []Scenario{quiet, least, five, three} {
 		if rung := (Rung{Scenario: step}); step != s && !slices.Contains(ladder, rung) {
 			ladder = append(ladder, rung)
 		}

@@ -1,0 +1,42 @@
+package plant_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/plant"
+	"github.com/verdict-project/verdict/internal/model"
+)
+
+func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the whole program")
+	}
+	bug, err := plant.Find("vote-before-flush")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if caught := hunt(t, bug); !strings.Contains(caught.Trace.String(), "crash and restart") {
+		t.Errorf("the bug needs a crash, and its trace has none:\n%v", caught.Trace)
+	}
+}
+
+// hunt requires a plain "verdict check" to find the bug, and the same steps to
+// be harmless on the real code, which this test is built from.
+func hunt(t *testing.T, bug plant.Bug) plant.Catch {
+	t.Helper()
+	caught, err := bug.Hunt(t.Context(), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario, err := model.Parse(caught.Trace.System)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result, err := caught.Trace.Replay(scenario.System())
+	if err != nil || result.Violation != nil || result.Diverged == 0 {
+		t.Fatalf("on the real code, want the trace to diverge and break nothing: %v\n%v\n%v", err, result, caught.Trace)
+	}
+	t.Logf("%s in %d steps, %.1f s, %s", caught.Trace.Property, len(caught.Trace.Steps), caught.Elapsed.Seconds(), caught.Trace.System)
+	return caught
+}
