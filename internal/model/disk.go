@@ -19,12 +19,15 @@ func slotIndex(slot string) int { return slices.Index(slotNames[:], slot) }
 type image struct {
 	header  string // encoded as the store does it
 	records records
+	// evidence is the worst that any start has found out about the disk. As in
+	// the store, it stands until a header is saved.
+	evidence replica.Standing
 }
 
 // with returns the image after a batch.
 func (im image) with(batch replica.Batch) *image {
 	if batch.Header != nil {
-		im.header = string(batch.Header.Append(nil))
+		im.header, im.evidence = string(batch.Header.Append(nil)), replica.Current
 	}
 	for _, w := range batch.Writes {
 		record := &im.records[slotIndex(w.Slot)]

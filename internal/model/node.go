@@ -47,7 +47,9 @@ type request struct {
 func (n *node) start(evidence replica.Standing) {
 	cfg := n.group.config(n.id, n.settled)
 	cfg.Boot = bootID(n.boots)
-	n.process = process{replica: replica.Start(cfg, &n.disk, n.disk.durable.savedHeader(), evidence)}
+	saved := &n.disk.durable
+	saved.evidence = max(saved.evidence, evidence)
+	n.process = process{replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
 	n.noteClaim()
 }
 
