@@ -37,16 +37,21 @@ func (s *search) audit(whole bool) error {
 // draft returns the search's result as a proof, and the views in expanded boxes.
 func (s *search) draft() (p *proof.Proof, used []uint32) {
 	p = &proof.Proof{Graph: s.graph, Folded: s.uses(Fold), Views: make([]proof.View, s.views.Len()),
-		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next, Sealed: &s.sealed}
-	inboxes := s.fullInboxes()
+		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next, Kinds: &s.kinds}
+	s.spreadInboxes()
 	include := func(id uint32) *proof.View {
 		v, c, drafted := s.views.At(id), s.coreOf(id), &p.Views[id]
-		drafted.Roots, drafted.Spent, drafted.Inbox, drafted.Muted = c.roots, c.spent, inboxes[v.core], v.heard
+		drafted.Roots, drafted.Spent, drafted.Inbox, drafted.Muted = c.roots, c.spent, c.full, v.heard
 		drafted.Limit = c.limit
 		return drafted
 	}
 	for id := range uint32(len(p.Views)) {
-		if !s.views.At(id).used.Load() {
+		for inner := range s.views.At(id).covers.All() {
+			include(inner)
+			drafted := include(id)
+			drafted.Covers = append(drafted.Covers, inner)
+		}
+		if slices.Sort(p.Views[id].Covers); !s.views.At(id).used.Load() {
 			continue
 		}
 		used = append(used, id)
@@ -61,42 +66,6 @@ func (s *search) draft() (p *proof.Proof, used []uint32) {
 		}
 	}
 	return p, used
-}
-
-// fullInboxes returns, for each core, every message that was sent to it or to a
-// core that leads to it, whether it was kept or set aside.
-func (s *search) fullInboxes() []table.Bits {
-	inboxes, next := make([]table.Bits, s.cores.Len()), make([][]uint32, s.cores.Len())
-	for id := range uint32(len(inboxes)) {
-		for in, arrival := range s.cores.At(id).plus.All() {
-			if inboxes[arrival.core].Add(uint32(in)); !arrival.news {
-				inboxes[id].Add(uint32(in)) // its sender may have been muted
-			}
-			next[id] = append(next[id], arrival.core)
-		}
-		for seal := range s.cores.At(id).seals.All() {
-			next[id] = append(next[id], seal)
-		}
-	}
-	for id := range uint32(s.views.Len()) {
-		if v := s.views.At(id); v.used.Load() {
-			for _, x := range v.exits {
-				next[v.core] = append(next[v.core], s.views.At(x.to).core)
-			}
-		}
-	}
-	for changed := true; changed; {
-		changed = false
-		for from, successors := range next {
-			for _, to := range successors {
-				if !inboxes[from].Within(inboxes[to]) {
-					inboxes[to].AddAll(inboxes[from])
-					changed = true
-				}
-			}
-		}
-	}
-	return inboxes
 }
 
 // blame notes the messages whose absence may have made some views wrong. It takes

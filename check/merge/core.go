@@ -19,6 +19,9 @@ type place struct {
 	spent local.Spent
 
 	behaviours table.Memo[local.Input, uint64]
+	// inert says whether a message did nothing in the first seal that tried it here.
+	// The roots cannot tell, since a seal goes on through all that the node says.
+	inert table.Memo[local.Input, bool]
 }
 
 // core is a place, and what can be received there. It is all that a sender needs
@@ -26,7 +29,8 @@ type place struct {
 type core struct {
 	*place
 	// inbox holds, in the order of their numbers, the messages that seem to matter.
-	inbox []local.Input
+	inbox     []local.Input
+	inboxHash uint32
 	// open is set in a seal, where every step is silent.
 	open bool
 	// limit is the most that the node may spend.
@@ -35,6 +39,10 @@ type core struct {
 	plus table.Memo[local.Input, arrival]
 	// seals has the open cores that have stood in for this one.
 	seals table.Memo[uint32, struct{}]
+
+	// See inboxes.go.
+	full    table.Bits
+	leadsTo []uint32
 }
 
 // arrival is what becomes of a core when a message is sent to it.
@@ -68,6 +76,7 @@ func (s *search) newCore(p *place, inbox []local.Input, open bool, limit local.S
 	}
 	return s.cores.Intern(string(key), func(_ uint32, c *core) {
 		c.place, c.inbox, c.open, c.limit = p, slices.Clone(inbox), open, limit
+		c.inboxHash = uint32(maphash.Bytes(seed, local.AppendKey(nil, inbox)))
 	})
 }
 
@@ -75,11 +84,17 @@ func (s *search) newCore(p *place, inbox []local.Input, open bool, limit local.S
 func (s *search) arrive(id uint32, message *local.OutputInfo) arrival {
 	c := s.cores.At(id)
 	return c.plus.Get(message.Input, func() arrival {
-		if slices.Contains(c.inbox, message.Input) || s.isNoise(message, c.open) {
-			return arrival{core: id}
+		a := arrival{core: id}
+		if !slices.Contains(c.inbox, message.Input) && !s.isNoise(message, c.open) {
+			a.core = s.newCore(c.place, append(slices.Clip(c.inbox), message.Input), c.open, c.limit)
+			a.news = len(s.cores.At(a.core).inbox) > len(c.inbox)
 		}
-		next := s.newCore(c.place, append(slices.Clip(c.inbox), message.Input), c.open, c.limit)
-		return arrival{next, len(s.cores.At(next).inbox) > len(c.inbox)}
+		if s.link(id, a.core); a.news {
+			s.post(message, a.core)
+		} else {
+			s.post(message, id) // its sender may be muted, and the box stay as it is
+		}
+		return a
 	})
 }
 
@@ -103,7 +118,7 @@ func (s *search) sift(p *place, inbox []local.Input, open bool) []local.Input {
 		behaviour, message := s.behaviour(p, in), s.message(p.node, in)
 		twin := slices.Index(does, behaviour)
 		switch {
-		case s.wrong[guess{message, open}], behaviour == 0 && !s.uses(Dead):
+		case s.wrong[guess{message, open}], behaviour == 0 && (!s.uses(Dead) || open && !p.inert.Peek(in)):
 			kept = append(kept, in)
 		case behaviour == 0:
 		case twin < 0 || !s.uses(Twins):

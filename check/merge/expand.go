@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/proof"
 	"github.com/verdict-project/verdict/check/internal/table"
 )
 
@@ -43,12 +44,15 @@ func (e *expander) start() {
 }
 
 func (e *expander) expand(id uint32) *badStep {
+	if *e.kinds.At(id) == proof.Covered {
+		return nil
+	}
 	from := box(e.boxes.Row(id))
 	e.tally(from)
 	e.successors = e.successors[:0]
 	if e.seal(from) {
 		e.tally(e.to)
-		*e.sealed.At(id), e.successors = true, append(e.successors, e.to.views()...)
+		*e.kinds.At(id), e.successors = proof.Sealed, append(e.successors, e.to.views()...)
 	}
 	for m := range e.moves(id) {
 		if violation := e.take(m); violation != nil {
@@ -142,8 +146,10 @@ func (e *expander) reviewEvents() {
 func (e *expander) tally(b box) {
 	for node, left := range e.left(b, make([]local.Spent, 0, 8)) {
 		v := e.views.At(b[node])
-		if !v.used.Load() {
-			v.used.Store(true)
+		if !v.used.Load() && !v.used.Swap(true) {
+			for _, x := range v.exits {
+				e.link(v.core, e.views.At(x.to).core)
+			}
 		}
 		for _, message := range v.unasked {
 			e.arrive(e.views.At(b[message.Message.To]).core, message)

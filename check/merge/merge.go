@@ -39,7 +39,7 @@ type Options struct {
 }
 
 // Reductions is a set of the reductions that can be turned off.
-type Reductions uint8
+type Reductions uint16
 
 // The reductions, which descriptions explains.
 const (
@@ -50,8 +50,9 @@ const (
 	Noise
 	Detours
 	Seals
+	Covers
 
-	AllReductions = Fold | Sets | Dead | Twins | Noise | Detours | Seals
+	AllReductions = Fold | Sets | Dead | Twins | Noise | Detours | Seals | Covers
 )
 
 var descriptions = []string{
@@ -62,6 +63,7 @@ var descriptions = []string{
 	"noise: messages that the system calls noise are set aside",
 	"detours: a node sends all that it could have sent on its way to the same states",
 	"seals: a state is not expanded if it is safe even when every node says all that it might",
+	"covers: a state is not expanded if it lies within another",
 }
 
 // ParseReductions returns the reductions with the names that a report gives them.
@@ -116,7 +118,7 @@ func (s *search) run() error {
 		case n == int64(s.boxes.Len()):
 			return s.audit(true)
 		case n >= due:
-			due = 16 * n
+			due = 12 * n
 			if err := s.audit(false); err != nil {
 				return err
 			}

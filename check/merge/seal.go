@@ -37,7 +37,8 @@ func (e *expander) seal(from box) bool {
 		}
 	}
 	for node, view := range e.to.views() {
-		e.coreOf(from[node]).seals.Get(e.views.At(view).core, func() struct{} { return struct{}{} })
+		own, open := e.views.At(from[node]).core, e.views.At(view).core
+		e.cores.At(own).seals.Get(open, func() struct{} { return e.link(own, open) })
 	}
 	return true
 }
@@ -54,9 +55,12 @@ func (e *expander) sayAll(from box, node int, left local.Spent) bool {
 	open := func(limit local.Spent) uint32 {
 		return e.resolve(e.intern(e.newCore(e.coreOf(from[node]).place, e.inboxes[node], true, limit), nil))
 	}
-	// One view serves whatever the others have spent, unless that would silence it.
-	if e.to[node] = open(e.graph.Limit); !e.views.At(e.to[node]).dearest.Within(left) {
+	// One view serves whatever the others have spent, unless the node would then
+	// say what it cannot afford.
+	if len(e.views.At(from[node]).initiatives) > 0 || !e.views.At(open(e.graph.Limit)).dearest.Within(left) {
 		e.to[node] = open(left)
+	} else {
+		e.to[node] = open(e.graph.Limit)
 	}
 	// A node that might announce either of two things would split the others. That
 	// rarely ends well, and takes them through states that no run has.

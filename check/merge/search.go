@@ -28,8 +28,11 @@ type search struct {
 	// are listed in next from first[i] on, by node and then by affordable exit.
 	expanded    atomic.Int64
 	first, next table.Rows[uint32]
-	// sealed marks the boxes for which next lists, instead, the views of a seal.
-	sealed table.Rows[bool]
+	kinds       table.Rows[proof.Kind]
+	families    table.Index[uint64, family]
+	// flows up to spread have reached the full inboxes.
+	flows  table.Rows[flow]
+	spread int
 	// unreached lists the goals that no box of an earlier level has reached.
 	unreached []string
 
@@ -67,7 +70,10 @@ func (s *search) uses(r Reductions) bool { return s.opts.Without&r == 0 }
 func (s *search) advance() {
 	start, end := int(s.expanded.Load()), s.boxes.Len()
 	s.first.Add(end - start)
-	s.sealed.Add(end - start)
+	s.kinds.Add(end - start)
+	if s.uses(Covers) {
+		s.cover(start, end)
+	}
 	s.unreached = s.graph.System.NewReport("", s.reached, nil).Missed
 	ctx, found := context.WithCancel(s.ctx)
 	defer found()
@@ -109,7 +115,7 @@ func (s *search) left(b box, buffer []local.Spent) []local.Spent {
 // moves yields the exits from a box that the budgets allow.
 func (s *search) moves(id uint32) iter.Seq[move] {
 	return func(yield func(move) bool) {
-		if *s.sealed.At(id) {
+		if *s.kinds.At(id) != proof.Expanded {
 			return
 		}
 		b := box(s.boxes.Row(id))

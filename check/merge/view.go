@@ -29,47 +29,10 @@ type view struct {
 	quiet table.Memo[uint64, uint32]
 	// detours holds, by the place of an exit, the way to take it that sends the most.
 	detours table.Memo[int, *detour]
-}
-
-// summary is what a view's states can do, as the rest of the system sees it.
-type summary struct {
-	exits []exit
-	// free is the place of a free exit, or -1.
-	free int
-	// loud lists the outputs of exits that are not muted, cheapest way first.
-	loud []costed
-	// heard lists the outputs that were muted, listed or not.
-	heard []local.Output
-	// unasked are those of them that were muted without asking their receiver.
-	unasked []*local.OutputInfo
-	goals   []costed
-	// initiatives lists what the node will have spent after each step that both
-	// spends and says something, such as a client's request or a timeout.
-	initiatives []local.Spent
-	// dearest is enough for the node to say all that it says in a seal.
-	dearest    local.Spent
-	// announcements counts the effects, in a seal, that are several messages.
-	announcements int
-	// wants holds, for each budget, the most that the node would spend of it.
-	wants [local.MostBudgets]uint8
-}
-
-// exit is all the steps out of a view that have one effect and leave the node
-// with the same spent.
-type exit struct {
-	effect local.Effect
-	spent  local.Spent
-	// to is the view that they lead to, not yet summarised.
-	to uint32
-	// sendsOnly is set if the effect is nothing but messages and goals. Such an
-	// exit is free if it leads back to the same roots, so commits the node to nothing.
-	sendsOnly, free bool
-}
-
-// costed is an output, with what the node will have spent once it has made it.
-type costed struct {
-	output local.Output
-	spent  local.Spent
+	// holds says whether other views lie within this one, and covers lists those
+	// for which a covered box relies on it.
+	holds  table.Memo[uint32, bool]
+	covers table.Memo[uint32, struct{}]
 }
 
 // intern returns the number of a view, without doing any work on it.
@@ -85,8 +48,7 @@ func (s *search) resolve(id uint32) uint32 {
 		w := s.newWalk(v)
 		defer w.release()
 		v.summary, v.same = w.summarise(), id
-		occurring := slices.DeleteFunc(slices.Clone(v.muted), func(o local.Output) bool { return !slices.Contains(v.heard, o) })
-		if len(occurring) < len(v.muted) {
+		if occurring := v.occurring(v.muted); len(occurring) < len(v.muted) {
 			v.same = s.intern(v.core, occurring)
 			same := s.views.At(v.same)
 			same.once.Do(func() { same.summary, same.same = v.summary, v.same })

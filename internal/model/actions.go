@@ -53,7 +53,10 @@ func (n *node) offers(offer offer) {
 func (n *node) offerRequests(offer offer) {
 	g := n.group
 	for i, slot := range g.slots() {
-		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || g.Retries > 0) {
+		// A proposal that joins a round begins no ballot, so it is tried only where
+		// the point is who is told that they won.
+		again := g.Retries > 0 && (g.Twins || !n.replica.Open(slot))
+		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || again) {
 			p, budget := g.proposal(n.id, i, n.proposed[i]), retries
 			if first {
 				budget = proposals
@@ -63,7 +66,7 @@ func (n *node) offerRequests(offer offer) {
 				n.replica.Propose(n.open(request{slot: slot, proposal: p}), slot, p)
 			})
 		}
-		if g.Reads > 0 {
+		if g.Reads > 0 && (!g.OneReader || n.id == g.nodes()-1) {
 			offer("read "+slot, reads, func(env *check.Env) {
 				n.reads++
 				env.Observe(readBegan{slot, n.reads})
@@ -165,7 +168,10 @@ func (n *node) offerCrashes(offer offer) {
 // that only the disks that will be lost carry their past with them.
 func (n *node) offerDiskLoss(offer offer) {
 	lose := func(name, budget string, to *image, evidence replica.Standing) {
-		offer(name, budget, func(*check.Env) {
+		offer(name, budget, func(env *check.Env) {
+			if budget == diskLosses {
+				env.Observe(doomed{})
+			}
 			if n.disk.durable = *to; to == n.backup {
 				n.backup = nil
 			}
@@ -176,7 +182,8 @@ func (n *node) offerDiskLoss(offer offer) {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)
 		lose("restore the backup, unnoticed", unnoticed, n.backup, replica.Unknown)
 	} else if n.group.DiskLosses > 0 && !n.group.Wipes {
-		offer("back up the disk", diskLosses, func(*check.Env) {
+		offer("back up the disk", diskLosses, func(env *check.Env) {
+			env.Observe(doomed{})
 			backup := n.disk.durable
 			n.backup = &backup
 		})

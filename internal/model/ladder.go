@@ -16,6 +16,7 @@ type Rung struct {
 func Ladder() (ladder []Rung) {
 	climb := func(samples int64, scenarios []Scenario) {
 		for _, s := range scenarios {
+			s.Hurried = s.changesEpoch() && !s.Prompt
 			ladder = append(ladder, Rung{s, samples})
 		}
 	}

@@ -58,6 +58,13 @@ type told struct {
 	decision paxos.Proposal
 }
 
+// doomed is the choice of a disk to lose. The monitor counts these only to make
+// each a step of the whole system: as a silent step of one node, it would be
+// explored at every node, even after the budget was spent at another.
+type doomed struct{}
+
+func (doomed) String() string { return "this disk's writes will not all last" }
+
 type readBegan struct {
 	slot string
 	read uint8
@@ -85,13 +92,16 @@ type monitor struct {
 	scenario  *Scenario `check:"-"`
 	decisions [len(slotNames)]paxos.Proposal
 	// late holds the reads that began after their slot's decision was told.
-	late []string
+	late   []string
+	doomed int
 }
 
 // Observe implements check.Monitor.
 func (m *monitor) Observe(id int, event any) error {
 	readName := func(read uint8) string { return fmt.Sprintf("read %d at %s", read, nodeName(id)) }
 	switch e := event.(type) {
+	case doomed:
+		m.doomed++
 	case learned:
 		return m.decided(id, e.slot, e.decision)
 	case readBegan:

@@ -90,11 +90,24 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
+	if !n.group.Hurried && n.savingHeader() {
+		return // it stays in the network
+	}
 	m, err := replica.DecodeMessage(nodeID(from), nodeID(n.id), []byte(message.(packet)))
 	if err != nil {
 		panic(fmt.Sprintf("a peer's message does not decode: %v", err))
 	}
 	n.handle(env, func() { n.replica.Receive(&m) })
+}
+
+// savingHeader reports whether a new epoch or standing waits for a flush.
+func (n *node) savingHeader() bool {
+	if n.disk.flushing == nil && n.replica.Urgency() != replica.Urgent {
+		return false
+	}
+	header, saved := n.replica.Header(), n.disk.durable.savedHeader()
+	saved.Cursors = header.Cursors
+	return header != saved
 }
 
 // handle gives the replica an event, and carries out its effects.

@@ -45,9 +45,15 @@ type Scenario struct {
 	// Renewal lets a home that has restarted copy, claim a life and copy again,
 	// which earns it a new home ballot.
 	Renewal bool
+	// Hurried delivers messages even to a replica that is flushing a new epoch or
+	// standing. All its replies then pile up, which makes a search several times larger.
+	Hurried bool
 	// Anywhere lets the proposers be any of the nodes.
 	Anywhere bool
-	// Twins gives rival proposals the same value or the same key.
+	// OneReader narrows Reads to the last node.
+	OneReader bool
+	// Twins gives rival proposals the same value or the same key, and lets them
+	// meet at one replica.
 	Twins bool
 	// Paged copies a record at a time, with real cursors, from a disk that may
 	// show a batch before it is durable.
@@ -85,7 +91,9 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
-		{Name: "anywhere", Flag: &s.Anywhere, Help: "try every placing of the proposers, not only the slot's home and the next seats"},
+		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
+		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
+		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
@@ -157,6 +165,11 @@ func (s *Scenario) nodes() int {
 		return s.Replicas + 1
 	}
 	return s.Replicas
+}
+
+// changesEpoch reports whether any replica can come to claim a life.
+func (s *Scenario) changesEpoch() bool {
+	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal
 }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.

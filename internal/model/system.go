@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/replica"
@@ -61,7 +62,7 @@ func nodeName(id int) string { return string(rune('a' + id)) }
 func (s *Scenario) budgets() map[string]int {
 	budgets := map[string]int{}
 	for name, limit := range map[string]int{
-		proposals: s.Proposers * len(s.slots()), retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
+		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
 		stalls:    s.Stalls,
 		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
@@ -104,6 +105,9 @@ func (s *Scenario) bounds() []string {
 		flushes,
 		"one fixed series of boot ids, going down and up; an id that was never shown is used again",
 	}
+	if s.OneReader {
+		bounds = append(bounds, "reads at the last node only")
+	}
 	var none []string
 	for _, setting := range s.Settings() {
 		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots {
@@ -111,7 +115,10 @@ func (s *Scenario) bounds() []string {
 		}
 	}
 	if len(none) > 0 {
-		bounds = append(bounds, fmt.Sprintf("none of these: %v", none))
+		bounds = append(bounds, "no "+strings.Join(none, ", "))
+	}
+	if s.changesEpoch() && !s.Hurried {
+		bounds = append(bounds, "while a replica flushes a new epoch or standing, messages to it wait")
 	}
 	if s.Wipes {
 		bounds = append(bounds, "a lost disk is emptied, never put back, and the loss is noticed")

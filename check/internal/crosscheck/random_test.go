@@ -8,8 +8,8 @@ import (
 	"github.com/verdict-project/verdict/check"
 )
 
-// randomPrograms is raised by the build tag "long".
-var randomPrograms = 200
+// The build tag "long" changes these, so that each mix meets a thousand programs.
+var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 	for seed := range randomPrograms {
@@ -19,7 +19,7 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 			for {
 				sys := randomSystem(random)
 				if want, small := plainSearch(sys, mostStates); small && len(want.goals) >= fewestRules {
-					requireAgreement(t, sys, want)
+					requireAgreement(t, sys, want, turnOf(seed, stride))
 					return
 				}
 			}

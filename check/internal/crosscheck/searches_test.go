@@ -32,20 +32,31 @@ func everySearch() (searches []search) {
 		if needFold := merge.Detours | merge.Seals; without&merge.Fold != 0 && without&needFold != needFold {
 			continue
 		}
-		searches = append(searches, search{fmt.Sprintf("merge without %07b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
+		searches = append(searches, search{fmt.Sprintf("merge without %08b", without), without == 0, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return merge.Search(ctx, sys, merge.Options{Options: options, Without: without})
 		}})
 	}
 	return searches
 }
 
-// requireAgreement fails unless every search finds just what the plain one does.
+// turnOf returns the searches that use all their reductions, and one in stride of
+// the others. There are too many mixes to run each on every program.
+func turnOf(program, stride int) (searches []search) {
+	for i, s := range everySearch() {
+		if s.full || (i+program)%stride == 0 {
+			searches = append(searches, s)
+		}
+	}
+	return searches
+}
+
+// requireAgreement fails unless each search finds just what the plain one does.
 //
 // A search reports only its first violation, and comparing verdicts would be
 // weak. So each state of the monitor is in turn made the one that is forbidden.
-func requireAgreement(t *testing.T, sys *check.System, want outcomes) {
+func requireAgreement(t *testing.T, sys *check.System, want outcomes, searches []search) {
 	t.Helper()
-	for _, s := range everySearch() {
+	for _, s := range searches {
 		if len(want.broken) > 0 {
 			s.mustFind(t, sys, want.broken)
 			continue

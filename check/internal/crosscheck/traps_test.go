@@ -118,7 +118,7 @@ func TestNoSearchFallsIntoATrap(t *testing.T) {
 			if len(want.broken) == 0 {
 				t.Fatal("the trap has no failing run")
 			}
-			requireAgreement(t, sys, want)
+			requireAgreement(t, sys, want, everySearch())
 		})
 	}
 }
@@ -137,7 +137,7 @@ func TestABoundedSearchFindsJustWhatLiesWithinItsBound(t *testing.T) {
 		if broken := len(want.broken) > 0; broken != (crashes >= 3) {
 			t.Fatalf("with %d crashes, the plain search broke %v", crashes, want.broken)
 		}
-		requireAgreement(t, sys, want)
+		requireAgreement(t, sys, want, everySearch())
 	}
 }
 

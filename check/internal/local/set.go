@@ -1,6 +1,9 @@
 package local
 
-import "iter"
+import (
+	"iter"
+	"slices"
+)
 
 // Point is a state of a node, with what the node has spent to get there.
 type Point struct {
@@ -76,3 +79,6 @@ func (s *Set) place(at int) {
 func (s *Set) home(state State) int {
 	return int(uint64(state)*0x9e3779b97f4a7c15>>32) & (len(s.slots) - 1)
 }
+
+// Clone returns a copy of the set.
+func (s *Set) Clone() Set { return Set{slices.Clone(s.Points), slices.Clone(s.slots)} }

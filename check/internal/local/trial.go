@@ -22,18 +22,30 @@ type trial struct {
 }
 
 // newTrial rebuilds a state by repeating steps that were taken before, and so
-// also tests that they are deterministic.
+// also tests that they are deterministic. The first states, and a share of the
+// rest, are rebuilt from the start as well, which tests that copies are true.
 func (g *Graph) newTrial(s State) *trial {
 	t := &trial{Graph: g, from: s}
 	st := g.states.At(uint32(s))
 	if t.original = st.kept; t.original == nil {
 		t.original = t.rebuild(s)
 	}
-	if st.known.Load() == nil && snapshot.Sum(t.original) != st.hash {
+	if st.known.Load() == nil && (snapshot.Sum(t.original) != st.hash || (s < 256 || s%256 == 0) && snapshot.Sum(t.replay(s)) != st.hash) {
 		g.fail(fmt.Errorf("%w: node %s is not in the same state after the same %d steps",
 			check.ErrNondeterministic, g.System.Nodes[st.node], st.depth))
 	}
 	return t
+}
+
+// replay returns a node in state s, without copying any.
+func (t *trial) replay(s State) check.Node {
+	st := t.states.At(uint32(s))
+	if st.depth == 0 {
+		return t.System.NewNode(st.node)
+	}
+	node := t.replay(st.origin.From)
+	t.run(node, st.node, st.origin.Input)
+	return node
 }
 
 // rebuild returns a node in state s that shares nothing with any other.
@@ -43,9 +55,7 @@ func (t *trial) rebuild(s State) check.Node {
 		if node, ok := snapshot.Clone(st.kept); ok {
 			return node
 		}
-	}
-	if st.depth == 0 {
-		return t.System.NewNode(st.node)
+		return t.replay(s)
 	}
 	node := t.rebuild(st.origin.From)
 	t.run(node, st.node, st.origin.Input)

@@ -26,9 +26,12 @@ func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 		var seal []uint32
 		return func(id uint32) {
 			views, check := p.views(id), p.checkBox
-			if *p.Sealed.At(id) {
+			switch *p.Kinds.At(id) {
+			case Sealed:
 				seal = p.successors(id, len(views), seal[:0])
 				views, check = seal, p.checkSeal
+			case Covered:
+				views, check = nil, p.checkCover
 			}
 			for _, view := range views {
 				if !used[view].Load() {
@@ -42,7 +45,7 @@ func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 	})
 	var views []uint32
 	for view := range used {
-		if used[view].Load() {
+		if used[view].Load() || len(p.Views[view].Covers) > 0 {
 			views = append(views, uint32(view))
 		}
 	}
@@ -142,11 +145,27 @@ func (p *Proof) checkExit(from uint32, mover int, x Exit, to uint32) *Flaw {
 	return p.checkOutputs(from, outputs, to)
 }
 
+func (p *Proof) checkCover(id uint32, _ []uint32) *Flaw {
+	outer := p.successors(id, 1, make([]uint32, 0, 1))[0]
+	if *p.Kinds.At(outer) == Covered || p.monitor(outer) != p.monitor(id) {
+		return flaw(nil, "state %d is not covered by state %d", id, outer)
+	}
+	for node, view := range p.views(id) {
+		if !p.includes(p.views(outer)[node], view) {
+			return flaw(nil, "state %d is not covered by state %d at %s", id, outer, p.Graph.System.Nodes[node])
+		}
+	}
+	return nil
+}
+
 // includes reports whether one view has all the states and messages of another.
 func (p *Proof) includes(outer, inner uint32) bool {
+	if outer == inner {
+		return true
+	}
 	o, i := &p.Views[outer], &p.Views[inner]
-	return outer == inner ||
-		o.Spent == i.Spent && slices.Equal(o.Roots, i.Roots) && i.Inbox.Within(o.Inbox) && subset(i.Muted, o.Muted)
+	_, covered := slices.BinarySearch(o.Covers, inner)
+	return (covered || slices.Equal(o.Roots, i.Roots)) && i.Inbox.Within(o.Inbox) && subset(i.Muted, o.Muted)
 }
 
 // checkOutputs checks that the box to holds what the outputs of one step make of

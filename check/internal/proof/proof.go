@@ -27,13 +27,23 @@ type Proof struct {
 	Views  []View
 	// Boxes begins with the one that holds the start.
 	Boxes *table.Rows[uint32]
-	// Next lists, from First[box] on, the box that holds the result of each exit
-	// that the budgets allow, by node and then by exit.
+	Kinds *table.Rows[Kind]
+	// Next lists, from First[box] on, what the box's Kind says.
 	First, Next *table.Rows[uint32]
-	// Sealed marks the boxes for which Next lists, instead, a view for each node.
-	// Those include the box's own, and no step leads out of them at all.
-	Sealed *table.Rows[bool]
 }
+
+// Kind says why no step from a box leaves the set.
+type Kind uint8
+
+const (
+	// Expanded: Next lists the box that holds the result of each exit that the
+	// budgets allow, by node and then by exit.
+	Expanded Kind = iota
+	// Sealed: Next lists a view for each node. Those hold all that can follow.
+	Sealed
+	// Covered: Next lists a box that holds this one, and is not itself Covered.
+	Covered
+)
 
 // View is a set of states of one node: those that silent steps lead to from
 // Roots, each with at least as much spent as it takes to get there. A step is
@@ -48,6 +58,8 @@ type View struct {
 	// Exits must account for every step that is not silent. Only a view in a box
 	// needs them.
 	Exits []Exit
+	// Covers lists, in order, views whose roots are among the states of this one.
+	Covers []uint32
 }
 
 // Exit claims that steps with Effect lead into the view To.

@@ -45,7 +45,7 @@ func Read(from io.Reader, open func(name string) (*local.Graph, error)) (*Proof,
 	r.Folded = r.below(2) == 1
 	for r.flaw == nil && r.entry() {
 	}
-	r.checkExits()
+	r.checkReferences()
 	r.boxes()
 	if r.flaw != nil {
 		return nil, r.flaw
@@ -188,6 +188,9 @@ func (r *reader) view() {
 	v.Muted = pickList(r, r.outputs)
 	slices.Sort(v.Muted)
 	for n := r.count(); n > 0 && r.flaw == nil; n-- {
+		v.Covers = append(v.Covers, uint32(r.below(Nowhere)))
+	}
+	for n := r.count(); n > 0 && r.flaw == nil; n-- {
 		v.Exits = append(v.Exits, Exit{r.Graph.EffectOf(pickList(r, r.outputs)), r.spent(), uint32(r.below(Nowhere)) - 1})
 	}
 	r.Views = append(r.Views, v)
@@ -198,8 +201,11 @@ func (r *reader) isViewOf(node int, view uint32) bool {
 	return int(view) < len(r.Views) && r.Graph.Node(r.Views[view].Roots[0].State) == node
 }
 
-func (r *reader) checkExits() {
+func (r *reader) checkReferences() {
 	for _, v := range r.Views {
+		for _, inner := range v.Covers {
+			r.require(r.isViewOf(r.Graph.Node(v.Roots[0].State), inner), malformed)
+		}
 		for _, x := range v.Exits {
 			r.require(x.To == Nowhere || r.isViewOf(r.Graph.Node(v.Roots[0].State), x.To), malformed)
 		}
@@ -214,7 +220,7 @@ func (r *reader) viewOf(node int) uint32 {
 
 func (r *reader) boxes() {
 	nodes, count := len(r.Graph.System.Nodes), r.count()
-	r.Boxes, r.Sealed = &table.Rows[uint32]{Width: nodes + 1}, &table.Rows[bool]{}
+	r.Boxes, r.Kinds = &table.Rows[uint32]{Width: nodes + 1}, &table.Rows[Kind]{}
 	r.First, r.Next = &table.Rows[uint32]{}, &table.Rows[uint32]{}
 	for r.Boxes.Len() < count && r.flaw == nil {
 		box := r.Boxes.Row(r.Boxes.Add(1))
@@ -222,13 +228,20 @@ func (r *reader) boxes() {
 			box[node] = r.viewOf(node)
 		}
 		box[nodes] = uint32(pick(r, r.monitors))
-		successors := r.below(len(r.rest)+1) - 1
-		*r.Sealed.At(r.Sealed.Add(1)), *r.First.At(r.First.Add(1)) = successors < 0, uint32(r.Next.Len())
-		for node := 0; successors < 0 && node < nodes; node++ {
-			*r.Next.At(r.Next.Add(1)) = r.viewOf(node)
-		}
-		for range successors {
-			*r.Next.At(r.Next.Add(1)) = uint32(r.below(count))
+		kind := Kind(r.below(int(Covered) + 1))
+		*r.Kinds.At(r.Kinds.Add(1)), *r.First.At(r.First.Add(1)) = kind, uint32(r.Next.Len())
+		add := func(n uint32) { *r.Next.At(r.Next.Add(1)) = n }
+		switch kind {
+		case Sealed:
+			for node := range nodes {
+				add(r.viewOf(node))
+			}
+		case Covered:
+			add(uint32(r.below(count)))
+		default:
+			for range r.count() {
+				add(uint32(r.below(count)))
+			}
 		}
 	}
 	r.require(len(r.rest) == 0, malformed)

@@ -10,8 +10,9 @@ import (
 	"github.com/verdict-project/verdict/check/internal/table"
 )
 
-// CheckViews returns a flaw for each of the given views that has a step, not a
-// silent one, for which none of its exits accounts. It stops when ctx ends.
+// CheckViews returns a flaw for each of the given views that does not cover what
+// it claims to, or has a step, not a silent one, for which none of its exits accounts.
+// It stops when ctx ends.
 func (p *Proof) CheckViews(ctx context.Context, workers int, views []uint32) (flaws []*Flaw) {
 	var mu sync.Mutex
 	table.Parallel(ctx, workers, 0, len(views), func() func(uint32) {
@@ -39,6 +40,11 @@ func (c *viewChecker) check(id uint32) *Flaw {
 	v := &c.Views[id]
 	clear(c.loud)
 	c.walk(v, nil, func(effect local.Effect, to local.Point) { c.loud[effect] = append(c.loud[effect], to) })
+	for _, inner := range v.Covers {
+		if slices.ContainsFunc(c.Views[inner].Roots, func(root local.Point) bool { return !c.states.Covers(root) }) {
+			return flaw(nil, "view %d does not cover view %d", id, inner)
+		}
+	}
 	for _, effect := range slices.Sorted(maps.Keys(c.loud)) {
 		c.targets.Reset()
 		for _, to := range c.loud[effect] {

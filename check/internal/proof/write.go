@@ -13,12 +13,11 @@ import (
 //
 //	the system's name, and Folded
 //	entries, each beginning with its tag, up to tagEnd
-//	the number of boxes, and for each its views, its monitor, and either
-//	0 and the views of its seal, or 1 + a count and its successors
+//	the number of boxes, and for each its views, its monitor, its Kind, and its part of Next
 //
 // It holds no state of any node. It says how to get there from an earlier one,
 // so whoever reads it has to run their own handlers. An entry refers to earlier
-// ones by their number among those with the same tag.
+// ones by their number among those with the same tag; only views may refer to later views.
 const magic = "verdict certificate, version 1\n"
 
 const (
@@ -26,7 +25,7 @@ const (
 	tagState   // a state, then an input: an action's name, or "" and an output. The starts come first, unlisted.
 	tagOutput  // the hash of an output that the step of an earlier tagState had
 	tagMonitor // the outputs that lead to it. The start comes first, unlisted.
-	tagView    // spent, limit, roots, inbox, muted, and exits, whose To is 0 or 1 + a view that may come later
+	tagView    // spent, limit, roots, inbox, muted, covers, and exits, whose To is 0 or 1 + a view
 )
 
 // Write writes a proof that holds as a certificate.
@@ -153,6 +152,7 @@ func (w *writer) view(v *View, views []int) {
 		entry = append(entry, w.stateNumber(root.State), int(root.Spent))
 	}
 	entry = append(append(entry, list(inbox, w.outputNumber)...), list(v.Muted, w.outputNumber)...)
+	entry = append(entry, list(v.Covers, func(view uint32) int { return views[view] - 1 })...)
 	entry = append(entry, len(v.Exits))
 	for _, x := range v.Exits {
 		to := 0
@@ -175,15 +175,15 @@ func (w *writer) box(id uint32, views []int) {
 			}
 		}
 	}
-	if w.numbers(w.monitors[w.monitor(id)]); *w.Sealed.At(id) {
-		w.numbers(0)
+	kind := *w.Kinds.At(id)
+	switch w.numbers(w.monitors[w.monitor(id)], int(kind)); kind {
+	case Sealed:
 		for _, view := range w.successors(id, len(w.views(id)), nil) {
 			w.numbers(views[view] - 1)
 		}
-		return
-	}
-	w.numbers(1 + count)
-	for _, successor := range w.successors(id, count, nil) {
-		w.numbers(int(successor))
+	case Covered:
+		w.numbers(int(w.successors(id, 1, nil)[0]))
+	default:
+		w.numbers(list(w.successors(id, count, nil), func(box uint32) int { return int(box) })...)
 	}
 }

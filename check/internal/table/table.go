@@ -4,7 +4,6 @@
 package table
 
 import (
-	"cmp"
 	"hash/maphash"
 	"iter"
 	"math"
@@ -132,12 +131,24 @@ func (m *Memo[K, V]) Get(key K, compute func() V) V {
 	}
 }
 
+// Peek returns the value for key, or the zero value if there is none yet.
+func (m *Memo[K, V]) Peek(key K) (value V) {
+	for k, v := range m.All() {
+		if k == key {
+			return v
+		}
+	}
+	return value
+}
+
 // All yields the results so far.
 func (m *Memo[K, V]) All() iter.Seq2[K, V] {
 	return func(yield func(K, V) bool) {
-		for _, e := range *cmp.Or(m.entries.Load(), new([]entry[K, V])) {
-			if !yield(e.key, e.value) {
-				return
+		if entries := m.entries.Load(); entries != nil {
+			for _, e := range *entries {
+				if !yield(e.key, e.value) {
+					return
+				}
 			}
 		}
 	}
