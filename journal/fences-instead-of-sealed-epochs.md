@@ -53,3 +53,22 @@ B was chosen. The argument is five lines (top of `fence.go`), the group never pa
   claimed by this very process.
 - *"A page can be built whenever it is asked for."* It is read from the disk, so it may lack a vote that is still staged and whose
   reply bears the old epoch. A pull now waits for the flush of the epoch that it brought.
+
+## A wrong guess that reached the code
+
+*"A restarted voter may claim a life like anyone else, and go on voting meanwhile."* It did so to earn its home ballot back.
+The five-line argument quietly assumes that a new claim is greater than every life that has voted, which holds only if a
+majority had flushed each of those. This one nobody had. If the disk was then lost, the next claim could be lower, the old
+vote was not struck out, and two proposals won (`testdata/a_restart_does_not_outrank_the_fence`).
+
+An audit found it by reading. No search had: it takes five replicas, a crash, a renewal and a lost disk, and three million
+random schedules of just that scenario miss it too. So only the story guards it.
+
+| repair | why not, or why |
+|---|---|
+| Stop voting until a majority has the claim | Every restart would be followed by a second outage, and `/readyz` would flap. |
+| Count only replies of one epoch | Unsafe still: the third voter learns the old life and votes again, and the new life is none the wiser. |
+| Claim again after hearing from a majority, two counts up | One more pass in every catch-up, and in every search of one. |
+| **Renew by the least step**: same count, boot plus one | Chosen. Whatever fences a life fences its renewals, and no format changes. |
+
+A vouch had the same hole, since a rebooted replica claims at its start. It now takes effect once a majority has that claim.

@@ -72,6 +72,7 @@ func (r *Replica) progress(m *Message) {
 		return
 	}
 	r.sources[m.Seat] = source{true, m.Page.Joined, m.Page.Standing}
+	r.heedVouch()
 
 	t, majority := r.tally(), paxos.Majority(r.size())
 	switch {
@@ -104,10 +105,17 @@ func (r *Replica) Vouch() bool {
 	if r.header.Standing != Unknown {
 		return false
 	}
-	r.header.Standing = Current
-	r.sources = [paxos.MaxSeats]source{}
-	r.saveHeader()
+	r.vouched = true
+	r.heedVouch()
 	return true
+}
+
+// heedVouch waits until a majority has flushed the life claimed at the start.
+func (r *Replica) heedVouch() {
+	if r.vouched && r.header.Standing == Unknown && r.tally().copied >= paxos.Majority(r.size()) {
+		r.header.Standing, r.vouched = Current, false
+		r.saveHeader()
+	}
 }
 
 // AcceptLoss takes an operator's word that what a majority of seats hold, of
@@ -120,6 +128,10 @@ func (r *Replica) AcceptLoss() {
 }
 
 func (r *Replica) caughtUp() {
+	if r.Voting() && !r.claimed() {
+		r.renew()
+		return
+	}
 	if !r.claimed() {
 		// That was the bulk. The copy that counts is the one behind a fence.
 		r.claim()

@@ -21,7 +21,7 @@ type Life struct {
 	// Count rises with each claim in a term.
 	Count uint32
 	// Boot is the process that made the claim. It keeps apart two claims of
-	// one Count, between which the disk was lost.
+	// one Count, between which the disk was lost. Each renewal adds one to it.
 	Boot uint64
 }
 

@@ -7,6 +7,9 @@ import "github.com/verdict-project/verdict/internal/paxos"
 // reply of the old life shares another seat with that majority. If that seat
 // replied before it saw the claim, its promise or vote is in the copy. If it
 // replied after, its reply carries the claim, and the old life's is struck out.
+//
+// That takes a claim greater than every life that has voted. So a replica votes
+// only in a life that a majority has flushed, or in a renewal of such a life.
 
 // life returns the greatest life known in this replica's seat.
 func (r *Replica) life() Life { return r.header.Epoch[r.header.Seat] }
@@ -15,7 +18,7 @@ func (r *Replica) life() Life { return r.header.Epoch[r.header.Seat] }
 func (r *Replica) holdsSeat() bool { return r.life().Term == r.header.Term }
 
 // claimed reports whether this very process began the seat's present life.
-func (r *Replica) claimed() bool { return r.holdsSeat() && r.life().Boot == r.boot }
+func (r *Replica) claimed() bool { return r.holdsSeat() && (r.life().Boot == r.boot || r.renewed) }
 
 // Retired reports whether the seat has passed on to another holder.
 func (r *Replica) Retired() bool { return r.life().Term > r.header.Term }
@@ -34,6 +37,15 @@ func (r *Replica) claim() {
 	}
 	r.header.Epoch[r.header.Seat] = life
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
+}
+
+// renew begins a new life for a replica that has forgotten nothing, and so goes on
+// voting before anyone else knows of that life. It is the least life above the
+// present one: a claim that fences the one therefore fences the other too.
+func (r *Replica) renew() {
+	r.header.Epoch[r.header.Seat].Boot++
+	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
+	r.renewed = true
 }
 
 // adopt takes in the lives that another replica knows of.
@@ -65,7 +77,9 @@ func (r *Replica) epochChanged(seats paxos.Seats) {
 			q.readers[i].noVotes &^= seats
 		}
 	}
-	r.fresh = r.fresh && !seats.Has(r.header.Seat)
+	if seats.Has(r.header.Seat) {
+		r.fresh, r.renewed = false, false
+	}
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()
 }

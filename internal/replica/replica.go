@@ -43,6 +43,10 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// fresh is set while the present life both began and caught up in this boot.
 	fresh bool
+	// renewed is set while the present life is a renewal made in this boot.
+	renewed bool
+	// vouched is set while an operator's word for the disk waits to take effect.
+	vouched bool
 
 	questions map[string]*question
 

@@ -17,7 +17,7 @@ import (
 // group of five replicas a to e that are asked about one slot. The checker
 // searches all races; these are for people to read. Regenerate with -rewrite.
 //
-//	propose a VALUE | read a | timeout a
+//	propose a VALUE | read a | timeout a | vouch a
 //	pull a b c        a pulls from b and c
 //	deliver a b       what is in flight to these, once
 //	flush a b
@@ -104,6 +104,8 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Read(g.requests, slot)
 	case "timeout":
 		m.Timeout(slot)
+	case "vouch":
+		m.Vouch()
 	case "pull":
 		for _, source := range args {
 			m.Pull(paxos.Seat(index(source)), false)
