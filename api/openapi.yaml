@@ -8,6 +8,11 @@ info:
 
     Every error is `application/problem+json` with `Cache-Control: no-store`. Tell errors apart by their `type`:
     a 404 means "undecided" only if its type says so.
+
+    A node that runs with `--tls` wants a bearer token or a client certificate; any other ignores them. Slots need a right
+    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, `/readyz` and `/status` none, and the rest
+    an administrator's. See `docs/security.md`.
+security: [{token: []}, {}]
 servers:
   - {url: "http://127.0.0.1:7400", description: verdict dev}
 
@@ -34,6 +39,7 @@ paths:
           description: |
             Names the proposal. A retry with the winner's key and value gets 201 again, from any node, for ever;
             the winner's key with another value gets 200. A request without a key is a proposal of its own.
+            With TLS, each identity has keys of its own.
           schema: {type: string, maxLength: 128}
       requestBody:
         description: The proposed value, 0 to 64 KiB of any bytes. Its content type is ignored.
@@ -41,6 +47,8 @@ paths:
           application/octet-stream:
             schema: {$ref: "#/components/schemas/Value"}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "201": {$ref: "#/components/responses/Won"}
         "200": {$ref: "#/components/responses/Decided"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -57,6 +65,8 @@ paths:
           schema: {type: string}
           example: 5s
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Decided"}
         "404": {$ref: "#/components/responses/Undecided"}
         "400": {$ref: "#/components/responses/Invalid"}
@@ -82,6 +92,8 @@ paths:
                 calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BatchCall"}}
             example: {calls: [{propose: {slot: batch/42/owner, value: YWxpY2U=, key: azE=}}, {read: {slot: batch/41/owner}}]}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: One result for each call, in the same order.
           content:
@@ -103,12 +115,14 @@ paths:
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [verdict/1]}}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
         "101": {description: The stream follows.}
         "400": {$ref: "#/components/responses/Invalid"}
 
   /readyz:
     get:
       operationId: ready
+      security: []
       summary: Whether every replica of this node votes and reaches a majority
       responses:
         "200":
@@ -125,6 +139,7 @@ paths:
       operationId: metrics
       summary: This node's metrics
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
         "200":
           description: Prometheus text.
           content:
@@ -135,6 +150,7 @@ paths:
       operationId: cluster
       summary: The cluster file, as this node knows it
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
         "200":
           description: What `verdict serve --cluster` reads.
           content:
@@ -145,6 +161,8 @@ paths:
       operationId: status
       summary: The standing of this node's replicas, and how far they have caught up
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: For people and dashboards. Its fields may change between releases.
           content:
@@ -153,6 +171,7 @@ paths:
   /status:
     get:
       operationId: statusPage
+      security: []
       summary: The status page
       responses:
         "200":
@@ -165,6 +184,8 @@ paths:
       operationId: overview
       summary: The whole cluster, as this node finds it by asking every other
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: What `verdict status --json` prints.
           content:
@@ -179,6 +200,8 @@ paths:
       parameters:
         - {name: slot, in: query, required: true, schema: {type: string}}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: What `verdict inspect --json` prints.
           content:
@@ -200,6 +223,8 @@ paths:
         - {name: prefix, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: A page may be empty without being the last.
           content:
@@ -225,6 +250,8 @@ paths:
           application/json:
             schema: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/Decision"}}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: Every slot is now decided as given, but for the conflicts.
           content:
@@ -251,6 +278,8 @@ paths:
           schema: {type: string, enum: [profile, trace, heap, allocs, goroutine]}
         - {name: seconds, in: query, description: How long to watch., schema: {type: integer}}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: It shows code and counts, and no slot's name or value.
           content:
@@ -274,6 +303,8 @@ paths:
                 add: {type: string, example: "f=10.0.0.6:7400@east"}
                 remove: {type: string, example: c}
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200":
           description: How far the change has come, or the earlier one for which it waits.
           content:
@@ -303,6 +334,8 @@ paths:
       summary: Let a rebooted node vote without proof that its disk is current
       description: If the disk was rolled back, a slot may be decided twice. See `verdict node vouch --help`.
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Overruled"}
         "421": {$ref: "#/components/responses/Misdirected"}
 
@@ -313,10 +346,15 @@ paths:
       summary: Let groups go on although a majority of their disks is lost
       description: A slot that only the lost disks knew may be decided again. See `verdict node accept-loss --help`.
       responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Overruled"}
         "421": {$ref: "#/components/responses/Misdirected"}
 
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer, description: "From `verdict certs --client NAME --token`. Without one, the client certificate counts."}
+
   parameters:
     Node:
       name: node
@@ -335,7 +373,7 @@ components:
         slot: {type: string}
         value: {type: string}
         value_base64: {type: string, format: byte}
-        key: {type: string, description: The winner's idempotency key.}
+        key: {type: string, description: "The winner's idempotency key; IDENTITY:KEY if it won over TLS."}
         key_base64: {type: string, format: byte}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     BatchCall:
@@ -390,6 +428,7 @@ components:
             - urn:verdict:problem:bad-request
             - urn:verdict:problem:bad-change
             - urn:verdict:problem:misdirected
+            - urn:verdict:problem:unauthenticated
             - urn:verdict:problem:forbidden
             - urn:verdict:problem:no-such-route
             - urn:verdict:problem:wrong-method
@@ -414,6 +453,16 @@ components:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Invalid:
       description: A bad name, key or wait, or too large a value. Nothing has changed.
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Unauthenticated:
+      description: The credential is missing, unknown, expired or revoked. This request has changed nothing.
+      headers:
+        WWW-Authenticate: {required: true, schema: {type: string}}
+      content:
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Forbidden:
+      description: The caller lacks the right. This request has changed nothing.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Overloaded:

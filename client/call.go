@@ -58,6 +58,8 @@ func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, er
 		}
 		if call.advance() {
 			news = nil
+		} else if err := call.lockedOut(); err != nil {
+			return stream.Reply{}, call.denied(err)
 		} else {
 			call.startPause()
 		}
@@ -136,6 +138,28 @@ func (call *call) choose() (_ *link, direct bool) {
 	return lastResort, true
 }
 
+// lockedOut returns a node's reason if most of the first nodes that the call
+// could use refuse the credential. A few may only be late to learn of a new one.
+func (call *call) lockedOut() (denial error) {
+	const enough = 5
+	var nodes, denials int
+	for l := range call.client.links.candidates(call.request.Slot) {
+		if err := l.denial.Load(); err != nil {
+			denial, denials = *err, denials+1
+		}
+		if nodes++; nodes == enough {
+			break
+		}
+	}
+	if call.inFlight > 0 || denials <= nodes/2 {
+		return nil
+	}
+	return denial
+}
+
+// denied returns the error of a call that may not go on.
+func (call *call) denied(reason error) error { return call.unlessSent(reason, reason) }
+
 // handle reports whether the event answers the call.
 func (call *call) handle(e event) bool {
 	if e.late {
@@ -144,7 +168,7 @@ func (call *call) handle(e event) bool {
 	}
 	e.ended = true
 	call.inFlight--
-	call.sent = call.sent || !e.sentAt.IsZero()
+	call.sent = call.sent || !e.sentAt.IsZero() && e.reply.Outcome != stream.Denied
 	if e.err == nil {
 		return true
 	}
@@ -183,6 +207,9 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 	if winner.reply.Outcome == stream.Invalid {
 		return stream.Reply{}, because(ErrInvalid, errors.New(winner.reply.Value))
 	}
+	if winner.reply.Outcome == stream.Denied {
+		return stream.Reply{}, call.denied(because(ErrDenied, errors.New(winner.reply.Value)))
+	}
 	if !winner.prompt {
 		return winner.reply, nil // its time says nothing about the nodes
 	}
@@ -218,8 +245,13 @@ func (call *call) giveUp(reason error) error {
 	if call.cause != nil {
 		reason = fmt.Errorf("%w, after %w", reason, call.cause)
 	}
+	return call.unlessSent(because(ErrUnavailable, reason), reason)
+}
+
+// unlessSent returns err, but for a proposal that may have reached a node.
+func (call *call) unlessSent(err, reason error) error {
 	if call.request.Kind == stream.Propose && call.sent {
 		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}
 	}
-	return because(ErrUnavailable, reason)
+	return err
 }

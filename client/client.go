@@ -26,12 +26,20 @@ type Option func(*options)
 
 type options struct {
 	tls            *tls.Config
+	token          func() string
 	maxConnections int
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
+// A certificate in config says who the client is; GetClientCertificate can rotate it.
 func WithTLS(config *tls.Config) Option {
 	return func(o *options) { o.tls = config }
+}
+
+// WithToken makes the client say who it is with a bearer token, and needs
+// [WithTLS]. The function is called for each new connection, so it can rotate the token.
+func WithToken(token func() string) Option {
+	return func(o *options) { o.token = token }
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
@@ -56,6 +64,9 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	c := &Client{options: options{maxConnections: defaultMaxConnections}}
 	for _, opt := range opts {
 		opt(&c.options)
+	}
+	if c.token != nil && c.tls == nil {
+		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
 	c.links = newLinks(c, endpoints)
 	c.open, c.close = context.WithCancel(context.Background())

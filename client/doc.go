@@ -14,9 +14,10 @@
 //
 // # Errors
 //
-// A call that returns no decision says which of four things happened:
+// A call that returns no decision says which of five things happened:
 //
 //   - [ErrInvalid]: the name, key or value is not allowed. Nothing has changed.
+//   - [ErrDenied]: the credential is not valid, or gives no right to the slot.
 //   - [ErrUndecided]: the slot has no decision yet. That is no licence to act,
 //     because a proposal in flight may still win.
 //   - [ErrUnavailable]: no answer could be had, and the call changed nothing.

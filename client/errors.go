@@ -3,12 +3,19 @@ package client
 import (
 	"errors"
 	"fmt"
+
+	"github.com/verdict-project/verdict/internal/stream"
 )
 
 // The errors that calls return, to be tested with [errors.Is].
 var (
 	// ErrInvalid rejects a slot's name, a key or a value. Nothing has changed.
 	ErrInvalid = errors.New("invalid input")
+
+	// ErrDenied says that the nodes do not accept the client's credential, or that
+	// it has no right to the slot. Nothing has changed, unless this comes inside
+	// an UnknownOutcomeError: an earlier attempt of the call may have been let in.
+	ErrDenied = stream.ErrDenied
 
 	// ErrUndecided says that the slot has no decision. It is never said to a
 	// call that began after any client was told one.

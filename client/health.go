@@ -73,7 +73,7 @@ func (l *link) probe(slot string) {
 	}
 	l.health.probing = true
 	go func() {
-		request := stream.Call{Kind: stream.Read, Direct: true, Slot: l.client.links.unusedSlot(l, slot)}
+		request := stream.Call{Kind: stream.Probe, Slot: l.client.links.unusedSlot(l, slot)}
 		began := time.Now()
 		_, err := l.exchange(request)
 		l.judge(time.Since(began), err)

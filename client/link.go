@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -15,6 +16,8 @@ const (
 	dialTimeout = 2 * time.Second
 	// redialGap is the mean time from a failed dial to the next.
 	redialGap = 200 * time.Millisecond
+	// deniedGap is that time for a node that has refused the credential.
+	deniedGap = time.Second
 )
 
 // link is the client's tie to one address: a stream while one is open, the
@@ -25,9 +28,10 @@ type link struct {
 
 	// In an outage, tens of thousands of calls look at every link again and
 	// again, so what they look at takes no lock.
-	open  atomic.Bool
-	taken atomic.Bool           // it is opening, open, or resting after a failure
-	fault atomic.Pointer[error] // why it is not open, if it has failed
+	open   atomic.Bool
+	taken  atomic.Bool           // it is opening, open, or resting after a failure
+	fault  atomic.Pointer[error] // why it is not open, if it has failed
+	denial atomic.Pointer[error] // set while it rests because the credential was refused
 
 	mu      sync.Mutex
 	conn    *stream.ClientEnd   // nil unless open
@@ -77,7 +81,11 @@ func (l *link) run() {
 func (l *link) connect() (*stream.ClientEnd, error) {
 	ctx, cancel := context.WithTimeout(l.client.open, dialTimeout)
 	defer cancel()
-	conn, cluster, err := stream.Dial(ctx, l.address, l.client.tls)
+	var token string
+	if l.client.token != nil {
+		token = l.client.token()
+	}
+	conn, cluster, err := stream.Dial(ctx, l.address, l.client.tls, token)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +108,15 @@ func (l *link) opened(conn *stream.ClientEnd) {
 // failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
 func (l *link) failed(cause error) {
 	l.fault.Store(new(fmt.Errorf("%s: %v", l.address, cause)))
-	time.AfterFunc(redialGap/2+rand.N(redialGap), func() { l.taken.Store(false) })
+	gap := redialGap
+	if errors.Is(cause, ErrDenied) {
+		gap = deniedGap
+		l.denial.Store(new(fmt.Errorf("%s: %w", l.address, cause)))
+	}
+	time.AfterFunc(gap/2+rand.N(gap), func() {
+		l.denial.Store(nil)
+		l.taken.Store(false)
+	})
 }
 
 // hangUp ends conn for the given cause, unless it has ended already.

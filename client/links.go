@@ -90,7 +90,7 @@ func (ls *links) candidates(slot string) iter.Seq2[*link, bool] {
 // unusedSlot returns a name that nobody has proposed for, in a group in which l
 // holds a seat if there is one, and for choice in the group of the given slot.
 func (ls *links) unusedSlot(l *link, like string) string {
-	prefix := "probe/" + rand.Text()
+	prefix := stream.ProbePrefix + rand.Text()
 	m := ls.layout.Load()
 	if m == nil {
 		return prefix

@@ -76,7 +76,10 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.local.Dir, "data", ".", "the `DIR` under which a local cluster lives; put it on a real disk")
 	flags.IntVar(&b.local.Groups, "groups", 0, "how many groups a local cluster has (default that of init)")
 	flags.StringVar(&b.local.Binary, "binary", "", "the `PATH` of the verdict that a local cluster runs (default this one)")
+	flags.BoolVar(&b.local.TLS, "tls", false, "give a local cluster TLS, and use a token")
+	b.endpoints.addCredentialFlags(b.Command)
 	b.overrides.AddFlags(flags)
+	b.MarkFlagsMutuallyExclusive("tls", "endpoints")
 	return b.Command
 }
 
@@ -158,6 +161,7 @@ func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
 	if faults := len(b.config.Workload.Faults); faults > 0 {
 		b.PrintErrf("The workload's %d faults are yours to apply; bench only watches for their effects.\n", faults)
 	}
+	b.config.Client, _ = b.endpoints.reach() // addresses has reported the error
 	return bench.Run(ctx, layout, addresses, b.config)
 }
 

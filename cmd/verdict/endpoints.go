@@ -12,11 +12,13 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/topology"
 )
@@ -26,11 +28,27 @@ type endpoints struct {
 	flag    string
 	timeout time.Duration
 	next    int // which address callAny tries first
+
+	ca, credential string
+	reach          func() (access.Client, error) // reads those two files, once
 }
 
 func (e *endpoints) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
 	cmd.Flags().DurationVar(&e.timeout, "timeout", cmp.Or(e.timeout, 5*time.Second), "how long to keep trying")
+	e.addCredentialFlags(cmd)
+}
+
+func (e *endpoints) addCredentialFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&e.ca, "ca", "", "speak TLS, and trust the authority in `FILE` (default $VERDICT_CA)")
+	cmd.Flags().StringVar(&e.credential, "credential", "", "the `FILE` with your certificate and key, or your token (default $VERDICT_CREDENTIAL)")
+	e.reach = sync.OnceValues(func() (access.Client, error) {
+		ca, credential := cmp.Or(e.ca, os.Getenv("VERDICT_CA")), cmp.Or(e.credential, os.Getenv("VERDICT_CREDENTIAL"))
+		if ca == "" && credential == "" && !strings.Contains(e.given(), "https://") {
+			return access.Client{}, nil
+		}
+		return access.LoadClient(ca, credential)
+	})
 }
 
 func (e *endpoints) given() string { return cmp.Or(e.flag, os.Getenv("VERDICT_ENDPOINTS")) }
@@ -41,12 +59,15 @@ func (e *endpoints) addresses() ([]string, error) {
 	if e.timeout <= 0 {
 		return nil, usagef("--timeout must be more than zero")
 	}
+	if _, err := e.reach(); err != nil {
+		return nil, err
+	}
 	if e.given() == "" {
 		return []string{loopback(devPort), loopback(devPort + 2), loopback(devPort + 4)}, nil
 	}
 	addresses := strings.Fields(strings.ReplaceAll(e.given(), ",", " "))
 	for i, address := range addresses {
-		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(address, "http://"), "/")
+		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
 		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
 			return nil, usagef("cannot read the endpoint %q; write HOST:PORT", address)
 		}
@@ -59,7 +80,8 @@ func (e *endpoints) client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(addresses)
+	reach, _ := e.reach() // addresses has reported the error
+	return client.New(addresses, client.WithTLS(reach.TLS), client.WithToken(reach.Token))
 }
 
 // unreachable adds the likely cure to an error in reaching the cluster.
@@ -107,11 +129,11 @@ func (e *endpoints) callJSON(ctx context.Context, method, address, path string, 
 func (e *endpoints) call(ctx context.Context, method, address, path string, body io.Reader) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, e.timeout)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+address+path, body)
+	reach, err := e.reach()
 	if err != nil {
 		return nil, err
 	}
-	resp, err := http.DefaultClient.Do(req)
+	resp, err := reach.Do(ctx, method, address, path, body)
 	if err != nil {
 		return nil, err
 	}

@@ -80,8 +80,8 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	decision, err := c.Propose(ctx, slot, value, client.WithKey(o.key))
 
 	out := cmd.OutOrStdout()
-	switch {
-	case errors.Is(err, client.ErrInvalid):
+	switch _, sent := errors.AsType[*client.UnknownOutcomeError](err); {
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied) && !sent:
 		return err
 	case err != nil:
 		err = fmt.Errorf("%w\nThe proposal may still win. Ask again with --key %s", o.unreachable(err), o.key)

@@ -28,7 +28,7 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 The command is the same for the first start, a restart, and a start on an empty
 or old directory: the node finds out which it is, and catches up before it votes.
 A group first forms once all its members have started.`,
-		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --insecure`,
+		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --tls /etc/verdict`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -52,6 +52,7 @@ A group first forms once all its members have started.`,
 	flags.StringVar(&clusterFile, "cluster", "", "the cluster `FILE` that 'verdict init' printed")
 	flags.StringVar(&cfg.Node.Name, "node", "", "this node's `NAME` in the cluster file")
 	flags.StringVar(&cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
+	flags.StringVar(&cfg.TLSDir, "tls", "", "require TLS and credentials, with this node's files from 'verdict certs' in `DIR`")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
 	flags.StringVar(&cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
@@ -62,6 +63,8 @@ A group first forms once all its members have started.`,
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 
 	cmd.MarkFlagFilename("cluster", "yaml", "yml")
+	cmd.MarkFlagsMutuallyExclusive("tls", "insecure")
+	cmd.MarkFlagDirname("tls")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagDirname("mark-dir")
 	cmd.RegisterFlagCompletionFunc("node", func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {

@@ -11,6 +11,7 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/topology"
 )
@@ -62,7 +63,7 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 		return errors.New(`not a decision such as {"slot": "a", "value": "b", "key": "c", "at": "2027-01-31T12:00:00Z"}`)
 	}
 	value, badValue := join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
-	key, badKey := join("key", l.Key, l.KeyBase64, 1, topology.MaxKey)
+	key, badKey := join("key", l.Key, l.KeyBase64, 1, access.MaxOwnedKey)
 	*d = Decision{l.Slot, paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
 	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
 }

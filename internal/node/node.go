@@ -21,6 +21,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/peer"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/topology"
@@ -32,6 +33,7 @@ type Config struct {
 	Name         string
 	Dir          string
 	PeerListener net.Listener
+	Guard        *access.Guard // nil for plain text
 
 	// FS, MarkDir and SyncMark are as in store.Options.
 	FS       vfs.FS
@@ -108,6 +110,8 @@ func Start(cfg Config) (*Node, error) {
 		Self:        n.id,
 		Listener:    cfg.PeerListener,
 		Address:     n.peerAddress,
+		Guard:       cfg.Guard,
+		CheckName:   func(id uint32, name string) error { return n.Map().CheckClaim(id, name) },
 		Handler:     inbox{n},
 		Logger:      n.log,
 		Metrics:     cfg.Metrics,

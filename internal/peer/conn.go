@@ -1,11 +1,15 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/access"
+	"github.com/verdict-project/verdict/internal/socket"
 )
 
 const (
@@ -14,16 +18,18 @@ const (
 	dialTimeout = time.Second
 	// acceptTimeout bounds how long a stranger can hold a connection open.
 	acceptTimeout = 5 * time.Second
+	// maxStrangers bounds how many can at once, so that the store is left its descriptors.
+	maxStrangers = 1024
 )
 
 var errNoAddress = errors.New("its address is not in this node's map")
 
 // conn is one TCP connection.
 type conn struct {
-	outlet *outlet
-	// stream carries the hellos and frames. It is the outlet itself; anything
-	// layered on that, such as TLS, inherits a Write that never blocks.
+	outlet *socket.Outlet
+	// stream carries the hellos and frames. It is the outlet, or TLS on top of it.
 	stream net.Conn
+	chain  *access.Chain // the other end's, with TLS
 	frames *frameReader
 	close  func()
 
@@ -34,7 +40,7 @@ type conn struct {
 
 // newConn wraps a TCP connection, which has until the timeout to be established.
 func (n *Network) newConn(tcp net.Conn, timeout time.Duration) *conn {
-	c := &conn{outlet: newOutlet(tcp)}
+	c := &conn{outlet: socket.NewOutlet(tcp)}
 	c.stream = c.outlet
 	c.frames = newFrameReader(c.stream)
 	c.stream.SetReadDeadline(time.Now().Add(timeout))
@@ -72,7 +78,7 @@ func (n *Network) dial(r *remote, lane Lane) (*conn, error) {
 		return nil, err
 	}
 	c := n.newConn(tcp, dialTimeout)
-	if err := c.greet(n.hello(r.id, lane)); err != nil {
+	if err := n.greet(c, n.hello(r.id, lane)); err != nil {
 		n.reports.refused(tcp.RemoteAddr(), err)
 		c.close()
 		return nil, err
@@ -81,7 +87,10 @@ func (n *Network) dial(r *remote, lane Lane) (*conn, error) {
 	return c, nil
 }
 
-func (c *conn) greet(ours hello) error {
+func (n *Network) greet(c *conn, ours hello) error {
+	if err := n.secure(c, true); err != nil {
+		return err
+	}
 	if _, err := c.stream.Write(ours.encode()); err != nil {
 		return err
 	}
@@ -89,15 +98,17 @@ func (c *conn) greet(ours hello) error {
 	if err != nil {
 		return err
 	}
-	return agree(ours, theirs)
+	return cmp.Or(agree(ours, theirs), n.checkCertificate(c, theirs.From))
 }
 
 func (n *Network) accept() {
+	strangers := make(chan struct{}, maxStrangers)
 	for {
 		tcp, err := n.config.Listener.Accept()
 		switch {
 		case err == nil:
-			n.running.Go(func() { n.serve(tcp) })
+			strangers <- struct{}{}
+			n.running.Go(func() { n.serve(tcp, strangers) })
 		case errors.Is(err, net.ErrClosed) || n.ctx.Err() != nil:
 			return
 		default:
@@ -107,10 +118,11 @@ func (n *Network) accept() {
 	}
 }
 
-func (n *Network) serve(tcp net.Conn) {
+func (n *Network) serve(tcp net.Conn, strangers <-chan struct{}) {
 	c := n.newConn(tcp, acceptTimeout)
 	defer c.close()
 	theirs, first, err := n.welcome(c)
+	<-strangers
 	if err != nil {
 		n.reports.refused(tcp.RemoteAddr(), err)
 		return
@@ -127,6 +139,9 @@ func (n *Network) serve(tcp net.Conn) {
 // dialler heard us and is still there: after a pause the listener's queue is
 // full of attempts long given up, which must not displace a live connection.
 func (n *Network) welcome(c *conn) (theirs hello, first *received, err error) {
+	if err := n.secure(c, false); err != nil {
+		return theirs, nil, err
+	}
 	theirs, err = readHello(c.stream)
 	ours := n.hello(theirs.From, theirs.Lane)
 	if !errors.Is(err, errGarbage) {
@@ -135,7 +150,7 @@ func (n *Network) welcome(c *conn) (theirs hello, first *received, err error) {
 		_, _ = c.stream.Write(ours.encode())
 	}
 	if err == nil {
-		err = agree(ours, theirs)
+		err = cmp.Or(agree(ours, theirs), n.checkCertificate(c, theirs.From))
 	}
 	if err == nil {
 		first, err = c.frames.next()

@@ -55,7 +55,9 @@ func envelope(version uint16, body []byte) []byte {
 // readHello reads a hello and not a byte more.
 func readHello(in io.Reader) (hello, error) {
 	b := make([]byte, preamble)
-	if n, err := io.ReadFull(in, b); !bytes.HasPrefix([]byte(magic), b[:min(n, len(magic))]) {
+	if n, err := io.ReadFull(in, b); b[0] == handshakeRecord {
+		return hello{}, errMixed
+	} else if !bytes.HasPrefix([]byte(magic), b[:min(n, len(magic))]) {
 		return hello{}, errGarbage
 	} else if err != nil {
 		return hello{}, err
@@ -101,12 +103,4 @@ func agree(ours, theirs hello) error {
 		return &refusal{"node", fmt.Sprintf("wrong node: node %d dialled node %d and reached this one, node %d", theirs.From, theirs.To, ours.From) + addresses}
 	}
 	return nil
-}
-
-// ReadDialler reads the start of an accepted connection and says which node
-// dialled it. It is for a proxy, which must pass on the bytes that were read.
-func ReadDialler(conn io.Reader) (node uint32, read []byte, err error) {
-	var seen bytes.Buffer
-	h, err := readHello(io.TeeReader(conn, &seen))
-	return h.From, seen.Bytes(), err
 }

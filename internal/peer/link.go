@@ -39,7 +39,7 @@ func (l *link) enqueue(message []byte) bool {
 	defer l.mu.Unlock()
 	room := maxFrame
 	if l.conn != nil {
-		room -= l.conn.outlet.backlogged()
+		room -= l.conn.outlet.Backlog()
 	}
 	return !l.closed && l.queue.add(message, room)
 }
@@ -106,6 +106,9 @@ func (l *link) beat() {
 	if l.conn != nil && l.conn.pulse.beat() > patience[l.lane] {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
+	}
+	if l.conn != nil && l.network.lapsed(l.conn) {
+		l.lose(l.conn) // the other end may have a new certificate by now
 	}
 	switch {
 	case l.conn == nil:

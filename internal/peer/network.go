@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/access"
 )
 
 // Lane is a connection of its own, so that votes overtake copying.
@@ -49,6 +51,11 @@ type Config struct {
 	Listener    net.Listener // closed by Close
 	// Address says where a node, Self included, listens for peers.
 	Address func(node uint32) (string, bool)
+	// Guard, if set, makes every connection mutual TLS. CheckName then says why
+	// the holder of a certificate for a name may not speak as a node.
+	Guard     *access.Guard
+	CheckName func(node uint32, name string) error
+
 	Handler Handler
 	Logger  *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional

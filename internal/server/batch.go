@@ -17,8 +17,8 @@ const (
 	maxBatchBytes = 4 << 20 // which is also gRPC's limit
 )
 
-func (s *service) Batch(_ context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
-	out, p := s.batch(in)
+func (s *service) Batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
+	out, p := s.batch(grpcCaller(ctx), in)
 	if p != nil {
 		return nil, p.grpc()
 	}
@@ -37,7 +37,7 @@ func (s *Server) serveBatch(w http.ResponseWriter, r *http.Request) {
 		badRequest.because(`send JSON such as {"calls": [{"propose": {"slot": "a", "value": "BASE64"}}, {"read": {"slot": "b"}}]}`).ServeHTTP(w, r)
 		return
 	}
-	out, p := s.batch(&in)
+	out, p := s.batch(httpCaller(r), &in)
 	if p != nil {
 		p.ServeHTTP(w, r)
 		return
@@ -48,7 +48,7 @@ func (s *Server) serveBatch(w http.ResponseWriter, r *http.Request) {
 }
 
 // batch answers each call as if it had come alone, and returns when all have ended.
-func (s *Server) batch(in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, *problem) {
+func (s *Server) batch(from caller, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, *problem) {
 	calls := in.GetCalls()
 	if len(calls) > maxBatchCalls {
 		return nil, badRequest.because("the batch has %d calls; send at most %d", len(calls), maxBatchCalls)
@@ -63,7 +63,7 @@ func (s *Server) batch(in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, *p
 			continue
 		}
 		open.Add(1)
-		s.submit(burst, req, func(result node.Result, p *problem) {
+		s.submit(burst, from, req, func(result node.Result, p *problem) {
 			results[i] = batchResult(req, result, p)
 			open.Done()
 		})

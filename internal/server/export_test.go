@@ -9,7 +9,7 @@ import (
 
 // Patterns returns every route that a server has, the slots' included.
 func Patterns() []string {
-	routes := New(nil, nil, prometheus.NewRegistry()).routes()
+	routes := New(nil, nil, nil, prometheus.NewRegistry()).routes()
 	return append(slices.Collect(maps.Keys(routes)), "GET "+slotsPath+"/{name}", "PUT "+slotsPath+"/{name}")
 }
 

@@ -14,14 +14,18 @@ import (
 	"github.com/verdict-project/verdict/internal/paxos"
 )
 
+// maxStreams is how many calls one connection may have open. More wait in the client.
+const maxStreams = 1 << 14
+
 func (s *Server) newGRPCServer() *grpc.Server {
-	rpc := grpc.NewServer(
+	rpc := grpc.NewServer(append(s.grpcGate(),
+		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.ConnectionTimeout(stopGrace), // stopping waits for handshakes
 		grpc.MaxHeaderListSize(maxHeaderBytes),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: idleTimeout}),
 		// By default gRPC hangs up on a client that pings more than every five minutes.
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-	)
+	)...)
 	verdictv1.RegisterVerdictServiceServer(rpc, &service{Server: s})
 	grpc_health_v1.RegisterHealthServer(rpc, s.watchHealth())
 	reflection.Register(rpc)
@@ -53,7 +57,7 @@ func unary[T any](ctx context.Context, s *Server, req node.Request, p *problem, 
 	if p != nil {
 		return nil, s.reject(req, p).grpc()
 	}
-	result, p := s.ask(ctx, req)
+	result, p := s.ask(ctx, grpcCaller(ctx), req)
 	if p != nil {
 		return nil, p.grpc()
 	}

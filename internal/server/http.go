@@ -18,40 +18,45 @@ import (
 // what proxies add.
 const maxHeaderBytes = 16 << 10
 
+type route struct {
+	audience audience
+	handler  http.HandlerFunc
+}
+
 // routes are all but the slots, by their ServeMux patterns. Each is described in
 // api/openapi.yaml.
-func (s *Server) routes() map[string]http.HandlerFunc {
-	return map[string]http.HandlerFunc{
-		"GET /readyz":     s.serveReady,
-		"GET /metrics":    promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}).ServeHTTP,
-		"GET /v1/cluster": s.serveCluster,
-		"GET /v1/status":  s.serveStatus,
+func (s *Server) routes() map[string]route {
+	return map[string]route{
+		"GET /readyz":     {anyone, s.serveReady},
+		"GET /metrics":    {identified, promhttp.HandlerFor(s.registry, promhttp.HandlerOpts{}).ServeHTTP},
+		"GET /v1/cluster": {identified, s.serveCluster},
+		"GET /v1/status":  {admins, s.serveStatus},
 
-		"GET /status":      statuspage.Serve,
-		"GET /v1/overview": s.serveOverview,
-		"GET /v1/inspect":  s.serveInspect,
-		"GET /v1/export":   s.serveExport,
-		"POST /v1/import":  s.serveImport,
+		"GET /status":      {anyone, statuspage.Serve},
+		"GET /v1/overview": {admins, s.serveOverview},
+		"GET /v1/inspect":  {admins, s.serveInspect},
+		"GET /v1/export":   {admins, s.serveExport},
+		"POST /v1/import":  {admins, s.serveImport},
 
-		"GET /debug/pprof/{profile}": serveProfile,
+		"GET /debug/pprof/{profile}": {admins, serveProfile},
 
-		"POST /v1/members": s.serveMembers,
+		"POST /v1/members": {admins, s.serveMembers},
 
-		"POST /v1/batch":     s.serveBatch,
-		"GET " + stream.Path: s.serveStream,
+		"POST /v1/batch":     {identified, s.serveBatch},
+		"GET " + stream.Path: {identified, s.serveStream},
 
-		"POST /v1/nodes/{node}/vouch":       s.overrule(s.node.Vouch),
-		"POST /v1/nodes/{node}/accept-loss": s.overrule(s.node.AcceptLoss),
+		"POST /v1/nodes/{node}/vouch":       {admins, s.overrule(s.node.Vouch)},
+		"POST /v1/nodes/{node}/accept-loss": {admins, s.overrule(s.node.AcceptLoss)},
 	}
 }
 
 func (s *Server) newHTTPServer() *http.Server {
-	others := s.router()
+	slots, others := s.restrict(identified, s.serveSlot), s.router()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			beginAnswer(r)
-			if name, query, ok := cutSlotTarget(r.RequestURI); ok {
-				s.serveSlot(w, r, name, query)
+			if _, _, ok := cutSlotTarget(r.RequestURI); ok {
+				slots(w, r)
 			} else {
 				others.ServeHTTP(w, r)
 			}
@@ -72,8 +77,8 @@ func (s *Server) router() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/", errNoRoute)
 	allowed := map[string][]string{}
-	for pattern, handler := range s.routes() {
-		mux.Handle(pattern, handler)
+	for pattern, route := range s.routes() {
+		mux.Handle(pattern, s.restrict(route.audience, route.handler))
 		method, path, _ := strings.Cut(pattern, " ")
 		allowed[path] = append(allowed[path], method)
 	}

@@ -36,9 +36,9 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, conn)
 }
 
-func beginAnswer(r *http.Request) {
-	r.Context().Value(connKey{}).(*httpConn).answering.Store(true)
-}
+func connOf(r *http.Request) *httpConn { return r.Context().Value(connKey{}).(*httpConn) }
+
+func beginAnswer(r *http.Request) { connOf(r).answering.Store(true) }
 
 func endAnswer(conn net.Conn, state http.ConnState) {
 	if state == http.StateIdle {
@@ -52,7 +52,7 @@ func (c *httpConn) Write(b []byte) (int, error) {
 	if c.answering.Load() {
 		return c.Conn.Write(b)
 	}
-	p := badRequest.because("send HTTP/1.1 or gRPC without TLS, with at most %d bytes of headers; "+
+	p := badRequest.because("send HTTP/1.1 or gRPC, over TLS only if the node has it, with at most %d bytes of headers; "+
 		"in a slot's name, write a space as %%20 and a %% as %%25", maxHeaderBytes)
 	_, err := c.Conn.Write(p.reply.last().append(nil))
 	return len(b), err

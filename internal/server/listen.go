@@ -12,16 +12,17 @@ import (
 	"syscall"
 )
 
-// addresses returns where the node is to listen. Only if it is insecure may
-// other machines be able to connect.
+// addresses returns where the node is to listen. Other machines may be able to
+// connect only if it has TLS, or is told to be insecure.
 func (cfg Config) addresses(ctx context.Context) (clients, peers string, err error) {
 	self, ok := cfg.Node.Map.NodeNamed(cfg.Node.Name)
 	if !ok {
 		return "", "", fmt.Errorf("the cluster file has no node %q; give --node one of its names, such as %s", cfg.Node.Name, cfg.Node.Map.Nodes[0].Name)
 	}
-	clients = cmp.Or(cfg.Listen, bindAddress(self.Address, cfg.Insecure))
-	peers = cmp.Or(cfg.PeerListen, bindAddress(self.PeerAddress(), cfg.Insecure))
-	if !cfg.Insecure {
+	exposed := cfg.TLSDir != "" || cfg.Insecure
+	clients = cmp.Or(cfg.Listen, bindAddress(self.Address, exposed))
+	peers = cmp.Or(cfg.PeerListen, bindAddress(self.PeerAddress(), exposed))
+	if !exposed {
 		err = cmp.Or(checkLoopback(ctx, clients), checkLoopback(ctx, peers))
 	}
 	return clients, peers, err
@@ -41,9 +42,9 @@ func listen(address string) (net.Listener, error) {
 // bindAddress turns a host name into every interface. What the name means here
 // need not be what it means to others: Debian maps a machine's own name to
 // 127.0.1.1, and a cloud may map it to an address that only the gateway has.
-func bindAddress(advertised string, insecure bool) string {
+func bindAddress(advertised string, exposed bool) string {
 	host, port, _ := net.SplitHostPort(advertised)
-	if _, err := netip.ParseAddr(host); err == nil || !insecure || strings.EqualFold(host, "localhost") {
+	if _, err := netip.ParseAddr(host); err == nil || !exposed || strings.EqualFold(host, "localhost") {
 		return advertised
 	}
 	return net.JoinHostPort("", port)
@@ -58,7 +59,7 @@ func checkLoopback(ctx context.Context, address string) error {
 	ips, _ := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 	if len(ips) == 0 || slices.ContainsFunc(ips, func(ip netip.Addr) bool { return !ip.IsLoopback() }) {
 		return fmt.Errorf("%s is not a loopback address, and whoever can reach it could decide any slot for ever; "+
-			"if only trusted machines can, allow plain text and no credentials with --insecure", address)
+			"make certificates with 'verdict certs' and give --tls, or allow plain text and no credentials with --insecure", address)
 	}
 	return nil
 }

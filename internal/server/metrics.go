@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 // its own, or its patience would pass for the cluster's slowness.
 type metrics struct {
 	propose, read, wait operationMetrics
+	denied              *prometheus.CounterVec
 }
 
 // operationMetrics has its labels resolved, so that a request pays only for atomic adds.
@@ -52,6 +54,10 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		propose: operation("propose", map[node.Outcome]string{node.Won: "won", node.Lost: "lost"}),
 		read:    operation("read", readAnswers),
 		wait:    operation("wait", readAnswers),
+		denied: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "verdict_denied_total",
+			Help: "Requests refused for want of a valid credential (unauthenticated) or of a right (forbidden).",
+		}, []string{"reason"}),
 	}
 }
 
@@ -78,4 +84,16 @@ func (p *port) gauge() prometheus.Collector {
 		Name: "verdict_client_connections",
 		Help: "Connections that clients have open to this node.",
 	}, func() float64 { return float64(len(p.tokens)) })
+}
+
+func (s *Server) expiryGauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "verdict_certificate_remaining_seconds",
+		Help: "How long until this node's certificate expires, and the others refuse it. Infinite without TLS.",
+	}, func() float64 {
+		if s.guard == nil {
+			return math.Inf(1)
+		}
+		return time.Until(s.guard.Expires()).Seconds()
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/socket"
 )
 
 // plainBuffer is what a connection keeps for each direction between requests.
@@ -18,7 +17,7 @@ const plainBuffer = 1 << 10
 
 // plainConn serves the requests that nearly all are (see parsePlain) at the cost
 // of one wake-up each. Its goroutine submits a request and goes back to reading;
-// whichever goroutine learns the result writes the answer.
+// whichever goroutine learns the result writes the answer. There may be TLS below it.
 type plainConn struct {
 	server *Server
 	conn   net.Conn
@@ -74,7 +73,7 @@ func (c *plainConn) afterAnswer(do func() error) {
 var errNotPlain = errors.New("the request is not plain")
 
 // next reads until c.in begins with a whole request.
-func (c *plainConn) next() (req node.Request, size int, err error) {
+func (c *plainConn) next() (req plainRequest, size int, err error) {
 	if len(c.in) == 0 {
 		if err := c.awaitRequest(); err != nil {
 			return req, 0, err
@@ -131,26 +130,23 @@ func (c *plainConn) read(size int) error {
 	return err
 }
 
-func (c *plainConn) submit(present context.Context, req node.Request) {
+func (c *plainConn) submit(present context.Context, req plainRequest) {
+	from := caller{req.authorization, chainOf(c.conn)}
 	c.unanswered.Lock()
 	if req.Wait > 0 {
-		go func() { c.answer(c.server.ask(present, req)) }()
+		go func() { c.answer(c.server.ask(present, from, req.Request)) }()
 		return
 	}
 	burst := c.server.node.Burst()
 	defer burst.End()
-	c.server.submit(burst, req, c.answer)
+	c.server.submit(burst, from, req.Request, c.answer)
 }
 
 // answer must not block, for other requests wait for the goroutine that calls it.
 func (c *plainConn) answer(result node.Result, p *problem) {
 	c.out = replyTo(result, p).append(c.out[:0])
-	written := 0
-	if bare, ok := c.conn.(*socket.Conn); ok {
-		written, _ = bare.TryWrite(c.out) // an error will come again in finishAnswer
-	}
-	if written < len(c.out) {
-		go c.finishAnswer(c.out[written:])
+	if rest, finished := tryWrite(c.conn, c.out); !finished {
+		go c.finishAnswer(rest)
 		return
 	}
 	c.answered()

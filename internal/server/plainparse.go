@@ -13,6 +13,12 @@ import (
 // maxPlainHead is the most that a plain request has before its body.
 const maxPlainHead = 4 << 10
 
+// plainRequest is a request with its Authorization header.
+type plainRequest struct {
+	node.Request
+	authorization string
+}
+
 // parsePlain reads the request at the start of b, if it is a plain one: a valid
 // PUT or GET of a slot, in HTTP/1.1 with no option that changes how it is framed.
 // It returns the request's size. While that is more than len(b), the size is a
@@ -20,7 +26,7 @@ const maxPlainHead = 4 << 10
 //
 // It refuses nothing. Whatever it is not sure of is left to net/http, and a fuzz
 // test holds the two to the same meaning for the rest.
-func parsePlain(b []byte) (req node.Request, size int, plain bool) {
+func parsePlain(b []byte) (req plainRequest, size int, plain bool) {
 	var head plainHead
 	for first := true; ; first = false {
 		line, _, complete := bytes.Cut(b[size:], []byte("\n"))
@@ -48,9 +54,9 @@ func parsePlain(b []byte) (req node.Request, size int, plain bool) {
 
 // plainHead is what matters of the lines before a body.
 type plainHead struct {
-	node.Request
-	length                     int
-	hasHost, hasLength, hasKey bool
+	plainRequest
+	length                                       int
+	hasHost, hasLength, hasKey, hasAuthorization bool
 }
 
 func (h *plainHead) takeRequestLine(line []byte) bool {
@@ -82,6 +88,9 @@ func (h *plainHead) takeHeader(line []byte) bool {
 	case is("Idempotency-Key") && h.Propose:
 		h.Proposal.Key = string(value)
 		return once(&h.hasKey)
+	case is("Authorization"):
+		h.authorization = string(value)
+		return once(&h.hasAuthorization)
 	case is("Content-Length"):
 		length, err := strconv.ParseUint(string(value), 10, 20)
 		h.length = int(length)
@@ -93,11 +102,11 @@ func (h *plainHead) takeHeader(line []byte) bool {
 }
 
 // finish is the end of parsePlain, for a body that starts at b[start].
-func (h *plainHead) finish(b []byte, start int) (req node.Request, size int, plain bool) {
+func (h *plainHead) finish(b []byte, start int) (req plainRequest, size int, plain bool) {
 	if size = start + h.length; size <= len(b) {
 		h.Proposal.Value = string(b[start:size])
 	}
-	return h.Request, size, h.hasHost && check(h.Request) == nil
+	return h.plainRequest, size, h.hasHost && check(h.Request) == nil
 }
 
 // once reports whether a header is seen for the first time.

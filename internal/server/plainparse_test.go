@@ -37,7 +37,7 @@ func FuzzAPlainRequestMeansTheSameToNetHTTP(f *testing.F) {
 	}
 	for _, header := range []string{
 		"Transfer-Encoding: chunked", "Content-Length: 2", "Content-Length : 2", " folded", "X: a\nContent-Length: 2",
-		"Idempotency-Key: \t k \t", "Idempotency-\u212aey: k", "Connection: close",
+		"Idempotency-Key: \t k \t", "Idempotency-\u212aey: k", "Connection: close", "authorization: Bearer t",
 	} {
 		f.Add([]byte("PUT /v1/slots/a HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n" + header + "\r\n\r\n1\r\nv\r\n0\r\n\r\n"))
 	}
@@ -57,7 +57,7 @@ func FuzzAPlainRequestMeansTheSameToNetHTTP(f *testing.F) {
 		if p == nil && want.Propose {
 			p = readProposal(&want, nil, r)
 		}
-		if rest, _ := io.ReadAll(in); p != nil || got != want || len(rest) != len(b)-size {
+		if rest, _ := io.ReadAll(in); p != nil || got != (plainRequest{want, r.Header.Get("Authorization")}) || len(rest) != len(b)-size {
 			t.Fatalf("%q is %+v in %d bytes, but to net/http %+v in %d (%v)", b, got, size, want, len(b)-len(rest), p)
 		}
 	})

@@ -60,16 +60,22 @@ func (p *port) accept() {
 		case p.tokens <- struct{}{}:
 			conns.Go(func() { p.sort(socket.Wrap(conn)) })
 		default:
-			conn.Write(errTooManyConns.reply.last().append(nil)) // a new socket has room for it
+			if p.server.tls == nil { // a handshake is too dear to spend on a refusal
+				conn.Write(errTooManyConns.reply.last().append(nil)) // a new socket has room for it
+			}
 			conn.Close()
 		}
 	}
 }
 
-func (p *port) sort(conn net.Conn) {
+func (p *port) sort(tcp net.Conn) {
 	release := sync.OnceFunc(func() { <-p.tokens })
-	keep := context.AfterFunc(p.server.stopping, func() { conn.Close() })
-	head, err := readHead(conn)
+	keep := context.AfterFunc(p.server.stopping, func() { tcp.Close() })
+	var head []byte
+	conn, err := p.server.handshake(tcp)
+	if err == nil {
+		head, err = readHead(conn)
+	}
 	if !keep() || err != nil {
 		conn.Close()
 		release()

@@ -19,7 +19,7 @@ func (m *member) startWithRoomFor(conns int) {
 	must(m.t, err)
 	n, err := node.Start(m.cfg.Node)
 	must(m.t, err)
-	s := server.New(n, m.cfg.Node.Logger, prometheus.NewRegistry())
+	s := server.New(n, nil, m.cfg.Node.Logger, prometheus.NewRegistry())
 	s.LimitConns(conns)
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)

@@ -19,20 +19,21 @@ type problemType struct {
 
 // Clients tell errors apart by these names, which api/openapi.yaml lists.
 var (
-	undecided     = problemType{"undecided", "The slot is undecided", http.StatusNotFound, codes.NotFound}
-	unavailable   = problemType{"unavailable", "No majority is in reach", http.StatusServiceUnavailable, codes.Unavailable}
-	overloaded    = problemType{"overloaded", "The node is overloaded", http.StatusTooManyRequests, codes.ResourceExhausted}
-	notReady      = problemType{"not-ready", "The node is not ready", http.StatusServiceUnavailable, codes.Unavailable}
-	badName       = problemType{"bad-name", "Bad slot name", http.StatusBadRequest, codes.InvalidArgument}
-	badKey        = problemType{"bad-key", "Bad idempotency key", http.StatusBadRequest, codes.InvalidArgument}
-	badWait       = problemType{"bad-wait", "Bad wait", http.StatusBadRequest, codes.InvalidArgument}
-	valueTooLarge = problemType{"value-too-large", "The value is too large", http.StatusRequestEntityTooLarge, codes.InvalidArgument}
-	badRequest    = problemType{"bad-request", "The request cannot be read", http.StatusBadRequest, codes.InvalidArgument}
-	badChange     = problemType{"bad-change", "The members cannot be changed in this way", http.StatusBadRequest, codes.InvalidArgument}
-	misdirected   = problemType{"misdirected", "The request is meant for another node", http.StatusMisdirectedRequest, codes.FailedPrecondition}
-	forbidden     = problemType{"forbidden", "Forbidden", http.StatusForbidden, codes.PermissionDenied}
-	noSuchRoute   = problemType{"no-such-route", "No such route", http.StatusNotFound, codes.Unimplemented}
-	wrongMethod   = problemType{"wrong-method", "Wrong method", http.StatusMethodNotAllowed, codes.Unimplemented}
+	undecided       = problemType{"undecided", "The slot is undecided", http.StatusNotFound, codes.NotFound}
+	unavailable     = problemType{"unavailable", "No majority is in reach", http.StatusServiceUnavailable, codes.Unavailable}
+	overloaded      = problemType{"overloaded", "The node is overloaded", http.StatusTooManyRequests, codes.ResourceExhausted}
+	notReady        = problemType{"not-ready", "The node is not ready", http.StatusServiceUnavailable, codes.Unavailable}
+	badName         = problemType{"bad-name", "Bad slot name", http.StatusBadRequest, codes.InvalidArgument}
+	badKey          = problemType{"bad-key", "Bad idempotency key", http.StatusBadRequest, codes.InvalidArgument}
+	badWait         = problemType{"bad-wait", "Bad wait", http.StatusBadRequest, codes.InvalidArgument}
+	valueTooLarge   = problemType{"value-too-large", "The value is too large", http.StatusRequestEntityTooLarge, codes.InvalidArgument}
+	badRequest      = problemType{"bad-request", "The request cannot be read", http.StatusBadRequest, codes.InvalidArgument}
+	badChange       = problemType{"bad-change", "The members cannot be changed in this way", http.StatusBadRequest, codes.InvalidArgument}
+	misdirected     = problemType{"misdirected", "The request is meant for another node", http.StatusMisdirectedRequest, codes.FailedPrecondition}
+	unauthenticated = problemType{"unauthenticated", "No valid credential", http.StatusUnauthorized, codes.Unauthenticated}
+	forbidden       = problemType{"forbidden", "Forbidden", http.StatusForbidden, codes.PermissionDenied}
+	noSuchRoute     = problemType{"no-such-route", "No such route", http.StatusNotFound, codes.Unimplemented}
+	wrongMethod     = problemType{"wrong-method", "Wrong method", http.StatusMethodNotAllowed, codes.Unimplemented}
 )
 
 func (t problemType) uri() string { return "urn:verdict:problem:" + t.name }
@@ -55,8 +56,11 @@ func (t problemType) because(format string, args ...any) *problem {
 	}{t.uri(), t.title, t.status, detail})
 
 	header := []field{{"Content-Type", "application/problem+json"}, {"Cache-Control", "no-store"}}
-	if t == overloaded {
+	switch t {
+	case overloaded:
 		header = append(header, field{"Retry-After", "1"})
+	case unauthenticated:
+		header = append(header, field{"WWW-Authenticate", "Bearer"})
 	}
 	return &problem{t, detail, reply{t.status, header, string(body) + "\n"}}
 }

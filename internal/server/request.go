@@ -13,9 +13,9 @@ const maxWait = 24 * time.Hour
 
 // ask takes one request to the node, and waits for its end. It returns a problem
 // unless the outcome is Won, Lost, Decided or Undecided.
-func (s *Server) ask(ctx context.Context, req node.Request) (node.Result, *problem) {
-	if p := check(req); p != nil {
-		return node.Result{}, s.reject(req, p)
+func (s *Server) ask(ctx context.Context, from caller, req node.Request) (node.Result, *problem) {
+	if p := s.admit(from, &req); p != nil {
+		return node.Result{}, p
 	}
 	// Only a waiting read is worth cutting short. Anything else ends soon, and a
 	// client that has closed its half of the connection may still want the answer.
@@ -28,14 +28,20 @@ func (s *Server) ask(ctx context.Context, req node.Request) (node.Result, *probl
 		ctx = context.WithoutCancel(ctx)
 	}
 	began := time.Now()
-	return s.conclude(req, began, s.node.Do(ctx, req))
+	result := s.node.Do(ctx, req)
+	if req.Wait > 0 { // the credential or the right may have ended meanwhile
+		if p := s.admit(from, &req); p != nil {
+			return node.Result{}, p
+		}
+	}
+	return s.conclude(req, began, result)
 }
 
 // submit is ask for one of many requests, and does not wait. It calls done once,
 // which must not block.
-func (s *Server) submit(burst node.Burst, req node.Request, done func(node.Result, *problem)) {
-	if p := check(req); p != nil {
-		done(node.Result{}, s.reject(req, p))
+func (s *Server) submit(burst node.Burst, from caller, req node.Request, done func(node.Result, *problem)) {
+	if p := s.admit(from, &req); p != nil {
+		done(node.Result{}, p)
 		return
 	}
 	began := time.Now()

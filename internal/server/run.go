@@ -8,16 +8,18 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
 // Config describes a node's process.
 type Config struct {
-	Node node.Config // Run supplies its PeerListener and Metrics
+	Node node.Config // Run supplies its PeerListener, Guard and Metrics
 
 	// Listen and PeerListen replace the addresses in the cluster file, if set.
 	Listen, PeerListen string
-	Insecure           bool // allow plain text beyond loopback
+	TLSDir             string // holds the files of package access; empty for plain text
+	Insecure           bool   // allow plain text beyond loopback
 }
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
@@ -25,6 +27,14 @@ func Run(ctx context.Context, cfg Config) error {
 	clientAddress, peerAddress, err := cfg.addresses(ctx)
 	if err != nil {
 		return err
+	}
+	if cfg.TLSDir != "" {
+		if cfg.Node.Guard, err = access.NewGuard(cfg.TLSDir, cfg.Node.Map.Cluster, cfg.Node.Name); err != nil {
+			return err
+		}
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go cfg.Node.Guard.Watch(watching, cfg.Node.Logger)
 	}
 	peers, err := listen(peerAddress)
 	if err != nil {
@@ -46,7 +56,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
 	}
 	log := cfg.Node.Logger
-	log.Info("serving", "clients", clients.Addr().String(), "peers", peers.Addr().String(), "cluster", cfg.Node.Map.Cluster.String())
+	log.Info("serving", "clients", clients.Addr().String(), "peers", peers.Addr().String(), "cluster", cfg.Node.Map.Cluster.String(), "tls", cfg.TLSDir != "")
 	if cfg.Insecure {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
@@ -62,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 			failure <- nil
 		}
 	}()
-	New(n, log, registry).Serve(serving, clients)
+	New(n, cfg.Node.Guard, log, registry).Serve(serving, clients)
 	log.Info("stopping")
 	return errors.Join(<-failure, n.Close())
 }

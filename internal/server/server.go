@@ -4,6 +4,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net"
 	"net/http"
@@ -13,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/overview"
 )
@@ -36,15 +38,22 @@ type Server struct {
 	metrics  *metrics
 	maxConns int
 
+	// Both are nil on a server that speaks plain text, and asks for no credentials.
+	guard *access.Guard
+	tls   *tls.Config
+
 	// stopping ends when the server begins to stop.
 	stopping context.Context
 	stop     context.CancelFunc
 }
 
 // New returns a server for n. It adds its metrics to registry, and publishes
-// all that is there.
-func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server {
+// all that is there. The guard may be nil.
+func New(n *node.Node, guard *access.Guard, log *slog.Logger, registry *prometheus.Registry) *Server {
 	s := &Server{node: n, log: log, registry: registry, metrics: newMetrics(registry), maxConns: maxConns()}
+	if guard != nil {
+		s.guard, s.tls = guard, guard.ForClients()
+	}
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
@@ -53,7 +62,7 @@ func New(n *node.Node, log *slog.Logger, registry *prometheus.Registry) *Server 
 // closes listener, and returns once the requests under way have been answered.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) {
 	port := newPort(s, listener, s.maxConns)
-	s.registry.MustRegister(port.gauge())
+	s.registry.MustRegister(port.gauge(), s.expiryGauge())
 	web, rpc := s.newHTTPServer(), s.newGRPCServer()
 	var serving sync.WaitGroup
 	serving.Go(func() { overview.Report(s.stopping, s.node, s.metrics.tally) })

@@ -9,7 +9,8 @@ import (
 )
 
 // serveSlot proposes for a slot or reads it.
-func (s *Server) serveSlot(w http.ResponseWriter, r *http.Request, name, query string) {
+func (s *Server) serveSlot(w http.ResponseWriter, r *http.Request) {
+	name, query, _ := cutSlotTarget(r.RequestURI)
 	req := node.Request{Propose: r.Method == http.MethodPut}
 	if !req.Propose && r.Method != http.MethodGet && r.Method != http.MethodHead {
 		refuseMethod(w, r, "GET, HEAD, PUT")
@@ -23,7 +24,7 @@ func (s *Server) serveSlot(w http.ResponseWriter, r *http.Request, name, query s
 		s.reject(req, p).ServeHTTP(w, r)
 		return
 	}
-	replyTo(s.ask(r.Context(), req)).ServeHTTP(w, r)
+	replyTo(s.ask(r.Context(), httpCaller(r), req)).ServeHTTP(w, r)
 }
 
 // readProposal fills in req's key and value. A body that ends early is never

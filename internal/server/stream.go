@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"net/http"
+	"strings"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/paxos"
@@ -23,21 +25,29 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	defer context.AfterFunc(s.stopping, conn.Close)()
-	for {
+	from := httpCaller(r)
+	for deadline := time.Now(); ; {
+		if time.Until(deadline) < idleTimeout/2 {
+			deadline = time.Now().Add(idleTimeout)
+			conn.SetReadDeadline(deadline)
+		}
 		conn.AwaitRoom()
 		calls, err := conn.Receive()
 		if err != nil {
 			return
 		}
+		if _, lapsed := s.identify(from); lapsed != nil {
+			return // the client dials again, perhaps with a newer credential
+		}
 		burst := s.node.Burst()
 		for i := range calls {
-			s.serveCall(conn, burst, &calls[i])
+			s.serveCall(conn, burst, from, &calls[i])
 		}
 		burst.End()
 	}
 }
 
-func (s *Server) serveCall(conn *stream.NodeEnd, burst node.Burst, call *stream.Call) {
+func (s *Server) serveCall(conn *stream.NodeEnd, burst node.Burst, from caller, call *stream.Call) {
 	id := call.ID
 	if call.Kind == stream.GetMap {
 		m := s.node.Map()
@@ -51,10 +61,28 @@ func (s *Server) serveCall(conn *stream.NodeEnd, burst node.Burst, call *stream.
 		Wait:     call.Wait,
 		Direct:   call.Direct,
 	}
-	s.submit(burst, req, func(result node.Result, p *problem) {
+	answer := func(result node.Result, p *problem) {
 		reply := toReply(result, p)
 		reply.ID, reply.MapVersion = id, s.node.Map().Version
 		conn.Send(reply)
+	}
+	if call.Kind == stream.Probe {
+		s.probe(burst, call.Slot, answer)
+	} else {
+		s.submit(burst, from, req, answer)
+	}
+}
+
+// probe reads a slot only to show that the node can. It needs no right, since
+// its answer is the same whatever the slot holds.
+func (s *Server) probe(burst node.Burst, slot string, done func(node.Result, *problem)) {
+	req := node.Request{Slot: slot, Direct: true}
+	if check(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
+		done(node.Result{}, badName.because("a probe is for a slot under %s", stream.ProbePrefix))
+		return
+	}
+	burst.Submit(req, func(result node.Result) {
+		done(node.Result{Outcome: node.Undecided, Reason: result.Reason}, s.refusal(req, result))
 	})
 }
 
@@ -71,6 +99,8 @@ func toReply(result node.Result, p *problem) stream.Reply {
 		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}
 	case p.problemType == overloaded:
 		return stream.Reply{Outcome: stream.Overloaded}
+	case p.problemType == forbidden || p.problemType == unauthenticated:
+		return stream.Reply{Outcome: stream.Denied, Value: p.detail}
 	default:
 		return stream.Reply{Outcome: stream.Invalid, Value: p.detail}
 	}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,6 +90,11 @@ func openMark(opts Options) (*markFile, error) {
 	if err := makeDir(vfs.Default, dir); err != nil {
 		return nil, markError(err)
 	}
+	if opts.MarkDir == "" {
+		if err := checkPrivate(dir); err != nil {
+			return nil, err
+		}
+	}
 	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
 	m := &markFile{own: mark{boot: fingerprint(currentBoot()), dataDir: fingerprint(dataDir)}}
 	if opts.SyncMark {
@@ -103,12 +109,28 @@ func openMark(opts Options) (*markFile, error) {
 	return m, nil
 }
 
+// sharedMemory is a variable so that tests can stand in for other users.
+var sharedMemory = "/dev/shm"
+
 func defaultMarkDir() string {
-	base := "/dev/shm"
+	base := sharedMemory
 	if _, err := os.Stat(base); err != nil {
 		base = os.TempDir()
 	}
 	return filepath.Join(base, fmt.Sprintf("verdict-%d", os.Getuid()))
+}
+
+// checkPrivate is for the default directory, which any user of the machine could
+// have made first. Whoever can replace a mark can make an old disk pass for current.
+func checkPrivate(dir string) error {
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return markError(err)
+	}
+	if owner := info.Sys().(*syscall.Stat_t).Uid; !info.IsDir() || int(owner) != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("%s (%v, of user %d) is not a directory that only this user can write, so a mark in it proves nothing: remove it, or name another mark directory", dir, info.Mode(), owner)
+	}
+	return nil
 }
 
 func checkApart(dataDir, markDir string) error {

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/wire"
 )
@@ -146,6 +147,9 @@ func (c *Conn[Out, In]) Receive() ([]In, error) {
 	c.balance.Add(-int64(len(c.received)))
 	return c.received, nil
 }
+
+// SetReadDeadline says when Receive fails if it is still waiting.
+func (c *Conn[Out, In]) SetReadDeadline(t time.Time) { c.socket.SetReadDeadline(t) }
 
 // frameBuffered reports whether a message can be received without waiting.
 func (c *Conn[Out, In]) frameBuffered() bool {

@@ -24,7 +24,11 @@ const (
 	Propose Kind = iota
 	Read
 	GetMap // the reply's Value is the cluster file
+	Probe  // a Direct Read that needs no right, and says Undecided whatever it finds
 )
+
+// ProbePrefix begins the slot of every Probe.
+const ProbePrefix = "probe/"
 
 // Call is a client's request.
 type Call struct {
@@ -40,7 +44,7 @@ type Call struct {
 // Outcome says how a call ended.
 type Outcome uint8
 
-// The outcomes. With the last three, a reply's Value says what is wrong.
+// The outcomes. With the last four, a reply's Value says what is wrong.
 const (
 	Won     Outcome = iota
 	Decided         // for another proposal, if the call made one
@@ -48,6 +52,7 @@ const (
 	Unavailable
 	Overloaded
 	Invalid
+	Denied
 )
 
 // Reply is a node's answer to one call.
@@ -73,7 +78,7 @@ func decodeCall(b []byte) (Call, error) {
 	r := wire.NewReader(b)
 	c := Call{
 		ID:     r.Uint(),
-		Kind:   Kind(r.UpTo(uint64(GetMap))),
+		Kind:   Kind(r.UpTo(uint64(Probe))),
 		Direct: r.Bool(),
 		Slot:   r.Text(),
 		Key:    r.Text(),
@@ -94,7 +99,7 @@ func decodeReply(b []byte) (Reply, error) {
 	r := wire.NewReader(b)
 	p := Reply{
 		ID:         r.Uint(),
-		Outcome:    Outcome(r.UpTo(uint64(Invalid))),
+		Outcome:    Outcome(r.UpTo(uint64(Denied))),
 		Value:      r.Text(),
 		MapVersion: r.Uint32(),
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -24,9 +25,13 @@ const (
 	maxProblemBytes = 4 << 10
 )
 
-// Dial opens a stream to the node at address, over TLS unless config is nil. It
-// also returns the id of the node's cluster. The context limits only the opening.
-func Dial(ctx context.Context, address string, config *tls.Config) (conn *ClientEnd, cluster string, err error) {
+// ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
+var ErrDenied = errors.New("access is denied")
+
+// Dial opens a stream to the node at address, over TLS unless config is nil, and
+// with a bearer token unless that is empty. It also returns the id of the node's
+// cluster. The context limits only the opening.
+func Dial(ctx context.Context, address string, config *tls.Config, token string) (conn *ClientEnd, cluster string, err error) {
 	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, "", err
@@ -34,7 +39,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (conn *Client
 	link := secure(socket.Wrap(tcp), address, config)
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(link)
-	cluster, err = upgrade(link, reader, address)
+	cluster, err = upgrade(link, reader, address, token)
 	if !keep() {
 		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
 	}
@@ -51,6 +56,7 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 		return link
 	}
 	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true // it would cut a batch into several writes
 	config.NextProtos = []string{"http/1.1"}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
@@ -58,12 +64,15 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	return tls.Client(link, config)
 }
 
-func upgrade(link net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
+func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluster string, err error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
 		return "", err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	if err := request.Write(link); err != nil {
 		return "", err
 	}
@@ -74,6 +83,9 @@ func upgrade(link net.Conn, reader *bufio.Reader, address string) (cluster strin
 	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
 		problem := struct{ Detail string }{}
 		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
+		if response.StatusCode == http.StatusUnauthorized {
+			return "", fmt.Errorf("%w: %s", ErrDenied, cmp.Or(problem.Detail, response.Status))
+		}
 		return "", fmt.Errorf("%s: %s", response.Status, cmp.Or(problem.Detail, "is this a Verdict node, or a proxy that passes on Upgrade?"))
 	}
 	return response.Header.Get(clusterHeader), nil

@@ -104,6 +104,21 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
+// CheckClaim says why the node of the given name cannot be the one with the
+// given id. If the map knows neither, that node may have joined since, and be
+// the one that brings the news.
+func (m *Map) CheckClaim(id uint32, name string) error {
+	byID, knownID := m.Node(id)
+	_, knownName := m.NodeNamed(name)
+	switch {
+	case slices.Contains(m.Removed, name):
+		return fmt.Errorf("node %s has been removed from the cluster; stop it for good", name)
+	case byID.Name != name && (knownID || knownName):
+		return fmt.Errorf("node %s is not node %d, as it claims", name, id)
+	}
+	return nil
+}
+
 // SeatOf returns the node's seat in the group, if it holds one or is handing one over.
 func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) {
 	i := slices.IndexFunc(m.Groups[group], func(s Seat) bool { return s.names(node) })

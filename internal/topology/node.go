@@ -62,12 +62,23 @@ var (
 
 const labelRule = "use 1 to 63 letters, digits, dots, dashes and underscores, starting with a letter or digit"
 
+// MaxLabel is the most bytes in the name of a node, a zone or an identity.
+const MaxLabel = 63
+
+// CheckLabel says why name cannot name the given kind of thing, or returns nil.
+func CheckLabel(name, kind string) error {
+	if !label.MatchString(name) {
+		return fmt.Errorf("%q cannot name %s; %s", name, kind, labelRule)
+	}
+	return nil
+}
+
 func (n Node) check() error {
 	host, port := n.hostPort()
 	ip, notIP := netip.ParseAddr(host)
 	switch {
 	case !label.MatchString(n.Name):
-		return fmt.Errorf("%q cannot name a node; %s", n.Name, labelRule)
+		return CheckLabel(n.Name, "a node")
 	case n.Zone != "" && !label.MatchString(n.Zone):
 		return fmt.Errorf("node %s: %q cannot name a zone; %s", n.Name, n.Zone, labelRule)
 	case port == 0 || port == 65535:

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bufio"
+	"context"
 	"net/http"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/topology"
 )
@@ -24,17 +26,18 @@ var lethal = []string{"kill", "stop", "reboot", "power-loss"}
 type ballots []counter
 
 type counter struct {
-	addr  string
-	total float64
-	base  float64 // the reading from which the present process counts
-	dead  bool    // as far as the faults say
-	lost  bool    // a reading failed, so total is too low
+	client access.Client
+	addr   string
+	total  float64
+	base   float64 // the reading from which the present process counts
+	dead   bool    // as far as the faults say
+	lost   bool    // a reading failed, so total is too low
 }
 
-func startCounting(layout *topology.Map) ballots {
+func startCounting(layout *topology.Map, client access.Client) ballots {
 	b := make(ballots, len(layout.Nodes))
 	for i, node := range layout.Nodes {
-		b[i].addr = node.Address
+		b[i].client, b[i].addr = client, node.Address
 	}
 	b.each(func(c *counter) { c.base = c.read() })
 	return b
@@ -77,10 +80,10 @@ func (c *counter) close() {
 	}
 }
 
-var scraper = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, DisableCompression: true}}
-
 func (c *counter) read() float64 {
-	if resp, err := scraper.Get("http://" + c.addr + "/metrics"); err == nil {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	if resp, err := c.client.Do(ctx, http.MethodGet, c.addr, "/metrics", nil); err == nil {
 		defer resp.Body.Close()
 		for lines := bufio.NewScanner(resp.Body); lines.Scan(); {
 			text, found := strings.CutPrefix(lines.Text(), ballotsMetric+" ")

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -24,6 +25,8 @@ type Config struct {
 	// GoClient sends the requests through the Go client, and not over plain
 	// HTTP to a random endpoint.
 	GoClient bool
+	// Client says whether to use TLS, and as whom. RunLocal supplies its own.
+	Client access.Client
 }
 
 // Run drives the cluster that has the given layout, through some of its nodes.
@@ -31,7 +34,7 @@ type Config struct {
 // cfg.Inject, somebody else is taken to apply the faults at their times.
 func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Config) (*load.Report, error) {
 	if cfg.GoClient {
-		c, err := client.New(endpoints)
+		c, err := client.New(endpoints, client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))
 		if err != nil {
 			return nil, err
 		}
@@ -40,6 +43,7 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 	} else {
 		for _, endpoint := range endpoints {
 			target := load.NewHTTP(endpoint)
+			target.Client = cfg.Client
 			defer target.Close()
 			cfg.Targets = append(cfg.Targets, target)
 		}
@@ -51,7 +55,7 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 		_, seated := layout.SeatOf(layout.Locate(slot).Group, layout.Nodes[node].ID)
 		return seated
 	}
-	ballots, inject := startCounting(layout), cfg.Inject
+	ballots, inject := startCounting(layout, cfg.Client), cfg.Inject
 	cfg.Inject = func(f workload.Fault) error {
 		if ballots.before(f); inject == nil {
 			return nil
@@ -87,6 +91,7 @@ func RunLocal(ctx context.Context, shape local.Config, cfg Config) (*load.Report
 	if err := rig.Start(starting); err != nil {
 		return nil, err
 	}
+	cfg.Client = cluster.Client
 	cfg.Inject = func(f workload.Fault) error { return rig.Apply(ctx, f) }
 	report, err := Run(ctx, layout, cluster.Endpoints()[:shape.Nodes], cfg)
 	if err != nil {

@@ -99,7 +99,7 @@ func (r *Rig) operate(ctx context.Context, args []string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, RecoveryTime)
 	defer cancel()
 	flags := []string{"--endpoints", strings.Join(endpoints, ","), "--timeout", RecoveryTime.String()}
-	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat([]string{"node"}, args, flags)...)
+	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat([]string{"node"}, args, flags, r.cluster.Flags)...)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()

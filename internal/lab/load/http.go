@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"sync"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -22,6 +23,8 @@ import (
 // goroutines, and which resends some failed requests unasked.
 type HTTP struct {
 	addr string
+	// Client says whether to use TLS, and as whom. Set it before the first Ask.
+	Client access.Client
 
 	mu   sync.Mutex
 	idle []*httpConn // most recently used last
@@ -92,10 +95,16 @@ func (h *HTTP) appendRequest(out []byte, r *workload.Request) []byte {
 		if r.Wait > 0 {
 			add("?wait=", url.QueryEscape(r.Wait.String()))
 		}
-		add(" HTTP/1.1\r\nHost: ", h.addr, "\r\n\r\n")
-		return out
+	} else {
+		add("PUT /v1/slots/", url.PathEscape(r.Slot))
 	}
-	add("PUT /v1/slots/", url.PathEscape(r.Slot), " HTTP/1.1\r\nHost: ", h.addr)
+	add(" HTTP/1.1\r\nHost: ", h.addr)
+	if h.Client.Token != nil {
+		add("\r\nAuthorization: Bearer ", h.Client.Token())
+	}
+	if r.Kind == workload.Read {
+		return append(out, "\r\n\r\n"...)
+	}
 	if r.Key != "" {
 		add("\r\nIdempotency-Key: ", r.Key)
 	}
@@ -124,7 +133,7 @@ func (h *HTTP) take(ctx context.Context) (*httpConn, error) {
 		return conn, nil
 	}
 	h.mu.Unlock()
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", h.addr)
+	conn, err := h.Client.Dial(ctx, h.addr)
 	if err != nil {
 		return nil, err
 	}

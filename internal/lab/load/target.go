@@ -64,7 +64,7 @@ func (c goClient) Ask(ctx context.Context, r *workload.Request) Answer {
 		return Answer{Outcome: Decided, Value: d.Value}
 	case errors.Is(err, client.ErrUndecided):
 		return Answer{Outcome: Undecided}
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrOverloaded):
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrOverloaded):
 		return Answer{Outcome: Refused, Err: err}
 	}
 	return Answer{Outcome: Silent, Err: err}

@@ -15,6 +15,8 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+
+	"github.com/verdict-project/verdict/internal/access"
 )
 
 // Config describes a local cluster.
@@ -30,13 +32,21 @@ type Config struct {
 	// FirstPort puts node i on FirstPort+2i, as a cluster that outlives this
 	// process needs. By default the nodes get free ports.
 	FirstPort int
+
+	TLS bool // makes the nodes require TLS and credentials
 }
 
 // Cluster is a set of nodes on this machine.
 type Cluster struct {
 	Nodes []*Node
 	File  string // the cluster file
-	cfg   Config
+
+	// Client reaches the nodes with every right, and so does a command given Flags.
+	Client access.Client
+	Flags  []string
+
+	cfg       Config
+	authority *access.Authority // nil without TLS
 }
 
 // New lays a cluster out in cfg.Dir and starts nothing. It keeps a cluster file
@@ -46,6 +56,9 @@ func New(cfg Config) (*Cluster, error) {
 	err := c.grow(cmp.Or(cfg.Nodes, 5))
 	if err == nil && cfg.Binary != "" {
 		err = c.writeFile()
+	}
+	if err == nil && cfg.TLS {
+		err = c.secure()
 	}
 	if err != nil {
 		c.Close()
@@ -80,7 +93,7 @@ func (c *Cluster) Add() (*Node, error) {
 	}
 	n.Addr, n.PeerAddr = loopback(port), loopback(port+1)
 	c.Nodes = append(c.Nodes, n)
-	return n, nil
+	return n, c.certify(n)
 }
 
 // writeFile asks the binary for the cluster file, since another version of

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/access"
 )
 
 // stopPatience is how long a node may take to obey SIGTERM.
@@ -32,7 +34,8 @@ type Node struct {
 	Command []string
 	Env     []string
 
-	ports *Ports
+	ports  *Ports
+	client access.Client
 
 	mu      sync.Mutex
 	process *process // the latest one; nil before the first Start
@@ -173,15 +176,11 @@ func (n *Node) Exited() <-chan struct{} {
 	return n.process.exited
 }
 
-var prober = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
 // Ready asks the node once whether it is ready, and returns why it is not.
 func (n *Node) Ready(ctx context.Context) error {
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+n.Addr+"/readyz", nil)
-	if err != nil {
-		return err
-	}
-	resp, err := prober.Do(req)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	resp, err := n.client.Do(ctx, http.MethodGet, n.Addr, "/readyz", nil)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/access"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+func init() { register(groupOperate, newCertsCommand()) }
+
+type certsCommand struct {
+	*cobra.Command
+	clusterFile, dir, client string
+	hosts                    []string
+	renew, token             bool
+	rights                   access.Rights
+	days                     int
+}
+
+func newCertsCommand() *cobra.Command {
+	c := &certsCommand{}
+	c.Command = &cobra.Command{
+		Use:   "certs [--client NAME]",
+		Short: "Make the certificates and tokens of a cluster",
+		Long: `Make what is missing of a cluster's credentials: an authority, a certificate for
+each node, and at first one for the identity "admin". With --client, make a new
+credential for that identity instead, and add to its rights in access.yaml.
+
+A node needs ca.pem, access.yaml and its own node-NAME.pem, and reads them again
+when they change. A client needs ca.pem and its own file. Keep authority.key off
+the nodes: whoever has it can be anyone.`,
+		Example: `  verdict certs
+  verdict certs --client settlement --propose batch/ --read payment/
+  verdict certs --client prometheus --token`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(*cobra.Command, []string) error { return c.run() },
+	}
+	flags := c.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&c.clusterFile, "cluster", "cluster.yaml", "the cluster `FILE`")
+	flags.StringVar(&c.dir, "dir", "certs", "the `DIR` that holds the credentials")
+	flags.IntVar(&c.days, "days", 365, "how long the new credentials are valid")
+	flags.BoolVar(&c.renew, "renew", false, "replace the certificates that nodes already have")
+	flags.StringArrayVar(&c.hosts, "host", nil, "another `HOST` by which clients reach the nodes, such as a load balancer's")
+	flags.StringVar(&c.client, "client", "", "make a credential for the identity `NAME`")
+	flags.BoolVar(&c.token, "token", false, "make that a bearer token, and not a certificate")
+	flags.StringArrayVar(&c.rights.Read, "read", nil, "let it read the slots that start with `PREFIX`; '' is all")
+	flags.StringArrayVar(&c.rights.Propose, "propose", nil, "let it propose for, and read, the slots that start with `PREFIX`")
+	flags.BoolVar(&c.rights.Admin, "admin", false, "let it administer the cluster, which includes export and import")
+	c.MarkFlagsMutuallyExclusive("client", "renew")
+	c.MarkFlagsMutuallyExclusive("client", "host")
+	return c.Command
+}
+
+func (c *certsCommand) run() error {
+	if c.client == "" && (c.token || c.rights.Admin || c.rights.Read != nil || c.rights.Propose != nil) {
+		return usagef("--token, --read, --propose and --admin need a --client")
+	}
+	if c.days < 1 {
+		return usagef("--days must be at least 1")
+	}
+	m, err := topology.Load(c.clusterFile)
+	if err != nil {
+		return err
+	}
+	authority, err := access.OpenAuthority(c.dir, m.Cluster)
+	if err != nil {
+		return err
+	}
+	expires := time.Now().AddDate(0, 0, c.days)
+	if _, err := os.Stat(filepath.Join(c.dir, access.AccessFile)); errors.Is(err, fs.ErrNotExist) {
+		if err := c.report(authority.IssueClient("admin", access.Rights{Admin: true}, expires)); err != nil {
+			return err
+		}
+	}
+	if c.client == "" {
+		return c.issueNodes(authority, m, expires)
+	}
+	issue := authority.IssueClient
+	if c.token {
+		issue = authority.IssueToken
+	}
+	if err := c.report(issue(c.client, c.rights, expires)); err != nil {
+		return err
+	}
+	c.PrintErrf("Copy %s to every node.\n", filepath.Join(c.dir, access.AccessFile))
+	return nil
+}
+
+func (c *certsCommand) issueNodes(authority *access.Authority, m *topology.Map, expires time.Time) error {
+	for _, n := range m.Nodes {
+		if authority.HasNode(n.Name) && !c.renew {
+			continue
+		}
+		host, _, _ := net.SplitHostPort(n.Address)
+		if err := c.report(authority.IssueNode(n.Name, append([]string{host}, c.hosts...), expires)); err != nil {
+			return err
+		}
+	}
+	c.PrintErrf("Give each node %s, %s and its own node-NAME.pem, in the directory of 'serve --tls'.\n", access.CAFile, access.AccessFile)
+	return nil
+}
+
+func (c *certsCommand) report(issued access.Issued, err error) error {
+	if err != nil {
+		return err
+	}
+	line := issued.Path
+	if issued.Serial != "" {
+		line += "  serial " + issued.Serial
+	}
+	_, err = fmt.Fprintln(c.OutOrStdout(), line)
+	return err
+}

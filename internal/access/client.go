@@ -1,0 +1,85 @@
+package access
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+)
+
+// Client is how Verdict's own tools reach a node. The zero Client speaks plain text.
+type Client struct {
+	TLS   *tls.Config
+	Token func() string // nil without one
+	web   *http.Client
+}
+
+// LoadClient returns a Client that trusts the authorities in one file, or the
+// system's if it is not named. The other file, if named, holds either a
+// certificate with its key, or a token.
+func LoadClient(caFile, credentialFile string) (c Client, err error) {
+	c.TLS = &tls.Config{MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
+	c.web = &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS}}
+	if caFile != "" {
+		file, err := os.ReadFile(caFile)
+		if err != nil {
+			return c, err
+		}
+		if c.TLS.RootCAs, err = parseAuthorities(file); err != nil {
+			return c, fmt.Errorf("%s: %w", caFile, err)
+		}
+	}
+	if credentialFile != "" {
+		err = c.loadCredential(credentialFile)
+	}
+	return c, err
+}
+
+func (c *Client) loadCredential(path string) error {
+	file, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if words := bytes.Fields(file); len(words) == 1 {
+		token := string(words[0])
+		c.Token = func() string { return token }
+		return nil
+	}
+	pair, err := tls.X509KeyPair(file, file)
+	if err != nil {
+		return fmt.Errorf("%s holds neither a token nor a certificate with its key: %w", path, err)
+	}
+	c.TLS.Certificates = []tls.Certificate{pair}
+	return nil
+}
+
+var plainWeb = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}}
+
+// Do sends one HTTP request to the node at address. It uses a connection of its
+// own, since a kept one may lead to a process that has died since.
+func (c Client) Do(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
+	scheme, web := "https://", c.web
+	if c.TLS == nil {
+		scheme, web = "http://", plainWeb
+	}
+	req, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	if req.Close = true; c.Token != nil {
+		req.Header.Set("Authorization", "Bearer "+c.Token())
+	}
+	return web.Do(req)
+}
+
+// Dial connects to the node at address. To send the token is up to the caller.
+func (c Client) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if c.TLS == nil {
+		return new(net.Dialer).DialContext(ctx, "tcp", address)
+	}
+	return (&tls.Dialer{Config: c.TLS}).DialContext(ctx, "tcp", address)
+}

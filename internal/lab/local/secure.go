@@ -1,0 +1,44 @@
+package local
+
+import (
+	"path/filepath"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/access"
+	"github.com/verdict-project/verdict/internal/topology"
+)
+
+const credentialLife = 365 * 24 * time.Hour
+
+// secure makes the cluster's authority, and a token that may do anything.
+func (c *Cluster) secure() error {
+	m, err := topology.Load(c.File)
+	if err != nil {
+		return err
+	}
+	if c.authority, err = access.OpenAuthority(c.certs(), m.Cluster); err != nil {
+		return err
+	}
+	token, err := c.authority.IssueToken("lab", access.Rights{Admin: true, Propose: []string{""}}, time.Now().Add(credentialLife))
+	if err != nil {
+		return err
+	}
+	ca := filepath.Join(c.certs(), access.CAFile)
+	c.Flags = []string{"--ca", ca, "--credential", token.Path}
+	if c.Client, err = access.LoadClient(ca, token.Path); err != nil {
+		return err
+	}
+	return each(c.Nodes, c.certify)
+}
+
+// certify makes a node serve TLS, if the cluster does.
+func (c *Cluster) certify(n *Node) error {
+	if c.authority == nil {
+		return nil
+	}
+	n.Command, n.client = append(n.Command, "--tls", c.certs()), c.Client
+	_, err := c.authority.IssueNode(n.Name, []string{"127.0.0.1"}, time.Now().Add(credentialLife))
+	return err
+}
+
+func (c *Cluster) certs() string { return filepath.Join(c.cfg.Dir, "certs") }
