@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -22,7 +23,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //
 //	exits CODE ARG...    run verdict, and require that exit code
 //	until CODE ARG...    run verdict again and again, until it has that exit code
-//	cluster N            start N nodes in place of any others, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
+//	cluster N [tls]      start N nodes in place of any others, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
 func TestScripts(t *testing.T) {
@@ -91,7 +92,7 @@ func (s *story) startCluster(ts *testscript.TestScript, args []string) {
 		s.cluster.Close()
 		ts.Check(os.RemoveAll(dir))
 	}
-	cluster, err := local.New(local.Config{Binary: s.binary, Dir: dir, Nodes: numbers(ts, args)[0], Groups: 8})
+	cluster, err := local.New(local.Config{Binary: s.binary, Dir: dir, Nodes: numbers(ts, args[:1])[0], Groups: 8, TLS: slices.Contains(args, "tls")})
 	ts.Check(err)
 	ts.Defer(cluster.Close)
 	s.cluster = cluster

@@ -144,13 +144,16 @@ func (n *Network) welcome(c *conn) (theirs hello, first *received, err error) {
 	}
 	theirs, err = readHello(c.stream)
 	ours := n.hello(theirs.From, theirs.Lane)
+	if err == nil {
+		if err := n.checkCertificate(c, theirs.From); err != nil {
+			return theirs, nil, err // unanswered, or it would take this node to be up
+		}
+		err = agree(ours, theirs)
+	}
 	if !errors.Is(err, errGarbage) {
 		// Even a dialler that will be refused is answered, so that it can say why.
 		// If this fails, so does the read that follows.
 		_, _ = c.stream.Write(ours.encode())
-	}
-	if err == nil {
-		err = cmp.Or(agree(ours, theirs), n.checkCertificate(c, theirs.From))
 	}
 	if err == nil {
 		first, err = c.frames.next()

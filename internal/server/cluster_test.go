@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
@@ -27,10 +28,11 @@ const patience = time.Minute
 
 // member is a real node inside the test's process, where the race detector sees it.
 type member struct {
-	t    testing.TB
-	addr string
-	cfg  server.Config
-	stop func()
+	t      testing.TB
+	addr   string
+	cfg    server.Config
+	stop   func()
+	client access.Client // how the test reaches it
 }
 
 // layOut returns three members that are not running.
@@ -96,7 +98,7 @@ type conn struct {
 }
 
 func (m *member) dial() *conn {
-	c, err := net.Dial("tcp", m.addr)
+	c, err := m.client.Dial(m.t.Context(), m.addr)
 	must(m.t, err)
 	m.t.Cleanup(func() { c.Close() })
 	c.SetDeadline(time.Now().Add(patience))
@@ -133,7 +135,7 @@ func (m *member) ask(request string) answer {
 	m.t.Helper()
 	c := m.dial()
 	defer c.Close()
-	return c.send(request).receive()
+	return c.send(m.signed(request)).receive()
 }
 
 func (m *member) get(target string) answer {
