@@ -16,5 +16,6 @@ USER verdict
 # Give /mark a volume too. The default place for the mark, /dev/shm, ends with the
 # container, and a node would take every restart for a reboot.
 VOLUME /data /mark
+# Mount the directory of --tls, not its files, or renewed ones will not be seen.
 EXPOSE 7400 7401
 ENTRYPOINT ["verdict"]

@@ -81,3 +81,10 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps refusing what reaches its peer port."
           description: Its log says why, such as another release's protocol or another cluster's file.
+
+      - alert: VerdictCertificateExpiring
+        expr: verdict_certificate_remaining_seconds < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: The other nodes will then refuse it. Run 'verdict certs --renew' and copy the new file; no restart is needed.

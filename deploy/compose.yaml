@@ -1,5 +1,6 @@
 # UNTESTED: written where no container engine could run.
 # Five nodes on one machine, to try things out; only this machine can reach them.
+# Anywhere else, replace --insecure with --tls: see docs/security.md.
 #   docker compose -f deploy/compose.yaml up --build
 #   verdict status
 name: verdict

@@ -44,3 +44,10 @@ func TestBenchDrivesARunningClusterThroughTheGoClient(t *testing.T) {
 		t.Errorf("%v", &r)
 	}
 }
+
+func TestBenchCutsANodeOffThroughTLS(t *testing.T) {
+	r := bench(t, "peak-cut-off", "--tls", "--duration", "1500ms", "--rate", "100", "--groups", "20", "--read-back", "--data", t.TempDir())
+	if len(r.Faults) == 0 || r.Decisions == 0 || r.ReadBack.Unchanged != r.ReadBack.Slots {
+		t.Errorf("%v", &r)
+	}
+}

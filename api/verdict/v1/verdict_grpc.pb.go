@@ -36,6 +36,8 @@ const (
 //
 //	INVALID_ARGUMENT     A bad name, key or value. Nothing has changed.
 //	FAILED_PRECONDITION  Route.cluster_id names another cluster. Nothing has changed.
+//	UNAUTHENTICATED      No valid token or certificate. This call has changed nothing.
+//	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //
@@ -114,6 +116,8 @@ func (c *verdictServiceClient) GetCluster(ctx context.Context, in *GetClusterReq
 //
 //	INVALID_ARGUMENT     A bad name, key or value. Nothing has changed.
 //	FAILED_PRECONDITION  Route.cluster_id names another cluster. Nothing has changed.
+//	UNAUTHENTICATED      No valid token or certificate. This call has changed nothing.
+//	PERMISSION_DENIED    No right to the slot. This call has changed nothing.
 //	RESOURCE_EXHAUSTED   The node is overloaded. Pause before asking again.
 //	UNAVAILABLE          No majority of the slot's replicas is in reach.
 //
