@@ -1,21 +1,20 @@
 package server_test
 
 import (
-	"context"
-	"encoding/base64"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
@@ -25,94 +24,6 @@ import (
 	"github.com/verdict-project/verdict/internal/stream"
 	"github.com/verdict-project/verdict/internal/topology"
 )
-
-// ways are all the ways to propose for a slot or read it. Each returns the HTTP
-// status that fits its answer.
-var ways = map[string]func(m *member, propose bool, slot, key string) int{
-	"plain HTTP": func(m *member, propose bool, slot, key string) int { return overHTTP(m, propose, slot, key) },
-	"net/http": func(m *member, propose bool, slot, key string) int {
-		return overHTTP(m, propose, slot, key, "Connection: close")
-	},
-	"HTTP batch": overHTTPBatch, "gRPC": overGRPC, "gRPC batch": overGRPCBatch, "Go client": overStream,
-}
-
-const secretValue = "the-secret-value"
-
-func overHTTP(m *member, propose bool, slot, key string, headers ...string) int {
-	if propose {
-		return m.propose(slot, secretValue, append(headers, "Idempotency-Key: "+key)...).StatusCode
-	}
-	return m.ask(head("GET", "/v1/slots/"+slot, headers...)).StatusCode
-}
-
-func overHTTPBatch(m *member, propose bool, slot, key string) int {
-	encode := func(s string) string { return base64.StdEncoding.EncodeToString([]byte(s)) }
-	body := fmt.Sprintf(`{"calls": [{"read": {"slot": %q}}]}`, slot)
-	if propose {
-		body = fmt.Sprintf(`{"calls": [{"propose": {"slot": %q, "key": %q, "value": %q}}]}`, slot, encode(key), encode(secretValue))
-	}
-	got := m.ask(head("POST", "/v1/batch", fmt.Sprint("Content-Length: ", len(body))) + body)
-	var answer struct {
-		Results []struct {
-			Propose struct{ Won bool }
-			Problem struct{ Status int }
-		}
-	}
-	if must(m.t, json.Unmarshal([]byte(got.body), &answer)); got.StatusCode != http.StatusOK {
-		return got.StatusCode
-	}
-	return max(answer.Results[0].Problem.Status, statusOf(answer.Results[0].Propose.Won, nil))
-}
-
-func overGRPC(m *member, propose bool, slot, key string) int {
-	service := verdictv1.NewVerdictServiceClient(m.dialSecureGRPC())
-	if propose {
-		got, err := service.Propose(m.t.Context(), &verdictv1.ProposeRequest{Slot: slot, Key: []byte(key), Value: []byte(secretValue)})
-		return statusOf(got.GetWon(), err)
-	}
-	_, err := service.Read(m.t.Context(), &verdictv1.ReadRequest{Slot: slot})
-	return statusOf(false, err)
-}
-
-func overGRPCBatch(m *member, propose bool, slot, key string) int {
-	call := &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Read{Read: &verdictv1.ReadRequest{Slot: slot}}}
-	if propose {
-		call.Call = &verdictv1.BatchCall_Propose{Propose: &verdictv1.ProposeRequest{Slot: slot, Key: []byte(key), Value: []byte(secretValue)}}
-	}
-	got, err := verdictv1.NewVerdictServiceClient(m.dialSecureGRPC()).Batch(m.t.Context(), &verdictv1.BatchRequest{Calls: []*verdictv1.BatchCall{call}})
-	if err != nil {
-		return statusOf(false, err)
-	}
-	return max(int(got.Results[0].GetProblem().GetStatus()), statusOf(got.Results[0].GetPropose().GetWon(), nil))
-}
-
-func overStream(m *member, propose bool, slot, key string) int {
-	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
-	defer cancel()
-	c := m.goClient()
-	defer c.Close()
-	var got client.Decision
-	var err error
-	if propose {
-		got, err = c.Propose(ctx, slot, []byte(secretValue), client.WithKey(key))
-	} else {
-		_, err = c.Read(ctx, slot)
-	}
-	switch {
-	case !errors.Is(err, client.ErrDenied) || ctx.Err() != nil:
-		return statusOf(got.Won, err)
-	case strings.Contains(err.Error(), "may not"):
-		return http.StatusForbidden
-	}
-	return http.StatusUnauthorized
-}
-
-func statusOf(won bool, err error) int {
-	if won {
-		return http.StatusCreated
-	}
-	return map[codes.Code]int{codes.OK: 200, codes.Unauthenticated: 401, codes.PermissionDenied: 403}[status.Code(err)]
-}
 
 func requestFor(pattern string) string {
 	method, path, _ := strings.Cut(pattern, " ")
@@ -276,5 +187,44 @@ func TestAnswersOverTLSWaitForASlowReaderAndKeepTheirOrder(t *testing.T) {
 	for range rounds {
 		slow.receive().is(200, large)
 		slow.receive().isProblem(404, "undecided")
+	}
+}
+
+func TestAHandshakeThatNeverEndsIsCutOff(t *testing.T) {
+	t.Parallel()
+	a := layOutLocked(t).members[0]
+	a.start()
+	if _, err := io.ReadAll(a.as(access.Client{}).dial().send("\x16\x03\x01")); err != nil {
+		t.Errorf("the node did not hang up: %v", err)
+	}
+}
+
+func TestAGoClientOutlivesItsTokenAndANodeThatHasNotHeardOfTheNext(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	behind := l.members[0]
+	behind.cfg.TLSDir = t.TempDir()
+	var token atomic.Value
+	token.Store(l.token("alice", almighty, anHourAgo).Token())
+	must(t, os.CopyFS(behind.cfg.TLSDir, os.DirFS(l.dir)))
+	next := l.token("alice", almighty, tomorrow).Token()
+	l.start()
+	c, err := client.New([]string{behind.addr, l.members[1].addr, l.members[2].addr},
+		client.WithTLS(behind.client.TLS), client.WithToken(func() string { return token.Load().(string) }))
+	must(t, err)
+	defer c.Close()
+
+	_, err = c.Propose(t.Context(), "s", nil)
+	if _, sent := errors.AsType[*client.UnknownOutcomeError](err); sent || !errors.Is(err, client.ErrDenied) {
+		t.Fatalf("with an expired token: %v", err)
+	}
+	token.Store(next)
+	eventually(t, "the new token is used", func() bool {
+		_, err := c.Propose(t.Context(), "s", nil)
+		return err == nil
+	})
+	for i := range 20 {
+		_, err := c.Propose(t.Context(), fmt.Sprint(i), nil)
+		must(t, err)
 	}
 }
