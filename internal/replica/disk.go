@@ -50,7 +50,7 @@ type Entry struct {
 // Batch is what one flush must make durable, all of it or none.
 type Batch struct {
 	Header *Header // nil if unchanged
-	Writes []Write // sorted by slot, one for each
+	Writes []Write // one for each slot; valid until EndFlush
 }
 
 // Write replaces a slot's record.

@@ -1,6 +1,11 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/paxos"
+import (
+	"maps"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/paxos"
+)
 
 // Why a fence is enough. Let a seat claim a new life, and then copy from a
 // majority of the group that has flushed the claim. Any quorum that counts a
@@ -60,7 +65,7 @@ func (r *Replica) adopt(other *Epoch) {
 	}
 	// Either the seat is another's, or this node has lived a life that its disk
 	// does not remember: a claim is flushed before anyone hears of it.
-	for _, slot := range sortedSlots(r.questions) {
+	for _, slot := range slices.Sorted(maps.Keys(r.questions)) {
 		r.close(slot, Refused, paxos.Proposal{})
 	}
 	if r.holdsSeat() {

@@ -10,7 +10,7 @@ import "github.com/verdict-project/verdict/internal/paxos"
 
 // stage is one batch of writes, with the messages that wait for it.
 type stage struct {
-	writes map[string]Write
+	writes writes
 	// header is set if the header is part of the batch, and gate if every
 	// message must wait for that.
 	header, gate bool
@@ -34,7 +34,7 @@ func (r *Replica) Urgency() Urgency {
 	switch w := &r.waiting; {
 	case w.gate || len(w.held) > 0:
 		return Urgent
-	case w.header || len(w.writes) > 0:
+	case w.header || len(w.writes.list) > 0:
 		return Lazy
 	}
 	return Clean
@@ -47,10 +47,7 @@ func (r *Replica) Gated() bool { return r.waiting.gate || r.flushing.gate }
 // durable, and then calls EndFlush before it begins another.
 func (r *Replica) BeginFlush() Batch {
 	r.flushing, r.waiting = r.waiting, r.flushing
-	batch := Batch{Writes: make([]Write, 0, len(r.flushing.writes))}
-	for _, slot := range sortedSlots(r.flushing.writes) {
-		batch.Writes = append(batch.Writes, r.flushing.writes[slot])
-	}
+	batch := Batch{Writes: r.flushing.writes.list}
 	if r.flushing.header {
 		header := r.header
 		batch.Header = &header
@@ -61,7 +58,7 @@ func (r *Replica) BeginFlush() Batch {
 // EndFlush reports that the last Batch is durable, and releases what waited.
 func (r *Replica) EndFlush() {
 	held := r.flushing.held
-	r.flushing = stage{}
+	r.flushing = stage{writes: r.flushing.writes.emptied()}
 	for _, m := range held {
 		r.release(m)
 	}
@@ -69,10 +66,10 @@ func (r *Replica) EndFlush() {
 
 // record returns the slot's newest record, flushed or not.
 func (r *Replica) record(slot string) (paxos.Record, bool) {
-	if w, ok := r.waiting.writes[slot]; ok {
+	if w := r.waiting.writes.find(slot); w != nil {
 		return w.Now, true
 	}
-	if w, ok := r.flushing.writes[slot]; ok {
+	if w := r.flushing.writes.find(slot); w != nil {
 		return w.Now, true
 	}
 	record, err := r.disk.Record(slot)
@@ -88,13 +85,11 @@ func (r *Replica) write(slot string, was, now paxos.Record) {
 	if now == was {
 		return
 	}
-	if earlier, ok := r.waiting.writes[slot]; ok {
-		was = earlier.Was
+	if earlier := r.waiting.writes.find(slot); earlier != nil {
+		earlier.Now = now
+	} else {
+		r.waiting.writes.add(Write{Slot: slot, Was: was, Now: now})
 	}
-	if r.waiting.writes == nil {
-		r.waiting.writes = map[string]Write{}
-	}
-	r.waiting.writes[slot] = Write{Slot: slot, Was: was, Now: now}
 	if now.Decided {
 		r.waiting.dropReply(slot)
 		r.flushing.dropReply(slot)
@@ -131,8 +126,7 @@ func (s *stage) blocks(m *Message) bool {
 	if m.Kind != Promise && m.Kind != Accepted {
 		return false
 	}
-	_, unflushed := s.writes[m.Slot]
-	return unflushed
+	return s.writes.find(m.Slot) != nil
 }
 
 func (r *Replica) release(m *Message) {

@@ -13,8 +13,6 @@
 package replica
 
 import (
-	"slices"
-
 	"github.com/verdict-project/verdict/internal/paxos"
 )
 
@@ -153,13 +151,4 @@ func (r *Replica) broadcast(m Message, except paxos.Seats) {
 		m.To = r.self
 		r.send(&m)
 	}
-}
-
-func sortedSlots[V any](m map[string]V) []string {
-	slots := make([]string, 0, len(m))
-	for slot := range m {
-		slots = append(slots, slot)
-	}
-	slices.Sort(slots)
-	return slots
 }
