@@ -80,7 +80,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	if g.replica.CatchingUp() && !awaited {
 		g.replica.Settle()
-		if now.Sub(c.lossAccepted) < consentLasts {
+		if now.Sub(c.lossAccepted) < consentLasts && g.host.salvaged.Load() {
 			g.replica.AcceptLoss()
 		}
 	}

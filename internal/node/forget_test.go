@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -80,6 +81,37 @@ func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 	c.stop(0, 1)
 	c.challenge(4, "slot/", 200)
 	c.expect(4, propose("fresh", "key", "value"), node.Won, "value")
+}
+
+func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(0, 1)
+	c.decide(2, "slot/", 200)
+	c.stop(2, 3, 4)
+	for _, i := range []int{2, 3, 4} {
+		c.loseManifests(i)
+	}
+	c.start(c.all()...)
+	c.refuses(0, read("fresh"), "verdict node accept-loss")
+	c.members[2].AcceptLoss()
+	c.ready(c.all()...)
+	c.challenge(0, "slot/", 200)
+}
+
+// loseManifests damages a stopped node's store so that Pebble cannot open it.
+func (c *cluster) loseManifests(i int) {
+	disk := c.members[i].disk
+	dirs, _ := disk.List("/data")
+	for _, dir := range dirs {
+		files, _ := disk.List("/data/" + dir)
+		for _, file := range files {
+			if strings.HasPrefix(file, "MANIFEST") {
+				if err := disk.Remove("/data/" + dir + "/" + file); err != nil {
+					c.t.Fatal(err)
+				}
+			}
+		}
+	}
 }
 
 func TestRepairBringsBackFiveCopiesAtTheCostOfWhatWasMissed(t *testing.T) {

@@ -30,6 +30,8 @@ type host struct {
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
 	repair  *repair
+	// salvaged is set once nothing more is to be had from damaged files.
+	salvaged atomic.Bool
 	// fault takes the first error that this opening cannot survive.
 	fault chan error
 }
@@ -94,6 +96,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	tasks.Go(func() { h.flusher.run(ctx) })
 	tasks.Go(func() { h.repair.run(ctx) })
 	tasks.Go(func() { h.scrub(ctx) })
+	tasks.Go(func() { h.salvageIfNeeded(ctx) })
 	tasks.Go(func() { h.followMap(ctx) })
 	select {
 	case <-ctx.Done():

@@ -24,6 +24,14 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 	r.send(&m)
 }
 
+// Salvage merges records that were read from damaged files. Like a page from a
+// source that is behind, they add to what is known and prove nothing.
+func (r *Replica) Salvage(entries []Entry) {
+	for _, entry := range entries {
+		r.merge(entry.Slot, entry.Record)
+	}
+}
+
 func (r *Replica) servePull(m *Message) {
 	// A page is read from the disk, and must show all that was promised or voted
 	// before the epoch that it bears. So the pull waits for that epoch's flush.

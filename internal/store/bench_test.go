@@ -120,8 +120,9 @@ func BenchmarkFullStore(b *testing.B) {
 		must(b, s.Close())
 		manifests, _ := filepath.Glob(filepath.Join(s.opts.Dir, "*", "MANIFEST-*"))
 		must(b, os.Remove(slices.Max(manifests)))
-		b.ResetTimer()
 		s.open()
+		b.ResetTimer()
+		must(b, s.Salvage(func(uint32, []replica.Entry) error { return nil }))
 	})
 }
 

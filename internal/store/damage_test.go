@@ -62,6 +62,24 @@ func (n *node) expectKeptAside(contents []byte) {
 	n.t.Fatalf("the damaged file is gone from %v", n.files(dataDir))
 }
 
+// salvage stores what can be read from the files that were set aside.
+func (n *node) salvage() *node {
+	n.t.Helper()
+	must(n.t, n.Salvage(func(group uint32, entries []replica.Entry) error {
+		records := map[string]paxos.Record{}
+		for _, e := range entries {
+			records[e.Slot] = records[e.Slot].Merge(e.Record)
+		}
+		entries = nil
+		for slot, record := range records {
+			entries = append(entries, replica.Entry{Slot: slot, Record: record})
+		}
+		n.merge(group, entries...)
+		return nil
+	}))
+	return n
+}
+
 // audit reads every slot, and returns how many are missing.
 func (n *node) audit() (missing int, err error) {
 	g := n.Group(0)
@@ -114,7 +132,7 @@ func TestADamagedStoreNeverPassesForCurrentWithRecordsMissing(t *testing.T) {
 		}
 		if errors.Is(err, store.ErrDamaged) {
 			n.crash().open().expectEvidence(0, replica.Behind)
-			_, err = n.audit()
+			_, err = n.salvage().audit()
 		}
 		must(t, err)
 		n.decide(agedSlots, agedSlots+1)
@@ -137,7 +155,7 @@ func TestAManifestThatLosesTablesIsNoticedWithoutAMark(t *testing.T) {
 
 		n.open().expectEvidence(0, replica.Behind)
 		n.expectKeptAside(aged.readFile(aged.largest(".sst")))
-		n.expectDecided(0, agedSlots) // salvaged
+		n.salvage().expectDecided(0, agedSlots)
 		n.stop()
 	}
 }
@@ -175,7 +193,7 @@ func TestScrubFindsRotThatTheCacheHides(t *testing.T) {
 
 	n.crash().open().expectEvidence(0, replica.Behind)
 	n.expectKeptAside(rotten)
-	if missing, err := n.audit(); err != nil || missing > agedSlots/5 {
+	if missing, err := n.salvage().audit(); err != nil || missing > agedSlots/5 {
 		t.Errorf("one bad block cost %d records (%v)", missing, err)
 	}
 	if header, _ := n.Group(0).Saved(); header != (replica.Header{}) {
@@ -192,7 +210,7 @@ func TestRecordsThatContradictTheirDigestAreNotSalvaged(t *testing.T) {
 	if err := n.Scrub(t.Context(), 0); !errors.Is(err, store.ErrDamaged) {
 		t.Fatalf("Scrub: %v", err)
 	}
-	n.crash().open()
+	n.crash().open().salvage()
 	if bad, good := n.Group(0).Count(), n.Group(1).Count(); bad != 0 || good != 1 {
 		t.Errorf("salvaged %d records of the unsound group and %d of the other", bad, good)
 	}

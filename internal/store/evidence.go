@@ -39,7 +39,7 @@ type finding struct {
 func judge(p position, blank bool, m *markFile) finding {
 	switch found := m.found; {
 	case p.lineage == 0 && p.doubts.behindAt > 0:
-		return finding{replica.Behind, "it was rebuilt from damaged files"}
+		return finding{replica.Behind, "it replaces damaged files"}
 	case found == nil && blank:
 		return finding{replica.Current, "it is new"}
 	case found == nil:

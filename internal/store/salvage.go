@@ -4,42 +4,51 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
-	"slices"
+	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/wal"
 
-	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/replica"
 )
 
-// salvageBatchBytes is how much salvage commits at once.
-const salvageBatchBytes = 1 << 20
+// salvageBatchBytes is how much Salvage hands over at once.
+const salvageBatchBytes = 256 << 10
 
-// salvager copies the records that can still be read from a damaged database,
-// in case other replicas have been damaged too.
+// Salvage hands over the records that can still be read from the files that were
+// set aside. It is for when other replicas have been damaged too: it takes longer
+// than a copy from sound ones. A slot may come more than once. It stops at take's
+// first error.
 //
 // It needs no manifest: Record.Merge gives the same result in any order, so it
 // reads every table and log there is. Each record that passes its checksum was
-// once held here, which is all that a replica that is Behind asks of its disk.
-// Headers are left, since their cursors vouch for records that may be lost.
-type salvager struct {
-	store   *Store
-	unsound map[uint32]bool // groups whose records were wrong despite their checksums
-	pending map[uint32]map[string]paxos.Record
-	bytes   int
-	err     error // of store; errors of the damaged files only end that file
+// once held here, and may be merged like any copy. Headers are left, since their
+// cursors vouch for records that may be lost.
+func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) error {
+	found, err := s.dir.survey()
+	for n := found.lastDamaged; n > 0 && err == nil; n-- {
+		if err = s.salvage(s.dir.damaged(n), take); errors.Is(err, fs.ErrNotExist) {
+			err = nil // an operator has removed it
+		}
+	}
+	return err
 }
 
-// salvage fills s, which is being built, from the directory from.
-func (s *Store) salvage(from string) error {
+type salvager struct {
+	take    func(uint32, []replica.Entry) error
+	unsound map[uint32]bool // groups whose records were wrong despite their checksums
+	pending map[uint32][]replica.Entry
+	bytes   int
+	err     error // of take; errors of the damaged files only end that file
+}
+
+func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) error {
 	names, err := s.dir.fs.List(from)
 	if err != nil {
 		return err
 	}
-	sv := salvager{store: s, unsound: unsoundGroups(names), pending: map[uint32]map[string]paxos.Record{}}
+	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
 	for _, name := range names {
 		if isTable(name) && sv.err == nil {
 			if err := s.readTable(s.dir.fs.PathJoin(from, name), sv.readTable); err != nil {
@@ -54,11 +63,7 @@ func (s *Store) salvage(from string) error {
 	for _, log := range logs {
 		sv.readLog(log.OpenForRead())
 	}
-	sv.commit()
-	if errors.Is(sv.err, ErrFull) {
-		s.dir.log.Warn("no room to salvage more", "cause", sv.err)
-		return nil
-	}
+	sv.handOver()
 	return sv.err
 }
 
@@ -135,42 +140,19 @@ func (sv *salvager) add(key, value []byte) {
 	if err != nil {
 		return
 	}
-	id, slot := groupOf(key), slotOf(key)
-	if sv.pending[id] == nil {
-		sv.pending[id] = map[string]paxos.Record{}
-	}
-	sv.pending[id][slot] = sv.pending[id][slot].Merge(found)
+	id := groupOf(key)
+	sv.pending[id] = append(sv.pending[id], replica.Entry{Slot: slotOf(key), Record: found})
 	if sv.bytes += len(key) + len(value); sv.bytes >= salvageBatchBytes {
-		sv.commit()
+		sv.handOver()
 	}
 }
 
-func (sv *salvager) commit() {
-	if sv.err != nil {
-		return
-	}
-	var updates []Update
-	for id, records := range sv.pending {
-		update, err := sv.store.merging(id, records)
-		if err != nil {
-			sv.err = err
-			return
+func (sv *salvager) handOver() {
+	for id, entries := range sv.pending {
+		if sv.err == nil {
+			sv.err = sv.take(id, entries)
 		}
-		updates = append(updates, update)
 	}
 	clear(sv.pending)
-	sv.bytes, sv.err = 0, sv.store.Commit(updates)
-}
-
-// merging returns the update that merges records into a group.
-func (s *Store) merging(id uint32, records map[string]paxos.Record) (Update, error) {
-	u := Update{Group: s.Group(id)}
-	for _, slot := range slices.Sorted(maps.Keys(records)) {
-		was, err := u.Group.Record(slot)
-		if err != nil {
-			return u, err
-		}
-		u.Batch.Writes = append(u.Batch.Writes, replica.Write{Slot: slot, Was: was, Now: was.Merge(records[slot])})
-	}
-	return u, nil
+	sv.bytes = 0
 }

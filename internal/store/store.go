@@ -126,7 +126,7 @@ func start(dir *directory, mark *markFile) (*Store, error) {
 	}
 	found, err := dir.survey()
 	if err == nil && !found.live {
-		err = build(dir, found.lastDamaged)
+		err = build(dir, found.lastDamaged > 0)
 	}
 	if err != nil {
 		return nil, err
@@ -151,9 +151,9 @@ func start(dir *directory, mark *markFile) (*Store, error) {
 	return s, nil
 }
 
-// build makes a database, from what is left of the last damaged one if there is
-// any. It does so under another name, so that a live one is never half made.
-func build(dir *directory, lastDamaged int) error {
+// build makes an empty database, under another name so that a live one is never
+// half made.
+func build(dir *directory, afterDamage bool) error {
 	if err := dir.fs.RemoveAll(dir.unfinished()); err != nil {
 		return err
 	}
@@ -162,14 +162,10 @@ func build(dir *directory, lastDamaged int) error {
 		return err
 	}
 	s.files.release()
-	if lastDamaged > 0 {
+	if afterDamage {
 		s.position.doubts.behindAt = 1
-		err = s.salvage(dir.damaged(lastDamaged))
 	}
-	if err == nil {
-		err = s.write(func(*stager) {})
-	}
-	if err = errors.Join(err, s.Close()); err != nil {
+	if err = errors.Join(s.write(func(*stager) {}), s.Close()); err != nil {
 		return err
 	}
 	return dir.rename(dir.unfinished(), dir.live())
