@@ -41,8 +41,10 @@ type System struct {
 // chance, goroutine, map order or state outside the node. It needs no methods
 // to copy or compare it. The checker does both by reflection, through
 // unexported fields too. A field tagged `check:"-"` is neither compared nor
-// copied deeply, which suits loggers and fixed configuration. What a func
-// captures is not compared, so it must be fixed or reachable by another field.
+// copied deeply, which suits loggers and fixed configuration; [Ignore] does the
+// same in other people's types. What a func captures is not compared, so it must
+// be fixed or reachable by another field. A node that holds a func is not copied
+// at all, but made anew and given the same inputs again.
 //
 // A node that is a [fmt.Stringer] is shown that way in traces.
 type Node interface {

@@ -15,7 +15,7 @@ type world struct {
 	sent, pending []local.Output
 	// lost holds those that this run has dropped, and that the next need not.
 	lost []local.Output
-	path          []move
+	path []move
 }
 
 // move is a step of a node.
@@ -30,7 +30,7 @@ func (w *world) set(other *world) {
 		states: append(w.states[:0], other.states...), monitor: other.monitor, spent: other.spent,
 		sent: append(w.sent[:0], other.sent...), lost: w.lost[:0],
 		pending: append(append(w.pending[:0], other.pending...), other.lost...),
-		path: append(w.path[:0], other.path...),
+		path:    append(w.path[:0], other.path...),
 	}
 }
 

@@ -65,7 +65,7 @@ func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr) {
 	switch typ.Kind() {
 	case reflect.Struct:
 		for i := range typ.NumField() {
-			if field := typ.Field(i); field.Tag.Get("check") != "-" {
+			if field := typ.Field(i); field.Tag.Get("check") != "-" && !ignored[fieldOf{typ, field.Name}] {
 				c.flatten(p, field.Type, offset+field.Offset)
 			}
 		}

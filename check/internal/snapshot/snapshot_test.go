@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/verdict-project/verdict/check/internal/snapshot"
@@ -84,5 +85,25 @@ func TestAPointerToAFieldFollowsItsCopy(t *testing.T) {
 	original.seen = &original.disk
 	if duplicate, ok := snapshot.Clone(original); !ok || duplicate.seen != &duplicate.disk {
 		t.Error("the copy does not point to its own field")
+	}
+}
+
+func TestAFieldOfAnotherPackageCanBeIgnored(t *testing.T) {
+	type stats struct{ calls, size int }
+	type library struct{ stats *stats }
+	key := func(calls, size int) string { return snapshot.Key(&library{&stats{calls, size}}) }
+	if key(1, 0) == key(2, 0) {
+		t.Fatal("the field does not count to begin with")
+	}
+	if err := snapshot.Ignore(reflect.TypeFor[library](), "stats.calls"); err != nil {
+		t.Fatal(err)
+	}
+	if key(1, 0) != key(2, 0) || key(1, 0) == key(1, 1) {
+		t.Error("want just that field ignored")
+	}
+	for _, path := range []string{"stats.renamed", "stats.size.deeper"} {
+		if snapshot.Ignore(reflect.TypeFor[library](), path) == nil {
+			t.Errorf("%s was accepted", path)
+		}
 	}
 }
