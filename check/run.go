@@ -17,7 +17,9 @@ type Run struct {
 	Left map[string]int
 
 	sent       map[Step]Message
-	deliveries []Step // the keys of sent, oldest first
+	deliveries []Step   // the keys of sent, oldest first
+	endings    []Ending `check:"-"`
+	ended      bool
 }
 
 // ErrNotEnabled is wrapped by the error for a step that cannot be taken now.
@@ -25,7 +27,7 @@ var ErrNotEnabled = errors.New("step is not enabled")
 
 // Start returns a run in which nothing has happened yet.
 func (s *System) Start() *Run {
-	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}}
+	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, endings: s.Endings}
 	for id := range s.Nodes {
 		r.Nodes = append(r.Nodes, s.NewNode(id))
 	}
@@ -57,6 +59,9 @@ func (r *Run) affords(action Action) bool { return action.Budget == "" || r.Left
 // Do takes a step. Its error wraps [ErrNotEnabled] if nothing was done, and is
 // a [*Violation], which ends the run, if the step broke a promise.
 func (r *Run) Do(step Step) (Effects, error) {
+	if step.Node == Everyone && !r.ended {
+		return r.end(step.Action)
+	}
 	effects, ok := r.handle(step)
 	if !ok {
 		return effects, fmt.Errorf("%w: %+v", ErrNotEnabled, step)
@@ -78,7 +83,7 @@ func (r *Run) Do(step Step) (Effects, error) {
 }
 
 func (r *Run) handle(step Step) (Effects, bool) {
-	if step.Node < 0 || step.Node >= len(r.Nodes) {
+	if r.ended || step.Node < 0 || step.Node >= len(r.Nodes) {
 		return Effects{}, false
 	}
 	node := r.Nodes[step.Node]

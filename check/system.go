@@ -29,6 +29,8 @@ type System struct {
 	Goals []string
 	// Bounds states, for the report, any limits that the nodes apply themselves.
 	Bounds []string
+	// Endings test progress. Only sampling plays them.
+	Endings []Ending
 	// Noise, if set, picks out messages that probably change nothing that
 	// matters, such as a refusal to a node that will not try again. It can make
 	// a search much smaller. It is checked, so a wrong guess only costs time.

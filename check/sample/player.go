@@ -1,6 +1,7 @@
 package sample
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -55,8 +56,25 @@ func (p *player) play(n int64) ([]find, *check.Violation) {
 		}
 		p.offer(byNodes, p.sketchNodes())
 	}
+	if p.violation == nil && len(p.sys.Endings) > 0 {
+		p.playEnding()
+	}
 	p.count()
 	return p.finds, p.violation
+}
+
+// playEnding repeats the run on real nodes, and lets the faults stop.
+func (p *player) playEnding() {
+	ending := p.sys.Endings[p.random.IntN(len(p.sys.Endings))]
+	steps := append(p.steps(), check.Step{Node: check.Everyone, Action: ending.Name})
+	run := p.sys.Start()
+	for _, step := range steps {
+		_, err := run.Do(step)
+		if violation, ok := errors.AsType[*check.Violation](err); ok {
+			p.violation, violation.Steps = violation, steps
+			return
+		}
+	}
 }
 
 func (p *player) going() bool { return p.violation == nil && len(p.path) < maxSteps }

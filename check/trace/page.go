@@ -30,7 +30,7 @@ type story struct {
 }
 
 type scene struct {
-	Node  int      `json:"node"`
+	Node  int      `json:"node"`  // -1 for everyone
 	Kind  string   `json:"kind"`  // message, local or fault
 	Cause int      `json:"cause"` // the scene that sent the message, or -1
 	Input string   `json:"input"`

@@ -52,6 +52,8 @@ func (t *Trace) resolve(sys *check.System) ([]check.Step, error) {
 	for i, step := range t.Steps {
 		node, from := slices.Index(sys.Nodes, step.Node), slices.Index(sys.Nodes, step.From)
 		switch {
+		case node < 0 && step.Node == everyone:
+			steps[i] = check.Step{Node: check.Everyone, Action: step.Input}
 		case node < 0 || step.From != "" && from < 0:
 			return nil, fmt.Errorf("step %d (%v) names a node that is not among %s", i+1, step, strings.Join(sys.Nodes, ", "))
 		case step.From == "":

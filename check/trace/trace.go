@@ -121,26 +121,33 @@ func execute(sys *check.System, steps []check.Step) execution {
 		e.start = append(e.start, describe(node))
 	}
 	for _, step := range steps {
-		node := run.Nodes[step.Node]
-		done := executed{Step: step, budgeted: slices.ContainsFunc(node.Actions(), func(a check.Action) bool {
-			return a.Name == step.Action && a.Budget != ""
-		})}
-		var err error
-		done.effects, err = run.Do(step)
-		done.skipped = errors.Is(err, check.ErrNotEnabled)
-		e.violation, _ = errors.AsType[*check.Violation](err)
-		if done.effects.Panic == nil {
-			done.state = describe(node)
-			sum := snapshot.Sum([]any{node, done.effects, e.violation})
-			done.hash = hex.EncodeToString(sum[:4])
-		} else {
-			done.state, done.hash = "panicked: "+e.violation.Detail, "panicked"
-		}
+		var done executed
+		done, e.violation = take(run, step)
 		if e.steps = append(e.steps, done); e.violation != nil {
 			break
 		}
 	}
 	return e
+}
+
+func take(run *check.Run, step check.Step) (executed, *check.Violation) {
+	done := executed{Step: step}
+	var node check.Node
+	if step.Node != check.Everyone {
+		node = run.Nodes[step.Node]
+		done.budgeted = slices.ContainsFunc(node.Actions(), func(a check.Action) bool { return a.Name == step.Action && a.Budget != "" })
+	}
+	var err error
+	done.effects, err = run.Do(step)
+	done.skipped = errors.Is(err, check.ErrNotEnabled)
+	violation, _ := errors.AsType[*check.Violation](err)
+	if done.effects.Panic != nil {
+		done.state, done.hash = "panicked: "+violation.Detail, "panicked"
+	} else {
+		sum := snapshot.Sum([]any{node, done.effects, violation})
+		done.state, done.hash = describe(node), hex.EncodeToString(sum[:4])
+	}
+	return done, violation
 }
 
 func (e execution) trace(sys *check.System) *Trace {
@@ -181,7 +188,13 @@ func (e executed) seen() []string {
 	return lines
 }
 
+// everyone stands in a trace for [check.Everyone].
+const everyone = "everyone"
+
 func name(sys *check.System, step check.Step) Step {
+	if step.Node == check.Everyone {
+		return Step{Node: everyone, Input: step.Action}
+	}
 	if step.Action != "" {
 		return Step{Node: sys.Nodes[step.Node], Input: step.Action}
 	}

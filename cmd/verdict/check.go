@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -75,6 +76,7 @@ writing the trace of a violation, and 4 if it ran out of time or memory, or only
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	flags.StringVar(&c.certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without")
 	return cmd
@@ -93,6 +95,8 @@ func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
 		return nil, errors.New("--budget, --memory and --samples must be positive")
 	case !bounded:
 		return model.Ladder(), nil
+	case c.scenario.Progress:
+		return []model.Rung{{Scenario: c.scenario, Samples: cmp.Or(c.samples, model.ProgressSamples)}}, nil
 	case c.samples > 0:
 		return []model.Rung{{Scenario: c.scenario, Samples: c.samples}}, nil
 	}

@@ -8,10 +8,11 @@ import (
 	"github.com/verdict-project/verdict/internal/replica"
 )
 
-// The actions that forming a group needs by name.
+// The actions that forming a group and a calm need by name.
 const (
 	beginFlush = "begin-flush"
 	endFlush   = "end-flush"
+	timeoutOn  = "timeout on "
 	pull       = "pull from the others"
 )
 
@@ -73,8 +74,15 @@ func (n *node) offerRequests(offer offer) {
 				n.replica.Read(n.open(request{slot: slot, read: n.reads}), slot)
 			})
 		}
-		if g.Retries > 0 && n.replica.Open(slot) {
-			offer("timeout on "+slot, retries, func(*check.Env) { n.replica.Timeout(slot) })
+		if (g.Retries > 0 || n.calm) && n.replica.Open(slot) {
+			budget := retries
+			if n.calm {
+				budget = ""
+			}
+			offer(timeoutOn+slot, budget, func(*check.Env) {
+				n.timers[i] = false
+				n.replica.Timeout(slot)
+			})
 		}
 	}
 	for _, r := range n.requests {

@@ -10,6 +10,9 @@ type Rung struct {
 	Samples int64
 }
 
+// ProgressSamples is enough runs to test progress, each of which is slow.
+const ProgressSamples = 5000
+
 // Ladder returns the searches of a plain "verdict check", cheapest first. Each
 // adds one kind of trouble, and says what needs it. docs/planted-bugs.md shows
 // which rung catches what.
@@ -21,6 +24,7 @@ func Ladder() (ladder []Rung) {
 		}
 	}
 	climb(0, small)
+	climb(ProgressSamples, calms)
 	climb(50_000, slices.Concat(deep, broad))
 	climb(0, medium)
 	climb(1_500_000, deep)
@@ -71,6 +75,10 @@ var (
 		{Replicas: 3, Proposers: 3, DiskLosses: 1, Prompt: true, Wipes: true},             // a forgotten promise
 		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true}, // a home's next life
 		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1},                   // rounds behind an unflushed epoch
+	}
+	calms = []Scenario{
+		{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
+		{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, DiskLosses: 1, Prompt: true, Progress: true},
 	}
 	broad = []Scenario{
 		{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1},

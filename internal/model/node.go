@@ -23,6 +23,8 @@ type node struct {
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
 	reads    uint8
+	// calm is set once the faults have stopped, after which timeouts cost nothing.
+	calm bool
 
 	process
 }
@@ -34,6 +36,9 @@ type process struct {
 	shown    bool
 	lastID   replica.RequestID
 	requests []request // those not yet answered
+	// timers marks the slots for which the replica has asked for a timeout. Only
+	// progress depends on that; safety must survive a timeout at any moment.
+	timers [len(slotNames)]bool
 }
 
 // request is a client's proposal or read.
@@ -90,7 +95,7 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
-	if !n.group.Hurried && n.savingHeader() {
+	if !n.group.Hurried && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}
 	m, err := replica.DecodeMessage(nodeID(from), nodeID(n.id), []byte(message.(packet)))
@@ -128,6 +133,9 @@ func (n *node) handle(env *check.Env, event func()) {
 	effects := n.replica.Effects()
 	for i := range effects.Messages {
 		n.send(env, &effects.Messages[i])
+	}
+	for _, slot := range effects.Timers {
+		n.timers[slotIndex(slot)] = n.group.Progress
 	}
 	for _, entry := range effects.Learned {
 		env.Observe(learned{entry.Slot, entry.Record.Proposal})

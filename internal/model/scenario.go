@@ -63,6 +63,8 @@ type Scenario struct {
 	Prompt bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
 	Wipes bool
+	// Progress lets the faults stop at the end of each run, and requires answers in time.
+	Progress bool
 }
 
 // Setting is a field of a Scenario, by the name that it has in a system's name
@@ -98,6 +100,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
+		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop; this is always sampled"},
 	}
 }
 
@@ -149,6 +152,8 @@ func (s Scenario) Validate() error {
 		return errors.New("replicas must be 3 or 5, the sizes that a group can have")
 	case s.Proposers < 1 || s.Proposers > s.Replicas:
 		return errors.New("proposers must be from 1 to the number of replicas")
+	case s.Progress && (s.Move || s.Forming):
+		return errors.New("progress is checked only in a group that has formed and keeps its members")
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}

@@ -50,6 +50,9 @@ func (s Scenario) System() *check.System {
 	for id := range s.nodes() {
 		sys.Nodes = append(sys.Nodes, nodeName(id))
 	}
+	if s.Progress {
+		sys.Endings, sys.Bounds = g.endings(), append(sys.Bounds, fairness)
+	}
 	if s.Retries == 0 {
 		// A rejection only tells the next ballot how high to go.
 		sys.Noise = func(message any) bool { return replica.Kind(message.(packet)[0]) == replica.Reject }

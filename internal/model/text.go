@@ -157,11 +157,14 @@ func (n *node) String() string {
 		line("backup", "["+recordsText(n.backup.records)+"]")
 	}
 	for _, r := range n.requests {
-		if r.read != 0 {
-			line("waiting", fmt.Sprintf("read %d of %s", r.read, r.slot))
-		} else {
-			line("waiting", "proposal "+proposalText(r.proposal))
-		}
+		line("waiting", r.String())
 	}
 	return strings.TrimSuffix(b.String(), "\n")
+}
+
+func (r request) String() string {
+	if r.read != 0 {
+		return fmt.Sprintf("read %d of %s", r.read, r.slot)
+	}
+	return "proposal " + proposalText(r.proposal)
 }

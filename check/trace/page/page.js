@@ -23,7 +23,7 @@ function listSteps() {
   story.steps.forEach((step, i) => {
     const row = html(byId("steps"), "li", "");
     const input = html(row, "div", step.kind);
-    html(input, "b", "", story.nodes[step.node] + " ");
+    html(input, "b", "", (story.nodes[step.node] ?? "everyone") + " ");
     input.append(step.input);
     for (const text of step.sent ?? []) html(row, "div", "sent", text);
     for (const text of step.seen ?? []) html(row, "div", "seen", text);
@@ -49,6 +49,10 @@ function drawDiagram() {
 }
 
 function drawStep(group, step, y, ys) {
+  if (step.node < 0) {
+    svg(group, "path", { class: "ending", d: `M${LANE / 4} ${y} H${LANE * (story.nodes.length - 0.25)}` });
+    return;
+  }
   const x = laneX(step.node);
   if (step.cause >= 0) {
     svg(group, "path", { class: "arrow", d: arrow(laneX(story.steps[step.cause].node), ys[step.cause], x, y) });

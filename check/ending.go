@@ -1,0 +1,31 @@
+package check
+
+import "slices"
+
+// Ending is one way in which the faults may stop. It tests progress, which no
+// finite search of safety can: from some state that a search has reached, Play
+// runs the system on under a fair schedule of its own making, and objects if what
+// should then happen does not. Only sampling plays endings.
+type Ending struct {
+	// Name says what is assumed, such as which nodes stay connected.
+	Name string
+	// Play must be deterministic. It takes steps with [Run.Do], tells a reader
+	// what they need to know, and returns the promise that was broken, if any.
+	Play func(run *Run, tell func(line string)) *Violation
+}
+
+// Everyone is the Node of a [Step] that plays the [Ending] named by its Action.
+// No step can follow that one.
+const Everyone = -1
+
+func (r *Run) end(name string) (effects Effects, err error) {
+	i := slices.IndexFunc(r.endings, func(e Ending) bool { return e.Name == name })
+	if i < 0 {
+		return effects, ErrNotEnabled
+	}
+	violation := r.endings[i].Play(r, func(line string) { effects.Events = append(effects.Events, line) })
+	if r.ended = true; violation != nil {
+		return effects, violation
+	}
+	return effects, nil
+}
