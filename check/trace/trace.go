@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
@@ -101,16 +102,20 @@ const repeats = 100
 
 // repeat executes steps, and fails unless that gives the same result each time.
 func repeat(sys *check.System, steps []check.Step) (execution, error) {
-	first := execute(sys, steps)
-	for range repeats {
-		again := execute(sys, steps)
-		for i, step := range first.steps {
+	runs := make([]execution, repeats)
+	var all sync.WaitGroup
+	for i := range runs {
+		all.Go(func() { runs[i] = execute(sys, steps) })
+	}
+	all.Wait()
+	for _, again := range runs[1:] {
+		for i, step := range runs[0].steps {
 			if i >= len(again.steps) || again.steps[i].hash != step.hash {
-				return first, fmt.Errorf("step %d (%v) had two different results: %w", i+1, name(sys, step.Step), check.ErrNondeterministic)
+				return again, fmt.Errorf("step %d (%v) had two different results: %w", i+1, name(sys, step.Step), check.ErrNondeterministic)
 			}
 		}
 	}
-	return first, nil
+	return runs[0], nil
 }
 
 // execute takes those of the steps that are enabled, up to the first violation.

@@ -27,8 +27,8 @@ func Ladder() (ladder []Rung) {
 	climb(ProgressSamples, calms)
 	climb(50_000, slices.Concat(deep, broad))
 	climb(0, medium)
-	climb(1_500_000, deep)
 	climb(0, large)
+	climb(1_500_000, deep)
 	return ladder
 }
 
@@ -57,11 +57,14 @@ var (
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Retries: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                                           // a read that meets a vote that lost
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                             // a restarted proposer's ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
 	}
 	large = []Scenario{
 		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
-		{Replicas: 5, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, Wipes: true},
+		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
 	}
 )
 
@@ -69,12 +72,11 @@ var (
 // mishaps, and the broad ones mix everything, for what nobody has thought of.
 var (
 	deep = []Scenario{
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                               // a restarted proposer's ballot
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Crashes: 1},                  // flushing while catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 2, Prompt: true},                // a source that has forgotten too
-		{Replicas: 3, Proposers: 3, DiskLosses: 1, Prompt: true, Wipes: true},             // a forgotten promise
-		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true}, // a home's next life
-		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1},                   // rounds behind an unflushed epoch
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 2, Prompt: true},                                     // a source that has forgotten too
+		{Replicas: 3, Proposers: 3, DiskLosses: 1, Prompt: true, Wipes: true},                                  // a forgotten promise
+		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true},                      // a home's next life
+		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1, Prompt: true, Stalls: 1},               // rounds behind an unflushed epoch
+		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true, Wipes: true}, // a copy of several pages
 	}
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
@@ -82,7 +84,7 @@ var (
 	}
 	broad = []Scenario{
 		{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1},
-		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true},
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Crashes: 1},
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 2, Reads: 1, Crashes: 1, Cancels: 1, Renewal: true},
 		{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Repairs: 1, Move: true},
 		{Replicas: 3, Proposers: 2, Anywhere: true, DiskLosses: 2, Forming: true, Prompt: true},
