@@ -1,0 +1,101 @@
+# Hiding a failing node from the Go client's callers
+
+Four replicas of five can decide a slot without the fifth, so only the client stands between a failure and its callers.
+The first client (f97ba65) gave each node a second, and then shunned it for five. That hid a killed node, whose port
+refuses. But a node that is frozen, or cut off from its peers, made p99 a whole second; and since the client found out
+whether it had recovered by sending it callers again, it did so every five seconds.
+
+## One scout, then a verdict
+
+The usual cure is to hedge every late call, within a budget. We did not build that, because the two cases that matter
+need opposite budgets. When one node freezes, all of its calls must move. When all nodes are slow, almost none may,
+since each hedge is a rival ballot. So the client first finds out which case it is in (40fc70d):
+
+1. A link reports one late call in each hedge delay, and that call also asks the next replica.
+2. If the scout is answered in less than half the time that the first node has had, that node is a suspect, and all of
+   its calls move at once. The rule compares two nodes, so it has no constant that suits only one network.
+3. A suspect is cleared by a probe, never by a caller. The probe is a read of an unused slot, which takes a majority;
+   a node that is cut off would answer a ping.
+
+The hedge delay is three medians, and at least 5 ms. Two sick nodes of five would drag any higher quantile along.
+
+The peak workload for 13 s, with the fault at 2.5 s and its end at 7.8 s; five nodes and the load on 12 cores of a quiet
+virtual machine, with a second such cluster on 12 others. Both clients ran against the same nodes (51b4d88), alternately.
+Each cell is the proposals' p99 over the five seconds after the event, in ms, for three runs, and then the longest wait
+of any. `verdict bench peak-pause --go-client` and its siblings run these stories at greater length.
+
+| | first client | this one | this one, on the return |
+|---|---|---|---|
+| no fault | 7.3, 5.5, 4.5; 16 | 2.9, 2.8, 2.7; 9 | |
+| one killed | 5.1, 4.6, 4.3; 22 | 3.5, 3.4, 3.7; 11 | 3.9, 4.4, 3.8; 14 |
+| one frozen | 1,005, 1,004, 1,004; 1,012 | 3.4, 3.4, 3.5; 11 | 3.1, 3.0, 4.0; 10 |
+| one cut off | 1,006, 1,005, 1,005; 1,011 | 4.3, 3.8, 4.5; 14 | 4.3, 4.6, 4.4; 12 |
+| one disk at 200 ms | 8.5, 4.9, 4.8; 24 | 3.0, 3.0, 2.8; 6 | 3.2, 2.9, 2.8; 9 |
+| two killed | 6.1, 6.0, 5.8; 26 | 4.4, 4.2, 4.7; 18 | 5.8, 6.6, 5.6; 15 |
+| two frozen | 2,004, 2,004, 2,004; 2,011 | 4.7, 4.2, 4.6; 22 | 3.3, 3.1, 3.5; 9 |
+| two cut off | 1,008, 1,009, 1,008; 2,011 | 5.1, 4.4, 5.4; 17 | 4.5, 4.2, 4.7; 10 |
+
+The worst is 2.4 times the healthy p99, when two killed nodes return. No request was missed or wrong. The cuts send all
+peer traffic through proxies, which is part of their figures.
+
+**Wrong guess:** that a slow disk would need the client's help. The first draft's probe carried the node's flush time.
+But a proposer needs any three votes and not its own, so a home with a slow disk stays fast, and we dropped the field.
+
+**Other settings**, three runs each, with one node frozen:
+
+- Replicas 30 ms apart, where a healthy proposal takes 32 ms: p99 was 64 ms in each run, against 1,065 with the first
+  client. That is the two round trips of any replica but the home. The longest wait was 223-225 ms: a hedge delay, the
+  scout's round, and the moved call's own. **So "no wait over 100 ms" holds only where a decision takes under about 15 ms.**
+- 256 callers in a closed loop: p99 was 9.0-9.5 ms, and the longest wait 22 ms. With 1,024 we did not measure a fault;
+  there the longest wait is 56-65 ms with none.
+
+## Who chooses the stand-in
+
+Each client has its own suspects, and a false suspicion sends its proposal to another replica than its rivals'. So we
+tried letting the next node forward such calls by its own view, instead of serving them (one line in `choose`; not
+committed). Forty separate clients raced on 100 slots a second, six runs of 3 s:
+
+| | ballots a slot: home alive | dead | frozen | p99 when frozen, ms |
+|---|---|---|---|---|
+| the client chooses | 1.00-1.01 | 1.00-1.01 | 1.00-1.03 | 3.0-6.8 |
+| the next node chooses | 1.00 | 1.00 | 1.01 | 7.0-7.8 |
+
+On a machine with twice or three times as many runnable threads as cores, where false suspicions are common, forwarding
+did merge better: at most 1.07 ballots a slot against 1.22. But when it matters, the node has to learn of the failure
+for itself, at the callers' expense. We kept the client's choice.
+
+That race also had single waits of 64 to 83 ms in half the runs. A client that wins one race in forty has few samples,
+the first was taken on a cold connection, and the estimate moved by 3% a sample. Its first steps are now long (22226ff),
+and in three more runs the longest wait was 8.7 ms.
+
+## Overload
+
+**Wrong guess:** that with no storm of hedges, and nodes that shed load, overload was dealt with. At twice the rate
+that a cluster could serve, and with a timeout of 1 s, useful answers fell to between a fifth and a third of its best.
+Counters in the client showed no suspects and no hedges, but 2,000 to 5,000 calls on their way to each node, many of
+them in sockets where the node's admission could not see them. The nodes were deciding for callers who had given up.
+
+Now at most 1,024 calls are on their way to a node (22226ff). The rest queue in the client, and one that has too little
+time left is never sent. We chose first-in first-out, because newest-first would starve callers in a closed loop.
+
+Five nodes on two cores, and the load on ten others: a closed loop for 3 s, and then twice its rate for 6 s, with
+`verdict bench no-racers --go-client --rate R --timeout 1s`. In thousands of decisions a second, alternately, on later
+and faster nodes than above:
+
+| | closed loop | useful at twice that |
+|---|---|---|
+| no limit | 27.3, 28.4, 26.3 | 14.7, 15.7, 21.7 |
+| 1,024 on their way | 24.9, 22.6, 24.7 | 26.1, 24.3, 23.3 |
+
+The closed loop never reaches the limit, so we cannot explain why it was slower in the second row. Even against
+the first row's closed loop, the limit keeps 86 to 96%.
+
+**Rationing retries** while a node refuses (aaea937) did less than we hoped. It raised useful answers in that overload
+from 4,800-7,400 a second to 6,400-10,400, of a possible 33,000. After six seconds without a majority, the backlog drained
+no sooner: the oldest proposals waited 6.8-7.2 s with it and 6.7-7.1 s without. It stays because it bounds what
+many clients together can send to a node that is in trouble, and it took the client from 3.1 cores to 2.3 in that outage.
+
+**Found by the fault runs:** every failed dial woke every paused call, and each then looked at every link under its
+lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now wakes one call,
+and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000 dead endpoints it
+went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the whole cluster.
