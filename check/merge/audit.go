@@ -36,22 +36,23 @@ func (s *search) audit(whole bool) error {
 
 // draft returns the search's result as a proof, and the views in expanded boxes.
 func (s *search) draft() (p *proof.Proof, used []uint32) {
-	p = &proof.Proof{Graph: s.graph, Folded: s.uses(Fold), Views: make([]proof.View, s.views.Len()),
+	p = &proof.Proof{Graph: s.graph, Folded: s.uses(Fold), Views: make([]*proof.View, s.views.Len()),
 		Boxes: &s.boxes.Rows, First: &s.first, Next: &s.next, Kinds: &s.kinds}
 	s.spreadInboxes()
 	include := func(id uint32) *proof.View {
-		v, c, drafted := s.views.At(id), s.coreOf(id), &p.Views[id]
-		drafted.Roots, drafted.Spent, drafted.Inbox, drafted.Muted = c.roots, c.spent, c.full, v.heard
-		drafted.Limit = c.limit
-		return drafted
+		if v, c := s.views.At(id), s.coreOf(id); p.Views[id] == nil {
+			p.Views[id] = &proof.View{Roots: c.roots, Spent: c.spent, Limit: c.limit, Inbox: c.full, Muted: v.heard}
+		}
+		return p.Views[id]
 	}
 	for id := range uint32(len(p.Views)) {
 		for inner := range s.views.At(id).covers.All() {
 			include(inner)
 			drafted := include(id)
-			drafted.Covers = append(drafted.Covers, inner)
+			at, _ := slices.BinarySearch(drafted.Covers, inner)
+			drafted.Covers = slices.Insert(drafted.Covers, at, inner)
 		}
-		if slices.Sort(p.Views[id].Covers); !s.views.At(id).used.Load() {
+		if !s.views.At(id).used.Load() {
 			continue
 		}
 		used = append(used, id)
@@ -118,7 +119,7 @@ func (s *search) distinctInputs(view uint32, full table.Bits) (distinct table.Bi
 	w := s.newWalk(s.views.At(view))
 	defer w.release()
 	for _, p := range w.reached.Points {
-		edges, _ := s.graph.Edges(p.State, full, p.Spent)
+		edges, _ := s.edges(p.State, full, p.Spent)
 		for _, e := range edges {
 			same := func(kept local.Edge) bool {
 				return kept.To == e.To && kept.Effect == e.Effect && w.inbox.Has(uint32(kept.Input))

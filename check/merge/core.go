@@ -36,6 +36,11 @@ type core struct {
 	// limit is the most that the node may spend.
 	limit local.Spent
 
+	coreLinks
+}
+
+// coreLinks is how a core relates to others in one attempt.
+type coreLinks struct {
 	plus table.Memo[local.Input, arrival]
 	// seals has the open cores that have stood in for this one.
 	seals table.Memo[uint32, struct{}]
@@ -99,8 +104,7 @@ func (s *search) arrive(id uint32, message *local.OutputInfo) arrival {
 }
 
 func (s *search) isNoise(o *local.OutputInfo, open bool) bool {
-	noise := s.graph.System.Noise
-	return o.Kind == local.Message && s.uses(Noise) && noise != nil && noise(o.Message.Body) && !s.wrong[guess{o, open}]
+	return o.Noise && s.uses(Noise) && !s.wrong[guess{o, open}]
 }
 
 func (s *search) message(node int, in local.Input) *local.OutputInfo {
@@ -121,7 +125,7 @@ func (s *search) sift(p *place, inbox []local.Input, open bool) []local.Input {
 		case s.wrong[guess{message, open}], behaviour == 0 && (!s.uses(Dead) || open && !p.inert.Peek(in)):
 			kept = append(kept, in)
 		case behaviour == 0:
-		case twin < 0 || !s.uses(Twins):
+		case twin < 0 || !s.uses(Twins) || open:
 			sifted, does = append(sifted, in), append(does, behaviour)
 		case slices.Compare(message.Hash[:], s.message(p.node, sifted[twin]).Hash[:]) < 0:
 			sifted[twin] = in // which one stays must not depend on which came first
@@ -141,7 +145,7 @@ func (s *search) behaviour(p *place, in local.Input) uint64 {
 		inbox := table.BitsOf([]local.Input{in})
 		var probe func(from local.Point, depth int)
 		probe = func(from local.Point, depth int) {
-			edges, _ := s.graph.Edges(from.State, inbox, from.Spent)
+			edges, _ := s.edges(from.State, inbox, from.Spent)
 			for _, e := range edges {
 				to := local.Point{State: e.To, Spent: from.Spent + e.Budget.One()}
 				if e.Input == in {

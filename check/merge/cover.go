@@ -118,7 +118,9 @@ func (c *coverer) within(inner, outer uint32) bool {
 func (c *coverer) holds(outer, inner uint32) bool {
 	out, in := c.coreOf(outer), c.coreOf(inner)
 	unheard := func(o local.Output) bool { return !slices.Contains(c.views.At(outer).heard, o) }
-	if !out.spent.Within(in.spent) || slices.ContainsFunc(c.views.At(inner).heard, unheard) {
+	// A place that is reached by spending, such as the one after a crash, is shared
+	// by many histories, and would pass all their set-aside messages on.
+	if out.spent != in.spent || slices.ContainsFunc(c.views.At(inner).heard, unheard) {
 		return false
 	}
 	states := c.states.At(c.states.Intern(outer, func(uint32, *viewStates) {}))

@@ -1,6 +1,9 @@
 package merge
 
-import "github.com/verdict-project/verdict/check/internal/local"
+import (
+	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/table"
+)
 
 // A core forgets the messages that it sets aside, which is what lets boxes merge.
 // The verifier may not. So each core also has a full inbox: all that was sent to
@@ -34,8 +37,10 @@ func (s *search) spreadInboxes() {
 			grown = append(grown, to)
 		}
 	}
-	for ; s.spread < s.flows.Len(); s.spread++ {
-		f := s.flows.At(uint32(s.spread))
+	flows := s.flows
+	s.flows = new(table.Rows[flow])
+	for i := range uint32(flows.Len()) {
+		f := flows.At(i)
 		if to := s.cores.At(f.to); f.message == nil {
 			from := s.cores.At(f.from)
 			from.leadsTo = append(from.leadsTo, f.to)

@@ -18,7 +18,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -88,22 +87,21 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 	if err != nil {
 		return check.Report{}, err
 	}
-	wrong := map[guess]bool{}
 	var attempt atomic.Pointer[search]
-	attempt.Store(newSearch(ctx, graph, opts, wrong))
-	ctx, stop := watch.Start(ctx, opts.Options, func() check.Report { return attempt.Load().figures(began) })
+	s := newSearch(ctx, graph, opts, map[guess]bool{}, new(store))
+	attempt.Store(s)
+	var stop func()
+	s.ctx, stop = watch.Start(ctx, opts.Options, func() check.Report { return attempt.Load().figures(began) })
 	defer stop()
-
 	for {
-		s := newSearch(ctx, graph, opts, wrong)
-		attempt.Store(s)
 		if err := s.run(); err != nil {
 			return check.Report{}, err
 		}
-		if s.bad != nil || len(s.mistakes) == 0 || ctx.Err() != nil {
+		if s.bad != nil || len(s.mistakes) == 0 || s.ctx.Err() != nil {
 			return s.conclude(began)
 		}
-		maps.Copy(wrong, s.mistakes)
+		s = s.again()
+		attempt.Store(s)
 	}
 }
 

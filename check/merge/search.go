@@ -3,6 +3,8 @@ package merge
 import (
 	"context"
 	"iter"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,19 +22,16 @@ type search struct {
 	// wrong holds the guesses that earlier attempts found to be so.
 	wrong map[guess]bool
 
-	places table.Index[string, place]
-	cores  table.Index[string, core]
-	views  table.Index[string, view]
-	boxes  boxSet
+	*store
+	boxes boxSet
 	// expanded is the number of boxes whose successors are known. Those of box i
 	// are listed in next from first[i] on, by node and then by affordable exit.
 	expanded    atomic.Int64
 	first, next table.Rows[uint32]
 	kinds       table.Rows[proof.Kind]
 	families    table.Index[uint64, family]
-	// flows up to spread have reached the full inboxes.
-	flows  table.Rows[flow]
-	spread int
+	// flows have yet to reach the full inboxes.
+	flows *table.Rows[flow]
 	// unreached lists the goals that no box of an earlier level has reached.
 	unreached []string
 
@@ -42,6 +41,13 @@ type search struct {
 	mistakes map[guess]bool
 	bad      *badStep
 	proof    *proof.Proof
+}
+
+// store holds what is known of single nodes. Most of it outlasts an attempt.
+type store struct {
+	places table.Index[string, place]
+	cores  table.Index[string, core]
+	views  table.Index[string, view]
 }
 
 // badStep is an exit that breaks a promise.
@@ -56,11 +62,30 @@ type move struct {
 	node, place int
 }
 
-func newSearch(ctx context.Context, graph *local.Graph, opts Options, wrong map[guess]bool) *search {
-	s := &search{ctx: ctx, opts: opts, graph: graph, wrong: wrong,
+func newSearch(ctx context.Context, graph *local.Graph, opts Options, wrong map[guess]bool, known *store) *search {
+	s := &search{ctx: ctx, opts: opts, graph: graph, wrong: wrong, store: known, flows: new(table.Rows[flow]),
 		reached: map[string]bool{}, cut: map[string]bool{}, mistakes: map[guess]bool{}}
 	s.boxes.Width = len(graph.System.Nodes) + 1
 	return s
+}
+
+// again returns the next attempt, which makes none of this one's mistakes. It
+// keeps the summaries that they had no part in, which saves most of the walks.
+func (s *search) again() *search {
+	for id := range uint32(s.views.Len()) {
+		v, c := s.views.At(id), s.coreOf(id)
+		mistaken := func(message *local.OutputInfo) bool { return s.mistakes[guess{message, c.open}] }
+		if v.summary != nil && !c.open && (slices.ContainsFunc(v.unasked, mistaken) ||
+			slices.ContainsFunc(c.inbox, func(in local.Input) bool { return mistaken(s.message(c.node, in)) })) {
+			v.once, v.summary = sync.Once{}, nil
+		}
+		v.viewLinks = viewLinks{}
+	}
+	for id := range uint32(s.cores.Len()) {
+		s.cores.At(id).coreLinks = coreLinks{}
+	}
+	maps.Copy(s.wrong, s.mistakes)
+	return newSearch(s.ctx, s.graph, s.opts, s.wrong, s.store)
 }
 
 func (s *search) uses(r Reductions) bool { return s.opts.Without&r == 0 }
@@ -80,7 +105,7 @@ func (s *search) advance() {
 	table.Parallel(ctx, s.opts.Workers, start, end, func() func(uint32) {
 		e := s.newExpander()
 		return func(id uint32) {
-			if bad := e.expand(id); bad != nil {
+			if bad := e.expand(id); bad != nil && s.ctx.Err() == nil {
 				s.note(func() { s.bad = bad })
 				found()
 			}

@@ -78,7 +78,7 @@ func (w *walk) linkTargets(steps []step) *targets {
 
 func (w *walk) linkFrom(from local.Point) {
 	t := &w.targets
-	edges, _ := w.graph.Edges(from.State, w.inbox, from.Spent)
+	edges, _ := w.edges(from.State, w.inbox, from.Spent)
 	for _, e := range edges {
 		to, ok := w.follow(from, e)
 		if !ok || e.To == from.State {

@@ -72,6 +72,7 @@ func (w *walk) summarise() *summary {
 			sum.exits = w.appendExits(sum.exits, effect, muted)
 		}
 	}
+	sum.exits = slices.Clone(sum.exits)
 	sum.free = slices.IndexFunc(sum.exits, func(x exit) bool { return x.free })
 	if w.core.open {
 		for _, in := range w.core.inbox {

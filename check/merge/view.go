@@ -22,6 +22,12 @@ type view struct {
 	*summary
 	// same is the view without those of muted that never occur.
 	same uint32
+
+	viewLinks
+}
+
+// viewLinks is how a view relates to others in one attempt.
+type viewLinks struct {
 	// used is set once a box with this view has been expanded.
 	used atomic.Bool
 

@@ -66,15 +66,21 @@ func (s *search) newWalk(v *view) *walk {
 		for _, step := range w.later {
 			w.reach(step)
 		}
-		for w.later = w.later[:0]; at < len(w.reached.Points) && !s.overdue(at); at++ {
+		for w.later = w.later[:0]; at < len(w.reached.Points); at++ {
 			w.visit(at)
 		}
 	}
 	return w
 }
 
-// overdue stops a long walk once the search has been stopped.
-func (s *search) overdue(visited int) bool { return visited%1024 == 1023 && s.ctx.Err() != nil }
+// edges has none once the search is stopped, which ends every loop, even over a
+// node that has no end of states.
+func (s *search) edges(from local.State, inbox table.Bits, spent local.Spent) ([]local.Edge, uint16) {
+	if s.ctx.Err() != nil {
+		return nil, 0
+	}
+	return s.graph.Edges(from, inbox, spent)
+}
 
 func (w *walk) release() {
 	w.search, w.view, w.core = nil, nil, nil
@@ -89,7 +95,7 @@ func (w *walk) reach(s step) {
 
 func (w *walk) visit(at int) {
 	from := w.reached.Points[at]
-	edges, offered := w.graph.Edges(from.State, w.inbox, from.Spent)
+	edges, offered := w.edges(from.State, w.inbox, from.Spent)
 	for b := range local.Budget(len(w.graph.Budgets)) {
 		if offered&(1<<b) != 0 {
 			w.wants[b] = max(w.wants[b], uint8(from.Spent.Of(b)+1))

@@ -18,7 +18,7 @@ import (
 type Scenario struct {
 	Replicas int
 	// Proposers replicas, starting with the first slot's home, each propose a
-	// value of their own for each slot, with a ballot of their own.
+	// value of their own, with a ballot of their own. A second slot adds a proposal.
 	Proposers int
 	Slots     int // 0 means 1
 	// Retries are timeouts and further proposals, each of which may begin a ballot.

@@ -54,10 +54,16 @@ func (s Scenario) System() *check.System {
 		sys.Endings, sys.Bounds = g.endings(), append(sys.Bounds, fairness)
 	}
 	if s.Retries == 0 {
-		// A rejection only tells the next ballot how high to go.
-		sys.Noise = func(message any) bool { return replica.Kind(message.(packet)[0]) == replica.Reject }
+		sys.Noise = isPlainRejection
 	}
 	return sys
+}
+
+// isPlainRejection picks out a message that only tells a next ballot how high to
+// go. One that bears a new epoch tells its receiver more.
+func isPlainRejection(message any) bool {
+	m, err := replica.DecodeMessage(0, 0, []byte(message.(packet)))
+	return err == nil && m.Kind == replica.Reject && epochText("", m.Epoch) == ""
 }
 
 func nodeName(id int) string { return string(rune('a' + id)) }
@@ -107,6 +113,9 @@ func (s *Scenario) bounds() []string {
 		"any number of messages dropped, duplicated, delayed and reordered",
 		flushes,
 		"one fixed series of boot ids, going down and up; an id that was never shown is used again",
+	}
+	if s.Slots > 1 {
+		bounds = append(bounds, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
 	}
 	if s.OneReader {
 		bounds = append(bounds, "reads at the last node only")

@@ -33,6 +33,8 @@ type OutputInfo struct {
 
 	// Input is the message's number at its receiver.
 	Input Input `check:"-"`
+	// Noise is the system's guess about the message.
+	Noise bool `check:"-"`
 	// Hash identifies the content, in any process.
 	Hash snapshot.Hash `check:"-"`
 	// Origin is the first step that was seen to have this output.
@@ -111,6 +113,7 @@ func (g *Graph) record(step Step, effects check.Effects) Effect {
 func (g *Graph) internOutput(info *OutputInfo) Output {
 	return Output(g.outputs.Intern(info.Hash, func(id uint32, stored *OutputInfo) {
 		if *stored = *info; info.Kind == Message {
+			stored.Noise = g.System.Noise != nil && g.System.Noise(info.Message.Body)
 			inputs := &g.inputs[info.Message.To]
 			stored.Input = Input(inputs.Intern(inputKey{message: info.Hash}, func(_ uint32, in *input) { in.message = Output(id) }))
 		}

@@ -9,7 +9,7 @@ import (
 )
 
 // keepEvery is the distance between the states whose nodes are kept in memory.
-const keepEvery = 3
+const keepEvery = 4
 
 // trial runs real handlers from one state.
 type trial struct {

@@ -13,7 +13,7 @@ import (
 // has not ended, the proof holds.
 func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 	for id, v := range p.Views {
-		if slices.ContainsFunc(v.Roots, func(root local.Point) bool { return !v.Spent.Within(root.Spent) }) {
+		if v != nil && slices.ContainsFunc(v.Roots, func(root local.Point) bool { return !v.Spent.Within(root.Spent) }) {
 			return []*Flaw{flaw(nil, "view %d overstates what it has spent", id)}
 		}
 	}
@@ -44,8 +44,8 @@ func (p *Proof) Check(ctx context.Context, workers int) []*Flaw {
 		}
 	})
 	var views []uint32
-	for view := range used {
-		if used[view].Load() || len(p.Views[view].Covers) > 0 {
+	for view, v := range p.Views {
+		if used[view].Load() || v != nil && len(v.Covers) > 0 {
 			views = append(views, uint32(view))
 		}
 	}
@@ -76,7 +76,7 @@ func (p *Proof) spare(views []uint32) (local.Spent, *Flaw) {
 		spare -= p.Views[view].Spent
 	}
 	for _, view := range views {
-		if v := &p.Views[view]; !(v.Spent + spare).Within(v.Limit) {
+		if v := p.Views[view]; !(v.Spent + spare).Within(v.Limit) {
 			return 0, flaw(nil, "view %d leaves out steps that the budgets allow", view)
 		}
 	}
@@ -108,7 +108,7 @@ func (p *Proof) checkBox(id uint32, views []uint32) *Flaw {
 	}
 	next := *p.First.At(id)
 	for node, view := range views {
-		v := &p.Views[view]
+		v := p.Views[view]
 		for i := 0; p.Folded && i < len(v.Muted); i++ {
 			if f := p.checkOutputs(id, v.Muted[i:i+1], id); f != nil {
 				return f
@@ -163,7 +163,7 @@ func (p *Proof) includes(outer, inner uint32) bool {
 	if outer == inner {
 		return true
 	}
-	o, i := &p.Views[outer], &p.Views[inner]
+	o, i := p.Views[outer], p.Views[inner]
 	_, covered := slices.BinarySearch(o.Covers, inner)
 	return (covered || slices.Equal(o.Roots, i.Roots)) && i.Inbox.Within(o.Inbox) && subset(i.Muted, o.Muted)
 }

@@ -24,7 +24,8 @@ type Proof struct {
 	Graph *local.Graph
 	// Folded says whether any step is silent. If not, a view is just its roots.
 	Folded bool
-	Views  []View
+	// Views may have gaps, to which nothing refers.
+	Views []*View
 	// Boxes begins with the one that holds the start.
 	Boxes *table.Rows[uint32]
 	Kinds *table.Rows[Kind]

@@ -104,7 +104,7 @@ func TestEveryClaimOfAViewIsChecked(t *testing.T) {
 	} {
 		p := read(t, file)
 		for id := range p.Views {
-			alter(p, &p.Views[id])
+			alter(p, p.Views[id])
 		}
 		if len(p.Check(t.Context(), 1)) == 0 {
 			t.Errorf("the verifier believes that %s", name)

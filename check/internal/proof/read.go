@@ -193,7 +193,7 @@ func (r *reader) view() {
 	for n := r.count(); n > 0 && r.flaw == nil; n-- {
 		v.Exits = append(v.Exits, Exit{r.Graph.EffectOf(pickList(r, r.outputs)), r.spent(), uint32(r.below(Nowhere)) - 1})
 	}
-	r.Views = append(r.Views, v)
+	r.Views = append(r.Views, &v)
 }
 
 // isViewOf reports whether a number is that of a view of the node.

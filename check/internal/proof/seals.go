@@ -15,8 +15,8 @@ func (p *Proof) checkSeal(id uint32, seal []uint32) *Flaw {
 	}
 	var others []local.Output
 	for node, view := range seal {
-		v := &p.Views[view]
-		if own := &p.Views[p.views(id)[node]]; !slices.Equal(v.Roots, own.Roots) || !own.Inbox.Within(v.Inbox) || len(v.Exits) > 0 {
+		v := p.Views[view]
+		if own := p.Views[p.views(id)[node]]; !slices.Equal(v.Roots, own.Roots) || !own.Inbox.Within(v.Inbox) || len(v.Exits) > 0 {
 			return flaw(nil, "the seal of state %d does not cover %s", id, p.Graph.System.Nodes[node])
 		}
 		for _, o := range v.Muted {

@@ -37,7 +37,7 @@ type viewChecker struct {
 }
 
 func (c *viewChecker) check(id uint32) *Flaw {
-	v := &c.Views[id]
+	v := c.Views[id]
 	clear(c.loud)
 	c.walk(v, nil, func(effect local.Effect, to local.Point) { c.loud[effect] = append(c.loud[effect], to) })
 	for _, inner := range v.Covers {
@@ -68,7 +68,7 @@ func (c *viewChecker) uncovered(v *View, effect local.Effect, points []local.Poi
 		case x.To == Nowhere:
 			points = slices.DeleteFunc(points, func(p local.Point) bool { return x.Spent.Within(p.Spent) })
 		case c.Views[x.To].Spent == x.Spent:
-			c.walk(&c.Views[x.To], within, func(local.Effect, local.Point) {})
+			c.walk(c.Views[x.To], within, func(local.Effect, local.Point) {})
 			points = slices.DeleteFunc(points, c.states.Covers)
 		}
 	}
@@ -84,7 +84,7 @@ func (c *viewChecker) walk(v *View, within *local.Set, loud func(local.Effect, l
 		for _, p := range later {
 			c.states.Add(p)
 		}
-		for later = later[:0]; at < len(c.states.Points) && (at%1024 != 1023 || c.ctx.Err() == nil); at++ {
+		for later = later[:0]; at < len(c.states.Points) && c.ctx.Err() == nil; at++ {
 			from := c.states.Points[at]
 			edges, _ := c.Graph.Edges(from.State, v.Inbox, from.Spent)
 			for _, e := range edges {

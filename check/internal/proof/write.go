@@ -128,13 +128,13 @@ func (w *writer) monitorNumber(m local.Monitor) int {
 func (w *writer) writeViews() []int {
 	numbers, count := make([]int, len(w.Views)), 0
 	for id := range w.Views {
-		if w.Views[id].Roots != nil {
+		if w.Views[id] != nil {
 			count++
 			numbers[id] = count
 		}
 	}
 	for id := range w.Views {
-		if v := &w.Views[id]; v.Roots != nil {
+		if v := w.Views[id]; v != nil {
 			w.view(v, numbers)
 		}
 	}
