@@ -40,7 +40,7 @@ var ailments = []ailment{
 	{"joining or leaving", "#63e6be", 2, func(s situation, n int) bool {
 		return s.faults[n].Role == fault.Joining || s.faults[n].Role == fault.Leaving
 	}},
-	{"slow or lossy links", "#a5d8ff", 1, anyLink(func(l netfault.Link) bool { return l != netfault.Link{} })},
+	{"links impaired", "#a5d8ff", 1, anyLink(func(l netfault.Link) bool { return l != netfault.Link{} })},
 	{"links cut", blue, 1, situation.mostCut},
 	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.memory[n] == rotten }},
 	{"bad disk", "#9c36b5", 2, func(s situation, n int) bool { return s.faults[n].Disk != diskfault.Condition{} }},

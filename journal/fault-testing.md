@@ -1,0 +1,121 @@
+# Testing the running system with faults
+
+The checker covers the pure core. It takes the store's word that a disk is current, and knows nothing of sockets, timers,
+the Go client or time. `verdict chaos` is for all that, and was written from the promises and the HTTP contract, by
+someone who wrote none of the service. [docs/failures.md](../docs/failures.md) lists what it judges.
+
+## Results
+
+Each local run had an 8-core virtual machine for its nodes, proxies and load; the short ones ran five at a time.
+
+| run | commit | size | outcome |
+|---|---|---|---|
+| `old-disk`, and 204 seeds of 20 s | b6352d3 | | **seed 130 broken**: a node exited |
+| the same | 158ea70 | 9,384 faults, 1.8 million decisions | no promise broken |
+| `--seed 1002 --duration 30m --rate 3000` (Go client) | b6352d3 | gave up at 4 min | **two promises about time broken** |
+| the same | 7610540 | gave up at 27 min; 4.9 million decisions | **three about time broken** |
+| `--seed 1001 --duration 30m --rate 3000` (plain HTTP) | b6352d3 | 1,572 faults, 5.4 million decisions | **two about time broken** |
+
+Checking those last 17 million requests took about 20 s, and reading every decision back from every node five minutes.
+The recorder had used 4.9 GB by then.
+
+**Real losses of power.** Five separate machines, with disks capped at 200 operations a second so that a proposal took
+about 50 ms, and `verdict chaos --endpoints ... --rate 3000 --duration 250s` on a sixth. There were 21 losses, 9 of them
+of all five at once: each killed the node and dropped what its disk had not synced, and most took its mark too. Two
+machines' clocks jumped by hours, forth and back.
+
+| build | decisions told | lost |
+|---|---|---|
+| 7610540 | 672,498 | none |
+| b6352d3, with replies not held for their flush | 705,552 | 4: the test fails, as it should |
+
+Four is a thin margin: the planted bug's window is only one flush wide. That run judges no deadline, but its timeline
+shows waits of about 10 s for 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at
+once. Cold reads against the cap are a guess at the cause.
+
+## What it found
+
+No wrong answer, in any run of a build without a planted bug. Everything it found was about time or staying up.
+
+| breach | cause | fix |
+|---|---|---|
+| `503` after 2.02-2.3 s, seeds 30 and 33 | The client port was bound before the store was opened, so requests queued through the replay of the log, and only then got their 1.7 s. | Bind afterwards (317ca02); the deadline is 1.5 s. |
+| At 3,000 a second, almost nothing decided for 100 s with three voters up | An outage's backlog never drained, through the first Go client. The machine was also very busy, so how much was the client's doing is not known. | The same schedule passed with the streaming client and the home ballot (b144575). |
+| 25 of 564,261 plain requests refused 5.0-5.3 s after a bare majority was back | Every call in the backlog hedged to every replica, about three hedges a call. Presumably their ballots then duelled. | The same schedule passed once nodes hedged only against silent ones (d74bb50). |
+| A node exited on a full disk, seed 130 | The disk filled between the check for room and the write. | The store reports that as full too, and is opened again. |
+| Four nodes needed 77 s to vote after a blackout, with 460,000 records | Every failed dial woke all 50,000 paused calls of the Go client. That took five cores, and starved the proxies in the same process. | A failed dial wakes one call (6e6bfc4). |
+| A node with damaged files refused connections for 7 s at 2 million records and 30 s at 5 million, and was not voting after a minute | It salvaged its files before it opened its port, and then copied everything from its peers anyway. | Salvage in the background, and only when three disks are lost (3b84fed). |
+| A blackout just after a wiped node had caught up took 78 s, at 4.7 million records | Two nodes copied over a million records each, and the others 30,000: probably a full scan for want of cursors, slowed by the client above. | None but the client's. Such a return still costs what is stored. |
+
+For the 77 s, the first guess was slow copying, since the nodes' logs showed 10,000 records a second. `top` showed the
+nodes nearly idle.
+
+## Aimed episodes, not scattered faults
+
+The dangerous cases need four or five things in order: two nodes miss some decisions, a third forgets them, the two who
+remember go away, and somebody asks about those very slots. Both ways of drawing a schedule were built, within the same
+limits: single faults at random (1ae975c), and whole episodes with random parts and timing. Seeds 1 to 16, 20 s each:
+
+| planted bug | scattered: runs that caught it | wrong slots in those | aimed: runs | wrong slots |
+|---|---|---|---|---|
+| an old disk is trusted | 3 | 1-2 | 6 | 69-281 |
+| three rebooted nodes suffice | 0 | | 3 | 30-118 |
+
+The episodes stayed. What they give up is the combination that nobody thought of; two of them (flapping, shifting cuts)
+are random inside for that reason, and no episode overlaps another. A third bug, a log that is not synced, was stopped
+before its runs ended and is not counted.
+
+Ordinary traffic was not expected to be enough either, as it shuns a failing node and seldom returns to an old slot.
+*Witnesses* ask every node ten times a second whatever its state, and at once ask another the same thing. They were there
+from the start, so what they add was not measured.
+
+## It can fail
+
+`go test -tags long ./internal/lab/chaos` plants each of these, and fails unless the promise named is found broken.
+The counts are from the first run, in slots for safety and in requests for time.
+
+| planted bug | workload | found |
+|---|---|---|
+| the evidence of an old disk is ignored | `old-disk` | 308 decided twice |
+| three rebooted nodes suffice | `rolled-back-machine` | 251 decided twice |
+| the log is not synced | `blackout` | 1,360 read-backs wrong |
+| "undecided" on one replica's word | `split` | 413 not linearizable |
+| an equal value wins under any key | `split` | 864 with two winners |
+| a silent connection is never redialled | `long-cut` | 1,490 refused or late under a settled majority |
+| a refusal takes 2.5 s | `split` | 1,173 late |
+
+Races a few messages wide, such as a fenced life's last reply being counted, are left to the checker. One episode holds
+such replies up in the network, but it has not been shown to catch that bug. The limit is real: the core had a hole
+that could give two winners (3adf980), it was found by reading, and some four hundred runs here had passed over it.
+
+Promises that only other tests guard: the form of errors, bad input, repair back to five copies, `vouch` and
+`accept-loss`, failed flushes, gRPC, export and import, and credentials. No run here had TLS on.
+
+## Choices made by argument
+
+**Proxies, not packet filters,** so that it runs anywhere without privileges. A plain proxy is too kind: it resets where
+a network is silent, and heals at once. This one holds bytes through a cut, delivers them even after their sender has died,
+and only when TCP's doubling timer would have fired. That is what catches the bug that never redials. The proxies share
+a process with the load, which is a weakness, as the 77 s show.
+
+**A power loss on one machine.** SIGKILL keeps the page cache, so it cannot show a missing flush. The bad disk holds the
+log's unflushed bytes in the node's own memory and slows the last flushes, and they die with the process.
+
+**Porcupine needs help with a crowd.** Forty racers beside one read of "undecided", or forty proposals that stay open,
+let its search try every subset of them. Open proposals that cannot be the winner are left out, and the model lets no
+decision precede an "undecided". Both can only reject more, so a mistake in them cannot hide a breach. Slots are
+independent and a request is 48 bytes, so the whole record stays in memory.
+
+**Deadlines are judged from the faults, not from the nodes.** A node that said "I have no majority" could excuse
+anything. The one thing taken from a node is that it has caught up, and that has its own limit of a minute. On a busy
+machine a thread that sleeps 50 ms and flushes a byte marks the moments when nothing could run, and only those are excused.
+
+## Where the judge was wrong
+
+Its first four runs reported a minority that guessed, in two of them, and both reports were false. A node that is
+mute can still hear, and rightly learns decisions. And "cut off from a majority at every instant" is not enough: a read
+had collected one reply from a node that then froze and another from one that then woke. A minority must now be the same
+nodes throughout, with nothing passing either way. Both cases are in `chronicle_test.go`.
+
+At 3,000 a second the first long run used up its own 20,000 file descriptors, because in an outage every plain request
+holds a connection until it is refused. The load now keeps at most 1,500 to a node, and does not send the rest.
