@@ -19,6 +19,9 @@ import (
 	"github.com/verdict-project/verdict/internal/access"
 )
 
+// crowd is the number of nodes beyond which each gets only two threads.
+const crowd = 32
+
 // Config describes a local cluster.
 type Config struct {
 	// Binary is the verdict binary that the nodes run. Without one the caller
@@ -83,6 +86,10 @@ func (c *Cluster) Add() (*Node, error) {
 	path := filepath.Join(c.cfg.Dir, name)
 	n := &Node{Name: name, Data: path, MarkDir: path + ".mark", Log: path + ".log"}
 	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.MarkDir}
+	if c.cfg.Nodes > crowd {
+		// With a thread for every core, a thousand nodes could use up the machine's process ids.
+		n.Env = []string{"GOMAXPROCS=2"}
+	}
 	port := c.cfg.FirstPort + 2*len(c.Nodes)
 	if c.cfg.FirstPort == 0 {
 		var err error
