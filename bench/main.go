@@ -1,4 +1,4 @@
-// Command bench compares Verdict with etcd. README.md says how.
+// Command bench compares Verdict with etcd, and with itself at other sizes. README.md says how.
 package main
 
 import (
@@ -13,11 +13,11 @@ import (
 func main() {
 	root := &cobra.Command{
 		Use:               "bench",
-		Short:             "Compare Verdict with etcd",
+		Short:             "Compare Verdict with etcd, and with itself at other sizes",
 		SilenceUsage:      true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
 	}
-	root.AddCommand(newCompareCommand(), newReportCommand(), newServeEtcdCommand(), newDriveEtcdCommand())
+	root.AddCommand(newCompareCommand(), newReportCommand(), newServeEtcdCommand(), newDriveEtcdCommand(), newFootprintCommand(), newChartCommand())
 	if root.Execute() != nil {
 		os.Exit(1)
 	}

@@ -23,12 +23,13 @@ import (
 // palette is Okabe and Ito's, which the colour-blind can tell apart.
 var palette = []color.RGBA{{213, 94, 0, 255}, {0, 114, 178, 255}, {0, 158, 115, 255}, {204, 121, 167, 255}, {230, 159, 0, 255}, {86, 180, 233, 255}}
 
-var grey = color.Gray{Y: 110}
+var (
+	grey = color.Gray{Y: 110}
+	grid = &plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 225}, Width: 0.5}}
+)
 
 // Plot draws WORKLOAD.svg in dir for each workload.
 func (s *Set) Plot(dir string) error {
-	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
-	plotter.DefaultFont = plot.DefaultFont
 	for _, workload := range s.workloads {
 		draw := s.drawPercentiles
 		if sample := s.sample(workload); sample.Clients > 0 {
@@ -36,26 +37,40 @@ func (s *Set) Plot(dir string) error {
 		} else if len(sample.Faults) > 0 {
 			draw = s.drawTimeline
 		}
-		p := plot.New()
-		p.Title.Padding, p.Legend.Top, p.Legend.Left, p.Legend.XOffs, p.Legend.Padding = 8, true, true, 8, 3
+		p := newPlot()
 		if err := draw(p, workload); err != nil {
 			return fmt.Errorf("plot %s: %w", workload, err)
 		}
-		if err := save(p, filepath.Join(dir, workload+".svg")); err != nil {
+		if err := save(filepath.Join(dir, workload+".svg"), p); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// save adds a margin, which a plot does not have of itself.
-func save(p *plot.Plot, path string) error {
+func newPlot() *plot.Plot {
+	plot.DefaultFont = font.Font{Typeface: "Liberation", Variant: "Sans"}
+	plotter.DefaultFont = plot.DefaultFont
+	p := plot.New()
+	p.Title.Padding, p.Legend.Top, p.Legend.Left, p.Legend.XOffs, p.Legend.Padding = 8, true, true, 8, 3
+	return p
+}
+
+// save lays plots out two abreast. It adds margins, which they do not have of themselves.
+func save(path string, plots ...*plot.Plot) error {
 	const margin = 4 * vg.Millimeter
-	svg := vgsvg.New(21*vg.Centimeter, 11*vg.Centimeter)
+	tiles := draw.Tiles{Cols: min(len(plots), 2), Rows: (len(plots) + 1) / 2}
+	height := 11 * vg.Centimeter
+	if len(plots) > 1 {
+		height = vg.Length(tiles.Rows) * 7 * vg.Centimeter
+	}
+	svg := vgsvg.New(21*vg.Centimeter, height)
 	page := draw.New(svg)
 	page.SetColor(color.White)
 	page.Fill(page.Rectangle.Path())
-	p.Draw(draw.Crop(page, margin, -margin, margin, -margin))
+	for i, p := range plots {
+		p.Draw(draw.Crop(tiles.At(page, i%2, i/2), margin, -margin, margin, -margin))
+	}
 	var text bytes.Buffer
 	if _, err := svg.WriteTo(&text); err != nil {
 		return err
@@ -99,25 +114,34 @@ func (s *Set) drawTimeline(p *plot.Plot, workload string) error {
 // drawWaits draws a line for each contender, on a logarithmic scale.
 func (s *Set) drawWaits(p *plot.Plot, workload string, points func(*load.Report) plotter.XYs) error {
 	p.Y.Label.Text, p.Y.Scale, p.Y.Tick.Marker = "ms", plot.LogScale{}, plot.TickerFunc(roundTicks)
-	p.Add(&plotter.Grid{Horizontal: draw.LineStyle{Color: color.Gray{Y: 225}, Width: 0.5}})
+	p.Add(grid)
 	for i, contender := range s.contenders {
 		runs, ran := s.spread(contender, workload, proposalP99)
 		if !ran {
 			continue
 		}
-		line, dots, err := plotter.NewLinePoints(points(runs.typical))
-		if err != nil {
+		if err := drawLine(p, i, contender, points(runs.typical)); err != nil {
 			return err
 		}
-		line.Color, line.Width = palette[i%len(palette)], 1.5
-		dots.GlyphStyle = draw.GlyphStyle{Color: line.Color, Radius: 2, Shape: draw.CircleGlyph{}}
-		p.Add(line, dots)
-		p.Legend.Add(contender, line)
 	}
 	if p.Y.Min > p.Y.Max {
 		return errors.New("the runs have too few proposals")
 	}
 	p.Y.Min, p.Y.Max = p.Y.Min/1.5, p.Y.Max*2
+	return nil
+}
+
+// drawLine adds a plot's numbered line, and its name to the legend if it has one.
+func drawLine(p *plot.Plot, number int, name string, points plotter.XYs) error {
+	line, dots, err := plotter.NewLinePoints(points)
+	if err != nil {
+		return err
+	}
+	line.Color, line.Width = palette[number%len(palette)], 1.5
+	dots.GlyphStyle = draw.GlyphStyle{Color: line.Color, Radius: 2, Shape: draw.CircleGlyph{}}
+	if p.Add(line, dots); name != "" {
+		p.Legend.Add(name, line)
+	}
 	return nil
 }
 
