@@ -13,7 +13,8 @@ import (
 
 const (
 	// lazyDelay is how long writes that nothing waits for may wait for company.
-	lazyDelay = 50 * time.Millisecond
+	// A node of one replica sees a vote every 70 ms or so, at the planned peak.
+	lazyDelay = 200 * time.Millisecond
 	// maxBacklog bounds the memory that piles up behind a stalled disk.
 	maxBacklog = 64 << 20
 	// writeOverhead is roughly the memory of a write, besides its name and value.
@@ -38,10 +39,13 @@ type flusher struct {
 
 	mu    sync.Mutex
 	queue []*group
+	lazy  *time.Timer // runs while the queue holds only what can wait
 }
 
 func newFlusher(h *host) *flusher {
-	return &flusher{host: h, wakeUp: make(chan struct{}, 1)}
+	f := &flusher{host: h, wakeUp: make(chan struct{}, 1)}
+	f.lazy = time.AfterFunc(lazyDelay, f.wake)
+	return f
 }
 
 // enqueue notes what a group has to write, and reports whether that calls for
@@ -53,12 +57,10 @@ func (f *flusher) enqueue(g *group) bool {
 	}
 	if g.queued == replica.Clean {
 		f.mu.Lock()
-		f.queue = append(f.queue, g)
-		first := len(f.queue) == 1
-		f.mu.Unlock()
-		if first && urgency == replica.Lazy {
-			time.AfterFunc(lazyDelay, f.wake)
+		if f.queue = append(f.queue, g); len(f.queue) == 1 && urgency == replica.Lazy {
+			f.lazy.Reset(lazyDelay)
 		}
+		f.mu.Unlock()
 	}
 	g.queued = urgency
 	return urgency == replica.Urgent
@@ -120,6 +122,7 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.mu.Lock()
 	queue := f.queue
 	f.queue = nil
+	f.lazy.Stop()
 	f.mu.Unlock()
 
 	groups, updates, writes := queue[:0], make([]store.Update, 0, len(queue)), 0
