@@ -8,7 +8,7 @@ import (
 	"net"
 )
 
-const defaultMaxConnections = 256
+const defaultMaxConnections = 1000
 
 // Client is a connection to one cluster. It is safe for concurrent use, and a
 // program needs only one.
@@ -43,8 +43,8 @@ func WithToken(token func() string) Option {
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
-// two endpoints; by default 256. A call for which it has no connection takes one
-// hop more, so a busy client of a larger cluster does well to allow one a node.
+// two endpoints; by default 1,000, which is all. A call for which it has no
+// connection takes one hop more.
 func WithMaxConnections(n int) Option {
 	return func(o *options) { o.maxConnections = max(n, 0) }
 }
