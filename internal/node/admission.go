@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -46,6 +47,8 @@ type admission struct {
 	waited   time.Duration // by those answered, in all
 	best     time.Duration // the least mean wait of any period: distance and disks, not queues
 	choked   time.Time     // when one of many calls last timed out with a majority in reach
+
+	queued atomic.Int64 // the last period's mean wait, less the best
 }
 
 func newAdmission() *admission { return &admission{limit: maxAdmitted, best: deadline} }
@@ -91,12 +94,19 @@ func (a *admission) timedOut(majority bool, now time.Time) {
 	}
 }
 
+// queueing returns how long calls have lately waited for each other.
+func (a *admission) queueing() time.Duration { return time.Duration(a.queued.Load()) }
+
 func (a *admission) revise(now time.Time) {
 	periods := float64(now.Sub(a.since)) / float64(admissionPeriod)
 	limit := float64(a.limit) * (1 + periods/4)
+	a.queued.Store(0)
 	if a.answered > 0 {
 		mean := a.waited / time.Duration(a.answered)
 		a.best = min(a.best, mean)
+		if a.calls >= minChoked {
+			a.queued.Store(int64(mean - a.best))
+		}
 		// A period runs over only if no call came. The late answers were then those
 		// of a burst that is over, and are no reason to shed the next.
 		if tolerable := a.best + maxQueueing; mean > tolerable && periods < 2 {

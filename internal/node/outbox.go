@@ -16,6 +16,9 @@ const (
 	syncWrites = 2
 	// burstWrites may go out back to back, so light traffic is never held.
 	burstWrites = 32
+	// queueingPerWrite makes writes dearer while calls queue: each then costs this
+	// part of the time spent queueing, so that holding adds little to a wait.
+	queueingPerWrite = 32
 	// maxHold bounds the delay that is added to one hop.
 	maxHold = 4 * time.Millisecond
 )
@@ -94,7 +97,8 @@ func (o *outbox) release(t *turn) {
 }
 
 func (o *outbox) spend(now time.Duration, writes int) {
-	o.solvent = min(max(o.solvent, now-burstWrites*o.cost)+time.Duration(writes)*o.cost, now+maxHold)
+	cost := max(o.cost, o.node.admission.queueing()/queueingPerWrite)
+	o.solvent = min(max(o.solvent, now-burstWrites*o.cost)+time.Duration(writes)*cost, now+maxHold)
 }
 
 func (o *outbox) hold(now time.Duration) {
