@@ -214,7 +214,7 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 		return winner.reply, nil // its time says nothing about the nodes
 	}
 	took := time.Since(winner.sentAt)
-	call.client.pace.observe(winner.reply.Outcome, took)
+	call.client.observe(call.request.Slot, winner.reply.Outcome, took)
 	for _, a := range call.attempts[:slices.Index(call.attempts, winner)] {
 		refused := a.ended && errors.Is(a.err, errRefused)
 		overtaken := !a.ended && winner.sentAt.Sub(a.sentAt) > took

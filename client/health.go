@@ -50,7 +50,7 @@ func (l *link) suspect(cause error) {
 
 func (l *link) deferProbe() {
 	h := &l.health
-	h.probeGap = min(max(2*h.probeGap, firstProbeDelays*l.client.pace.hedgeDelay()), maxProbeGap)
+	h.probeGap = min(max(2*h.probeGap, firstProbeDelays*l.hedgeDelay()), maxProbeGap)
 	h.probeAt = time.Now().Add(h.probeGap)
 }
 
@@ -90,7 +90,7 @@ func (l *link) judge(took time.Duration, err error) {
 	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
 	case !h.suspect.Load():
-	case err == nil && took < l.client.pace.hedgeDelay():
+	case err == nil && took < l.hedgeDelay():
 		h.suspect.Store(false)
 		h.clearedAt = time.Now()
 	default:

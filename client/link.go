@@ -38,6 +38,7 @@ type link struct {
 	pending map[uint64]*attempt // written and not answered, wanted or not
 	lastID  uint64
 
+	pace     pace // of the node's groups, whichever replica answers
 	window   window
 	watch    watch
 	health   health

@@ -17,7 +17,7 @@ const (
 	firstHedgeDelay = 50 * time.Millisecond
 )
 
-// pace learns how long this cluster takes to answer this client.
+// pace learns how long some groups take to answer this client.
 type pace struct {
 	// A win takes a round and a flush, and most other answers take neither. Kept
 	// together, many reads would make every proposal look late.
@@ -32,9 +32,23 @@ func (p *pace) observe(outcome stream.Outcome, took time.Duration) {
 	}
 }
 
-// hedgeDelay returns how long an attempt may take before it is late.
-func (p *pace) hedgeDelay() time.Duration {
-	usual := time.Duration(max(p.wins.Load(), p.others.Load()))
+func (p *pace) usual() time.Duration { return time.Duration(max(p.wins.Load(), p.others.Load())) }
+
+// observe counts an answer for the whole cluster, and for each replica of its slot.
+func (c *Client) observe(slot string, outcome stream.Outcome, took time.Duration) {
+	c.pace.observe(outcome, took)
+	if m := c.links.layout.Load(); m != nil {
+		for _, l := range m.holders[m.Locate(slot).Group] {
+			l.pace.observe(outcome, took)
+		}
+	}
+}
+
+// hedgeDelay returns how long an attempt may take before it is late. In a large
+// cluster a few groups may be far slower than the rest. Their nodes are not sick
+// for that, and to move calls among them would only add to their load.
+func (l *link) hedgeDelay() time.Duration {
+	usual := max(l.client.pace.usual(), l.pace.usual())
 	if usual == 0 {
 		return firstHedgeDelay
 	}

@@ -47,7 +47,7 @@ func (l *link) watchAttempt(a *attempt) {
 	}
 	patience := quietLimit
 	if a.prompt {
-		patience = l.client.pace.hedgeDelay()
+		patience = l.hedgeDelay()
 	}
 	if due := a.sentAt.Add(patience); due.Before(w.due) {
 		w.due = due
@@ -90,7 +90,7 @@ func (l *link) look() {
 
 // reportLate reports the oldest attempt that is late, and returns when to look again.
 func (l *link) reportLate(now time.Time) time.Duration {
-	delay := l.client.pace.hedgeDelay()
+	delay := l.hedgeDelay()
 	for w := &l.watch; w.cursor <= l.lastID; w.cursor++ {
 		a := l.pending[w.cursor]
 		if a == nil || !a.prompt || a.events == nil {

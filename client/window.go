@@ -39,7 +39,7 @@ func (l *link) refill() {
 		w.queue[0], w.queue = nil, w.queue[1:]
 		switch {
 		case a.events == nil:
-		case !a.deadline.IsZero() && time.Until(a.deadline) < l.client.pace.hedgeDelay():
+		case !a.deadline.IsZero() && time.Until(a.deadline) < l.hedgeDelay():
 			a.end(stream.Reply{}, ErrOverloaded)
 		default:
 			l.write(a)
