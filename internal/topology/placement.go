@@ -2,7 +2,6 @@ package topology
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/paxos"
@@ -31,20 +30,7 @@ func place(nodes []Node, groups int) [][]Seat {
 			at++
 		}
 	}
-	shuffle(placement)
 	return placement
-}
-
-// shuffle deals each turn of the tape out anew, so that a node shares few groups
-// with each of many others. This trial keeps nodes and zones apart only where no
-// share or zone spans two turns, as with five equal zones.
-func shuffle(placement [][]Seat) {
-	random := rand.New(rand.NewPCG(1, 1))
-	for seat := range placement[0] {
-		random.Shuffle(len(placement), func(i, j int) {
-			placement[i][seat], placement[j][seat] = placement[j][seat], placement[i][seat]
-		})
-	}
 }
 
 // byZone returns the ids in each zone. A node that names none is alone in its own.
