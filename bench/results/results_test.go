@@ -53,3 +53,20 @@ func TestMediansAreHeldAgainstEtcdsAndTheTargets(t *testing.T) {
 		t.Error("peak.svg lacks the baseline")
 	}
 }
+
+func TestColumnsWithOneTitleShareAPanel(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "costs")
+	table := "nodes,memory: fresh,memory: used,frames\n5,30,35,18\n50,31,36,18\n"
+	if err := os.WriteFile(path+".csv", []byte(table), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if err := results.Chart(path + ".csv"); err != nil {
+		t.Fatal(err)
+	}
+	svg, _ := os.ReadFile(path + ".svg")
+	for label, want := range map[string]int{"memory": 1, "fresh": 1, "used": 1, "frames": 1, "nodes": 2} {
+		if got := strings.Count(string(svg), ">"+label+"<"); got != want {
+			t.Errorf("%q is drawn %d times, want %d", label, got, want)
+		}
+	}
+}

@@ -127,3 +127,16 @@ func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueingIsToldApartFromDistance(t *testing.T) {
+	q := newQueueing(20, 150*time.Millisecond)
+	if q.offer(19, 2*time.Second); q.door.queueing() != 0 {
+		t.Errorf("below capacity, calls are said to queue for %v", q.door.queueing())
+	}
+	if q.offer(40, 2*time.Second); q.door.queueing() < maxQueueing/2 {
+		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.queueing())
+	}
+	if q.offer(10, 2*time.Second); q.door.queueing() != 0 {
+		t.Errorf("after the overload, calls are said to queue for %v", q.door.queueing())
+	}
+}
