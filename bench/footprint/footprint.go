@@ -54,7 +54,7 @@ func Measure(ctx context.Context, binary, dir string, nodes int, log io.Writer) 
 	}
 	defer cluster.Close()
 	for _, n := range cluster.Nodes {
-		n.Env = []string{"GOMAXPROCS=2"} // as in a large local cluster, so that only the size differs
+		n.Env = []string{"GOMAXPROCS=1"} // as in a large local cluster, so that only the size differs
 	}
 	began := time.Now()
 	if err := cluster.Start(ctx); err != nil {

@@ -19,7 +19,7 @@ import (
 	"github.com/verdict-project/verdict/internal/access"
 )
 
-// crowd is the number of nodes beyond which each gets only two threads.
+// crowd is the number of nodes beyond which each runs Go code on one thread only.
 const crowd = 32
 
 // Config describes a local cluster.
@@ -87,8 +87,9 @@ func (c *Cluster) Add() (*Node, error) {
 	n := &Node{Name: name, Data: path, MarkDir: path + ".mark", Log: path + ".log"}
 	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.MarkDir}
 	if c.cfg.Nodes > crowd {
-		// With a thread for every core, a thousand nodes could use up the machine's process ids.
-		n.Env = []string{"GOMAXPROCS=2"}
+		// With a thread for every core, a thousand nodes could use up the machine's
+		// process ids. Even a second one costs a fifth more, in waking and spinning.
+		n.Env = []string{"GOMAXPROCS=1"}
 	}
 	port := c.cfg.FirstPort + 2*len(c.Nodes)
 	if c.cfg.FirstPort == 0 {
