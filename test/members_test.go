@@ -2,9 +2,11 @@ package test
 
 import (
 	"bufio"
+	"net/http"
 	"os"
 	"os/exec"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -105,5 +107,21 @@ func TestMembersChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 	}
 	if file := string(o.run("map")); !strings.Contains(file, "version: 6\n") || !strings.Contains(file, `removed: ["n4", "n3"]`) {
 		t.Errorf("the map is\n%s", file)
+	}
+}
+
+func TestNoVoterGivesUpItsSeatForNodesThatHaveJustFrozen(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	o := operator{t, c.Cluster, c.Endpoints()[:3]}
+	absent, err := c.Add()
+	o.check(err)
+	o.run("add", absent.Name+"="+absent.Addr, "--detach")
+
+	// The seats go back to their holders, whose links to these two still look well.
+	c.do("pause", 3, 4)
+	o.run("remove", absent.Name, "--detach")
+	for i := range 200 {
+		c.expect(0, proposal("slot/"+strconv.Itoa(i), "value"), http.StatusCreated, "value")
 	}
 }

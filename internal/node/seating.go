@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/paxos"
@@ -57,7 +58,7 @@ func (h *host) followMap(ctx context.Context) {
 			}
 		}
 		if err == nil {
-			err = h.reseat(layout)
+			err = h.reseat(ctx, layout)
 		}
 		var retry <-chan time.Time
 		if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
@@ -77,7 +78,9 @@ func (h *host) followMap(ctx context.Context) {
 
 var errNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
 
-func (h *host) reseat(layout *topology.Map) (err error) {
+func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
+	// The links take a moment to show that a node has stopped, so it is asked.
+	answering := sync.OnceValue(func() map[uint32]report { return h.node.survey(ctx, layout.Neighbours(h.node.id)...) })
 	var missing []uint32
 	var surplus []*group
 	for id := range uint32(len(h.groups)) {
@@ -87,7 +90,7 @@ func (h *host) reseat(layout *topology.Map) (err error) {
 		switch {
 		case running && wanted && has.Term >= want.Term:
 			continue
-		case running && wanted && has.State == Voting && has.Voters <= paxos.Majority(len(layout.Groups[id])):
+		case running && wanted && has.State == Voting && !g.dispensable(answering()):
 			// It takes back a seat that it was handing over. It could not catch
 			// up now, and the group would stop with it.
 			err = errNeeded
@@ -111,6 +114,21 @@ func (h *host) reseat(layout *topology.Map) (err error) {
 	h.flusher.wake()
 	h.repair.wake()
 	return err
+}
+
+// dispensable reports whether the other voters, of the given nodes, are a majority.
+func (g *group) dispensable(nodes map[uint32]report) bool {
+	if !g.enter() {
+		return true
+	}
+	defer g.mu.Unlock()
+	epoch, voters := g.replica.Header().Epoch, 0
+	for seat, life := range epoch[:epoch.Size()] {
+		if _, answers := nodes[life.Holder]; answers && life.Holder != g.node.id && g.copying.seats[seat].voting() {
+			voters++
+		}
+	}
+	return voters >= paxos.Majority(epoch.Size())
 }
 
 func (h *host) stopReplica(g *group) {
