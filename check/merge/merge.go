@@ -7,6 +7,9 @@
 // somebody something new leads to another box, so the orders in which a node
 // takes in requests, flushes them, counts replies and crashes never multiply.
 //
+// Most boxes are not expanded at all, because they lie within another (cover.go)
+// or are safe whatever the nodes go on to say (seal.go).
+//
 // Which messages are news is a guess (core.go). A wrong guess only drops a
 // message, so every violation is real. Before the search says "safe", the
 // verifier delivers all that was dropped; if any of it mattered, the search keeps

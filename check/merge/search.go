@@ -24,8 +24,8 @@ type search struct {
 
 	*store
 	boxes boxSet
-	// expanded is the number of boxes whose successors are known. Those of box i
-	// are listed in next from first[i] on, by node and then by affordable exit.
+	// expanded is the number of boxes that have been dealt with, as [proof.Proof]
+	// describes for first, next and kinds.
 	expanded    atomic.Int64
 	first, next table.Rows[uint32]
 	kinds       table.Rows[proof.Kind]
@@ -56,10 +56,10 @@ type badStep struct {
 	violation *check.Violation
 }
 
-// move is an exit of one node from a box, by its place among the view's exits.
+// move is an exit of one node from a box, by its index among the view's exits.
 type move struct {
 	box         uint32
-	node, place int
+	node, index int
 }
 
 func newSearch(ctx context.Context, graph *local.Graph, opts Options, wrong map[guess]bool, known *store) *search {
@@ -145,8 +145,8 @@ func (s *search) moves(id uint32) iter.Seq[move] {
 		}
 		b := box(s.boxes.Row(id))
 		for node, left := range s.left(b, make([]local.Spent, 0, 8)) {
-			for place, x := range s.views.At(b[node]).exits {
-				if x.spent.Within(left) && !yield(move{id, node, place}) {
+			for index, x := range s.views.At(b[node]).exits {
+				if x.spent.Within(left) && !yield(move{id, node, index}) {
 					return
 				}
 			}

@@ -10,7 +10,7 @@ import (
 // summary is what a view's states can do, as the rest of the system sees it.
 type summary struct {
 	exits []exit
-	// free is the place of a free exit, or -1.
+	// free is the index of a free exit, or -1.
 	free int
 	// loud lists the outputs that are not muted, and heard, in order, those that are.
 	loud  []costed

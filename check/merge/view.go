@@ -33,7 +33,7 @@ type viewLinks struct {
 
 	plus  table.Memo[local.Input, uint32]
 	quiet table.Memo[uint64, uint32]
-	// detours holds, by the place of an exit, the way to take it that sends the most.
+	// detours holds, by the index of an exit, the way to take it that sends the most.
 	detours table.Memo[int, *detour]
 	// holds says whether other views lie within this one, and covers lists those
 	// for which a covered box relies on it.

@@ -30,7 +30,7 @@ type walk struct {
 	targets targets
 }
 
-// way is an input at a place in walk.reached, or at -1 for a root.
+// way is an input at an index of walk.reached, or at -1 for a root.
 type way struct {
 	from  int
 	input local.Input
@@ -137,8 +137,8 @@ func (w *walk) follow(from local.Point, e local.Edge) (local.Point, bool) {
 func (w *walk) stepsWith(effect local.Effect) *steps {
 	group := w.effects[effect]
 	if group == nil {
-		group = &steps{silent: w.isSilent(effect)}
-		group.says = slices.ContainsFunc(w.graph.Outputs(effect), func(o local.Output) bool { return w.graph.Output(o).Kind != local.Goal })
+		isSaid := func(o local.Output) bool { return w.graph.Output(o).Kind != local.Goal }
+		group = &steps{silent: w.isSilent(effect), says: slices.ContainsFunc(w.graph.Outputs(effect), isSaid)}
 		w.effects[effect] = group
 	}
 	return group

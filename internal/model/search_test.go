@@ -11,14 +11,18 @@ import (
 )
 
 func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
-	for _, s := range []model.Scenario{
+	scenarios := []model.Scenario{
 		{Replicas: 3, Proposers: 2, Crashes: 1},
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},
 		{Replicas: 3, Proposers: 1, Slots: 2},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1},
 		{Replicas: 3, Proposers: 1, Move: true},
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true},
-	} {
+	}
+	if testing.Short() {
+		scenarios = scenarios[:1]
+	}
+	for _, s := range scenarios {
 		t.Run(s.String(), func(t *testing.T) { checktest.Safe(t, s.System()) })
 	}
 }

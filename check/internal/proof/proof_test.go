@@ -65,8 +65,11 @@ func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
 
 func TestNoStateCanBeRemoved(t *testing.T) {
 	p := read(t, certify(t, 0))
-	kinds := map[proof.Kind]bool{}
-	for id := uint32(1); int(id) < p.Boxes.Len(); id++ {
+	kinds, stride := map[proof.Kind]bool{}, uint32(1)
+	if testing.Short() {
+		stride = 3
+	}
+	for id := uint32(1); int(id) < p.Boxes.Len(); id += stride {
 		// Its place is taken by a copy of the start, which is right in itself.
 		row, kind, first := slices.Clone(p.Boxes.Row(id)), *p.Kinds.At(id), *p.First.At(id)
 		copy(p.Boxes.Row(id), p.Boxes.Row(0))
