@@ -28,6 +28,7 @@ function listSteps() {
     for (const text of step.sent ?? []) html(row, "div", "sent", text);
     for (const text of step.seen ?? []) html(row, "div", "seen", text);
     if (story.broken && i === story.steps.length - 1) html(row, "div", "violation", story.explanation);
+    row.dataset.step = i;
     row.onclick = () => show(i + 1);
   });
 }
@@ -44,19 +45,21 @@ function drawDiagram() {
   story.nodes.forEach((_, node) => {
     svg(diagram, "path", { class: "lifeline", d: `M${laneX(node)} 0 V${byId("steps").offsetHeight}` });
   });
-  story.steps.forEach((step, i) => drawStep(svg(diagram, "g", { "data-step": i }), step, ys[i], ys));
+  story.steps.forEach((step, i) => {
+    if (step.cause < 0) return;
+    const d = arrow(laneX(story.steps[step.cause].node), ys[step.cause], laneX(step.node), ys[i]);
+    svg(diagram, "path", { class: "arrow", "data-step": i, d });
+  });
+  story.steps.forEach((step, i) => drawStep(svg(diagram, "g", { "data-step": i }), step, ys[i]));
   markProgress();
 }
 
-function drawStep(group, step, y, ys) {
+function drawStep(group, step, y) {
   if (step.node < 0) {
     svg(group, "path", { class: "ending", d: `M${LANE / 4} ${y} H${LANE * (story.nodes.length - 0.25)}` });
     return;
   }
   const x = laneX(step.node);
-  if (step.cause >= 0) {
-    svg(group, "path", { class: "arrow", d: arrow(laneX(story.steps[step.cause].node), ys[step.cause], x, y) });
-  }
   const last = story.broken && step === story.steps.at(-1);
   const kind = last ? "violation" : step.seen ? "seen" : step.kind;
   svg(group, "circle", { class: kind, cx: x, cy: y, r: last ? DOT + 2 : DOT });
@@ -94,11 +97,9 @@ function drawStates() {
 }
 
 function markProgress() {
-  for (const list of [byId("steps").children, document.querySelectorAll("[data-step]")]) {
-    [...list].forEach((element, i) => {
-      element.classList.toggle("current", i === shown - 1);
-      element.classList.toggle("future", i >= shown);
-    });
+  for (const element of document.querySelectorAll("[data-step]")) {
+    element.classList.toggle("current", Number(element.dataset.step) === shown - 1);
+    element.classList.toggle("future", Number(element.dataset.step) >= shown);
   }
 }
 
