@@ -38,3 +38,58 @@ Source sets with sleep sets, over steps that are as large as they can be made wi
 5. **An act that gives nothing up is taken at once**, with no alternative: a rejection, or a repeated reply.
 
 Each can be switched off, so that every mix can be compared with an unreduced search on random programs.
+
+## What was built
+
+Working out the sleep sets changed the unit once more. With one visible act as a step, "promise, then reject" and
+"reject, then promise" are two branches, a flush that releases two replies is a third, and removing those takes sleep
+sets *inside* a node. It was simpler to make the step a **burst**: everything that a node does with the messages it has
+now, up to its first event for the monitor. Bursts are grouped by the *set* of messages sent. Points 2, 3 and 5 above
+then fall out of one rule, and "wait for a later message" is just the empty burst.
+
+Why no outcome is lost:
+
+- Take any run, and a node that is due. The longest prefix of that node's steps which needs only the messages it has
+  now is a burst, and can be moved to the front, since it takes nothing from the others. So one node's bursts suffice.
+- If a sleeping or longer burst ends in the same state, having sent no less and spent no more, swap it in. The rest of
+  the run still works. Each swap makes an earlier burst longer, so the swapping ends, at a run that is explored.
+- A burst that has an event stays asleep only while that event commutes, on the real monitor, with each one since.
+- A shorter burst is skipped only if nothing sent in the runs below a longer one would have stirred the node.
+
+The last point had a hole on paper. The runs below the longer burst are themselves pruned by sleep sets, and the longer
+burst's extra messages can make a sleep set cover *more*, hiding the very message that would show the race. So races are
+trusted only where no node with an inherited sleep set moved. That is why source sets save so little here.
+
+## Figures
+
+3 replicas, 2 proposers, 1 crash, any number of drops and duplicates, on the real handlers:
+
+| Search | Runs |
+|---|--:|
+| unreduced, leaving out steps that change nothing (Knuth's estimate, 2,000 probes; it tends to be low) | about 1e27 |
+| all reductions (3 s of processor time, the estimate included) | 6,736 |
+| without source sets | 7,898 |
+| without dominance | 58,377 |
+| without sleep sets | 784,960 |
+
+BIG
+
+## What failed, and wrong guesses
+
+- We expected this search to need its ten minutes, and the races to matter most. The choice of step did nearly all the
+  work, sleep sets gave a factor of 100, and source sets 15%.
+- **Quiet events** (93bb060, removed in 995ff2f). A replica that learns a known decision does not change the monitor, so
+  its burst need not end there. We guessed at a factor of ten with five replicas. It gave 4,580 runs against 7,132 at
+  3 x 2 with a crash, and 324,171 against 371,279 at 5 x 2. It also needed nodes to wake each other in two more ways,
+  and a fair choice of the next node to stay sound.
+- A node that can show the monitor events in a loop makes the search follow every simple path through that loop. One
+  random program in about 200 did not finish for that reason, so the generator now keeps such programs tiny. Use the
+  merging search for those.
+- It is stateless in the system's states, not in memory: it remembers each handler call by local state and input.
+  Those local states are rebuilt by re-execution, never copied, and that is over half of its time at 3 x 3.
+
+## Testing the tests
+
+Each of these was planted in the search itself, and run against 5,000 random programs and the hand-written traps:
+
+MUT

@@ -1,0 +1,69 @@
+# Finding bugs beyond what a complete search reaches
+
+## The problem
+
+We planted 56 bugs in the real source, and ran the first sampler on six large scenarios, 3 s each on one core. It found
+26, and none of the 20 in catching up. Both complete searches, given 12 s on two cores and just the right scenario,
+found 1 of 21 hard bugs. A plain `verdict check` would have passed a replica that trusts a rolled-back disk.
+
+These bugs need four or five rare things in a row: a vote on a bare majority, a loss of that very disk, a whole
+catch-up that misses the proposer, a late message, and a read at the right nodes.
+
+## Options
+
+All times are from a shared, overloaded machine, so compare runs and processor time, not seconds.
+
+| Sampler | Result |
+|---|---|
+| A mix of PCT, partial-order sampling, fixed random priorities and a uniform walk (81e3cb2) | 26 of 56. Priorities only delay: a run drains every message before the next fault is due, so no replica stays ignorant. An action that is always on offer (pull) spins while it has the top priority. |
+| Phases, each with one fault or call and its own partition (969fbdd) | 29 of 56, 6 of them in catching up, but fewer of the duels. 1,300 runs a second on a core, much of it spent rebuilding nodes. |
+| The same over remembered handler calls (587279a) | 1,600 to 53,000 runs a second on a core, rising as the cache warms. |
+| The same, resuming nine runs in ten from a seldom-seen situation | For equal work on 15 hard bugs: 123 finds against 4 without. |
+
+The last was kept. What counts as a "situation" was the open question, and no answer won everywhere:
+
+- the exact messages of the last step found ballot bugs soonest (a reused ballot in 13,000 runs, against 180,000 or more);
+- the kind of the last step found a forgetful source soonest (13,000 runs against 153,000 and 222,000);
+- only the nodes' printed words, with the kinds of message that each had sent, found weak fences with any regularity.
+
+Those are single runs with one seed, and the spread between seeds is about tenfold. All three ways are kept.
+
+## What failed
+
+- **Noise in every run.** With a little loss, stalling and duplication in each, a catch-up of 40 steps seldom ended.
+  Now each kind of trouble is absent from two runs in three.
+- **One chance for each situation.** Most situations come late in a run, with no budget left, and starve the early
+  ones. They are now shelved by what has been spent.
+- **Keeping the shortest way to a situation for ever** (f9d41ee). We guessed that this explained a drop in finds, and
+  went back to replacing it now and then. The finds did not clearly return, so that guess is unproven.
+- **Tuning.** Twelve settings moved the score by less than its noise, except for turning the archive off.
+- **Weak fences stayed out of reliable reach**: found in 2 of 12 tries of 2.3 million runs. With three replicas they
+  cannot be seen at all in our scenarios, since a replica that catches up copies from the proposer too.
+
+## What worked for those: a smaller model
+
+`--prompt` flushes each write in the step that makes it. That would hide every bug of the flush gate, but the small
+rungs of the ladder cover those. With it, and `--wipes`, 5 replicas with a read and a lost disk have 2,343 local
+states, and the merging search *completed* in 170 s of processor time. A complete rung does not depend on luck, so the
+ladder uses one wherever it costs under a minute or so, and samples only the rest, with about six times the runs that
+the planted bugs needed on average.
+
+## Found on the way
+
+The first run with a disk loss and a crash together reported a stale read in the *real* code. The model was wrong: it
+forgot the evidence against a disk if the process crashed before its first flush, and the store does not. The test that
+replays every planted trace on the real code is what caught it.
+
+Two planted bugs were dropped because nothing found them: comparing lives by count before term (which on paper is still
+a safe order), and a home that looks only at its vote before it skips phase one (which on paper is unsafe, but deep).
+
+## Blind tests
+
+BLIND
+
+## etcd's Raft
+
+The same sampler, with nothing fitted to it, finds the stale read of etcd's Raft v3.6.0 from two elections and two
+reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 500,000 with two others. The merging
+search did not get there: it had expanded under 400 states after seven minutes. With all five kinds of event at once
+the sampler did not find it in 205,000 runs, which is why the example tries few kinds first.
