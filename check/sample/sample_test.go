@@ -2,6 +2,7 @@ package sample_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -43,5 +44,29 @@ func TestSamplingWithoutALimitEndsWithItsContext(t *testing.T) {
 	stopAtFirstReport := check.Options{Workers: 1, Progress: func(check.Report) { cancel() }}
 	if report, _ := sample.Search(ctx, locks.Service(true), sample.Options{Options: stopAtFirstReport}); report.Outcome != check.Sampled {
 		t.Error(report)
+	}
+}
+
+func TestAnEndingFindsAClientThatWaitsForEver(t *testing.T) {
+	sys := locks.Service(true)
+	sys.Endings = []check.Ending{{Name: "faults stop, and bob asks", Play: func(run *check.Run, tell func(string)) *check.Violation {
+		asked, _ := run.Do(check.Step{Node: 2, Action: "ask"})
+		if answered, _ := run.Do(asked.Sent[0].Delivery()); len(answered.Sent) > 0 {
+			return nil
+		}
+		tell("the server says nothing")
+		return &check.Violation{Property: "progress", Detail: "nobody ever gives the lock back"}
+	}}}
+	report, err := sample.Search(t.Context(), sys, sample.Options{})
+	if err != nil || report.Outcome != check.Violated {
+		t.Fatal(report, err)
+	}
+	found, err := trace.New(sys, report.Violation)
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := "[ann: ask server <- ann: " + locks.Request + " everyone: faults stop, and bob asks]"
+	if got := fmt.Sprint(found.Steps); got != want || !strings.Contains(found.String(), "| the server says nothing") {
+		t.Errorf("got %v, want the steps %s", found, want)
 	}
 }

@@ -26,7 +26,7 @@ function listSteps() {
     html(input, "b", "", (story.nodes[step.node] ?? "everyone") + " ");
     input.append(step.input);
     for (const text of step.sent ?? []) html(row, "div", "sent", text);
-    for (const text of step.seen ?? []) html(row, "div", "seen", text);
+    for (const text of step.seen ?? []) html(row, "div", step.node < 0 ? "sent" : "seen", text);
     if (story.broken && i === story.steps.length - 1) html(row, "div", "violation", story.explanation);
     row.dataset.step = i;
     row.onclick = () => show(i + 1);
