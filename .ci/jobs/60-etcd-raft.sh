@@ -19,9 +19,9 @@ expect() {
 
 only_reads=(-proposals 0 -heartbeats 0 -crashes 0)
 only_crashes=(-proposals 0 -heartbeats 0 -reads 0)
-expect 3 'broken:  linearizable reads' ./v3.6 "${only_reads[@]}" -samples 10000000
+expect 3 'broken:  linearizable reads' ./v3.6
 expect 3 'happened again' ./v3.6 -replay violation.trace
-expect 4 'not a proof' ./v3.7 "${only_reads[@]}"
+expect 4 'not a proof' ./v3.7 "${only_reads[@]}" -samples 2000000
 expect 0 'safe, and complete' ./v3.7 "${only_reads[@]}" -reads 0 -elections 1 -samples 0
 for version in v3.6 v3.7; do
 	expect 3 'broken:  one leader in a term' ./$version "${only_crashes[@]}" -misuse vote

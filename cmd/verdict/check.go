@@ -119,7 +119,14 @@ func (c *checker) run(cmd *cobra.Command) error {
 
 	for i, rung := range ladder {
 		system := rung.System()
-		report, err := c.search(ctx, system, rung.Samples, i == len(ladder)-1)
+		// A bug can make a small scenario endless, and must not keep the search from the rung that shows it.
+		last, share := i == len(ladder)-1, c.budget/4
+		if last {
+			share = c.budget
+		}
+		rungCtx, stop := context.WithTimeout(ctx, share)
+		report, err := c.search(rungCtx, system, rung.Samples, last)
+		stop()
 		if err != nil {
 			return err
 		}
@@ -129,7 +136,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 		out.add(report)
 		if report.Outcome == check.Violated {
 			return c.explain(out, system, report.Violation)
-		} else if report.Outcome == check.Incomplete {
+		} else if ctx.Err() != nil && report.Outcome == check.Incomplete {
 			break
 		}
 	}

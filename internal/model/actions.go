@@ -110,6 +110,16 @@ func (n *node) offerFlush(offer offer) {
 	}
 }
 
+func (n *node) flushPromptly(env *check.Env) {
+	for flushes := 0; n.disk.prompt && n.disk.flushing == nil && n.replica.Urgency() != replica.Clean; flushes++ {
+		if flushes == 100 {
+			panic("the end of each flush calls for another, for ever")
+		}
+		n.beginFlush(env)
+		n.endFlush(env)
+	}
+}
+
 func (n *node) beginFlush(env *check.Env) {
 	batch := n.replica.BeginFlush()
 	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes) > 1 {

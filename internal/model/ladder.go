@@ -23,8 +23,10 @@ func Ladder() (ladder []Rung) {
 			ladder = append(ladder, Rung{s, samples})
 		}
 	}
+	climb(0, tiny)
+	climb(ProgressSamples, calms[:1]) // before the first rivals, whose duel could make a complete search endless
 	climb(0, small)
-	climb(ProgressSamples, calms)
+	climb(ProgressSamples, calms[1:])
 	climb(50_000, slices.Concat(deep, broad))
 	climb(0, medium)
 	climb(0, large)
@@ -34,11 +36,13 @@ func Ladder() (ladder []Rung) {
 
 // These are searched completely.
 var (
+	tiny = []Scenario{
+		{Replicas: 3, Proposers: 1},                          // validity, the codec
+		{Replicas: 3, Proposers: 1, Reads: 1},                // a stale "undecided"
+		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1},    // a vote that outran its flush
+		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
+	}
 	small = []Scenario{
-		{Replicas: 3, Proposers: 1},                                        // validity, the codec
-		{Replicas: 3, Proposers: 1, Reads: 1},                              // a stale "undecided"
-		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1},                  // a vote that outran its flush
-		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1},               // an error taken for "no vote"
 		{Replicas: 3, Proposers: 2, Twins: true},                           // the rules of Paxos; two winners with one value
 		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},               // or with one key
 		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                // a ballot used again by a later process
@@ -79,6 +83,7 @@ var (
 		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true, Wipes: true}, // a copy of several pages
 	}
 	calms = []Scenario{
+		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
 		{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, DiskLosses: 1, Prompt: true, Progress: true},
 	}

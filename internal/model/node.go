@@ -119,10 +119,7 @@ func (n *node) savingHeader() bool {
 func (n *node) handle(env *check.Env, event func()) {
 	voted, retired := n.replica.Voting(), n.replica.Retired()
 	event()
-	for n.disk.prompt && n.disk.flushing == nil && n.replica.Urgency() != replica.Clean {
-		n.beginFlush(env)
-		n.endFlush(env)
-	}
+	n.flushPromptly(env)
 	n.noteClaim()
 	if !voted && n.replica.Voting() {
 		env.Reach(goalCaughtUp)

@@ -30,9 +30,9 @@ func Main(version Version, args []string, stdout, stderr io.Writer) int {
 	flags.SetOutput(stderr)
 	scenario := newScenario(version, flags)
 	c := command{stdout: stdout}
-	flags.Int64Var(&c.samples, "samples", 2_000_000, "random schedules to try for each set of events; 0 searches completely, which only small budgets allow")
+	flags.Int64Var(&c.samples, "samples", 10_000_000, "random schedules to try for each set of events; 0 searches completely, which only small budgets allow")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
-	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long")
+	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "the time for all searches, which share it equally")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	replay := flags.String("replay", "", "do not search, but run the trace in this `file`")
 	if err := flags.Parse(args); errors.Is(err, flag.ErrHelp) {
@@ -62,11 +62,9 @@ type command struct {
 
 func (c *command) search(ladder []*check.System) (int, error) {
 	debug.SetGCPercent(300)
-	ctx, cancel := context.WithTimeout(context.Background(), c.budget)
-	defer cancel()
 	code := exitSafe
 	for _, sys := range ladder {
-		report, err := c.explore(ctx, sys)
+		report, err := c.explore(sys, c.budget/time.Duration(len(ladder)))
 		if err != nil {
 			return exitError, err
 		}
@@ -92,7 +90,9 @@ func (c *command) explain(sys *check.System, violation *check.Violation) error {
 	return found.Save(sys, c.trace)
 }
 
-func (c *command) explore(ctx context.Context, sys *check.System) (check.Report, error) {
+func (c *command) explore(sys *check.System, budget time.Duration) (check.Report, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), budget)
+	defer cancel()
 	options := check.Options{MemoryBytes: 5 << 30}
 	if c.samples == 0 {
 		return merge.Search(ctx, sys, merge.Options{Options: options})

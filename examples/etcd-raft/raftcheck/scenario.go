@@ -54,7 +54,7 @@ func newScenario(version Version, flags *flag.FlagSet) *scenario {
 // ladder returns the systems to search: elections with each other kind of event
 // in turn, and then all kinds together. A bug is found soonest among few kinds.
 func (s *scenario) ladder() (systems []*check.System) {
-	others := slices.DeleteFunc([]string{proposals, reads, heartbeats, crashes}, func(kind string) bool { return *s.budgets[kind] == 0 })
+	others := slices.DeleteFunc([]string{reads, proposals, heartbeats, crashes}, func(kind string) bool { return *s.budgets[kind] == 0 })
 	if len(others) > 1 {
 		for _, kind := range others {
 			systems = append(systems, s.system(elections, kind))
