@@ -146,6 +146,9 @@ func (n *node) offerCopying(offer offer) {
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
 		offer("settle for the copies made", "", func(*check.Env) { n.replica.Settle() })
+		if n.group.Vouches {
+			offer("vouch for the disk", "", func(*check.Env) { n.replica.Vouch() })
+		}
 	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.group.Repairs > 0:

@@ -61,10 +61,12 @@ var (
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Retries: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                                           // a read that meets a vote that lost
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                             // a restarted proposer's ballot
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                                                           // a read that meets a vote that lost
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                                           // flushing while catching up
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                                             // a restarted proposer's ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true},                 // a crash while catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1},                                             // an ordinary ballot used twice
 	}
 	large = []Scenario{
 		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
@@ -81,6 +83,8 @@ var (
 		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true},                      // a home's next life
 		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1, Prompt: true, Stalls: 1},               // rounds behind an unflushed epoch
 		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true, Wipes: true}, // a copy of several pages
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1, Renewal: true},                                     // a restarted home's next ballot
+		{Replicas: 3, Proposers: 3, Repairs: 1, Prompt: true},                                                  // a copied vote that meets another
 	}
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
@@ -94,6 +98,7 @@ var (
 		{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Repairs: 1, Move: true},
 		{Replicas: 3, Proposers: 2, Anywhere: true, DiskLosses: 2, Forming: true, Prompt: true},
 		{Replicas: 5, Proposers: 3, Retries: 2, Reads: 1, Crashes: 1, Reboots: 2, DiskLosses: 2, Prompt: true},
+		{Replicas: 5, Proposers: 2, Reads: 1, Reboots: 3, DiskLosses: 1, Vouches: true, Prompt: true, Wipes: true},
 	}
 )
 

@@ -45,6 +45,8 @@ type Scenario struct {
 	// Renewal lets a home that has restarted copy, claim a life and copy again,
 	// which earns it a new home ballot.
 	Renewal bool
+	// Vouches lets an operator vouch, truthfully, for a disk after a reboot.
+	Vouches bool
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
 	// standing. All its replies then pile up, which makes a search several times larger.
 	Hurried bool
@@ -93,6 +95,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
+		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
@@ -154,6 +157,8 @@ func (s Scenario) Validate() error {
 		return errors.New("proposers must be from 1 to the number of replicas")
 	case s.Progress && (s.Move || s.Forming):
 		return errors.New("progress is checked only in a group that has formed and keeps its members")
+	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
+		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}
