@@ -51,16 +51,21 @@ func openHost(n *Node) (*host, error) {
 	h := &host{node: n, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	for _, id := range layout.GroupsOf(n.id) {
-		h.startReplica(layout, id)
+		h.startReplica(layout, id, true)
 	}
 	return h, nil
 }
 
-func (h *host) startReplica(layout *topology.Map, id uint32) {
+// startReplica starts the node's replica of a group. Resuming says that the store
+// has just been opened, rather than the map changed.
+func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	disk := h.store.Group(id)
 	cfg, _ := seating(layout, id, h.node.id)
 	cfg.Boot = rand.Uint64() | 1
 	saved, evidence := disk.Saved()
+	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
+		cfg.Term = seat.FromTerm // if it takes the seat back, reseat chooses the moment
+	}
 	r := replica.Start(cfg, disk, saved, evidence)
 	if h.node.cfg.TrustDisk {
 		r.Vouch()

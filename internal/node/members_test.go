@@ -200,3 +200,16 @@ func TestASeatIsNotTakenBackAfreshWhileItsGroupNeedsIt(t *testing.T) {
 	c.start(3, 4)
 	c.follow(3, 0, 1, 2, 3, 4)
 }
+
+func TestNorIsASeatTakenBackAfreshByARestart(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.stop(3, 4)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
+	c.decide(0, "before", 100)
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2)
+	c.decide(0, "after", 30)
+	c.start(3, 4)
+	c.follow(3, 0, 1, 2, 3, 4)
+}

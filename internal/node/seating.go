@@ -109,7 +109,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		}
 	})
 	for _, id := range missing {
-		h.startReplica(layout, id)
+		h.startReplica(layout, id, false)
 	}
 	h.flusher.wake()
 	h.repair.wake()
