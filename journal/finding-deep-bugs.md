@@ -3,7 +3,7 @@
 ## The problem
 
 We planted 56 bugs in the real source, and ran the first sampler on six large scenarios, 3 s each on one core. It found
-26, and none of the 20 in catching up. Both complete searches, given 12 s on two cores and just the right scenario,
+26, and none of those in catching up. Both complete searches, given 12 s on two cores and just the right scenario,
 found 1 of 21 hard bugs. A plain `verdict check` would have passed a replica that trusts a rolled-back disk.
 
 These bugs need four or five rare things in a row: a vote on a bare majority, a loss of that very disk, a whole
@@ -59,11 +59,27 @@ a safe order), and a home that looks only at its vote before it skips phase one 
 
 ## Blind tests
 
-BLIND
+With the ladder finished, we wrote 14 more bugs and ran a plain `verdict check` on each. It found 10 at once.
+
+- One hung it. A claim that does not raise its count can make each flush call for another, and a prompt disk obliged
+  for ever inside one step. The model now reports that as a violation, which makes 11.
+- Two are harmless, as far as we can argue: keeping the "no vote" of a life that has since been fenced (it was true
+  after the read began), and letting a replica that does not vote run a round (its own acceptor still takes no part).
+- One is a blind spot: taking a page that was asked for in an earlier boot. It matters only through the digest of a
+  disk, which the model leaves empty.
+
+A duel without back-off taught the same lesson as the hang. It gives a node endless ballots, so the first complete rung
+with two proposers never ended, and the rung that shows it was never reached. Progress is now sampled before that rung,
+and no rung but the last may take more than a quarter of the budget.
+
+The hardest test was a real bug, found by review: a life claimed after a plain restart could outrank the claim that
+followed the loss of that disk. It needs 5 replicas, a crash, a renewal and a lost disk, and 3 million samples of that
+scenario missed it. The ladder does not find it. Two stories in `internal/replica/testdata` guard the fix.
 
 ## etcd's Raft
 
 The same sampler, with nothing fitted to it, finds the stale read of etcd's Raft v3.6.0 from two elections and two
-reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 500,000 with two others. The merging
+reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 500,000 with two others; one later run took
+1.7 million. The merging
 search did not get there: it had expanded under 400 states after seven minutes. With all five kinds of event at once
 the sampler did not find it in 205,000 runs, which is why the example tries few kinds first.

@@ -72,7 +72,16 @@ trusted only where no node with an inherited sleep set moved. That is why source
 | without dominance | 58,377 |
 | without sleep sets | 784,960 |
 
-BIG
+It went further than it had to. Each row is `verdict check --stateless`, with the smaller sizes that it tries first:
+
+| replicas x proposers | Runs | Unreduced, estimated | Processor time |
+|---|--:|--:|--:|
+| 3 x 2, a crash and a read | 177,961 | 5e35 | 23 s |
+| 3 x 2, a crash and a retry | 211,208 | 6e40 | 41 s |
+| 3 x 3 | 88,807 | 4e40 | 29 s |
+| 3 x 3, a crash | 574,235 | 6e44 | 115 s |
+| 5 x 2 | 213,481 | 4e66 | 12 s |
+| 5 x 2, two crashes | 6,060,169 | 2e71 | 108 s |
 
 ## What failed, and wrong guesses
 
@@ -90,6 +99,18 @@ BIG
 
 ## Testing the tests
 
-Each of these was planted in the search itself, and run against 5,000 random programs and the hand-written traps:
+Each of these was planted in the search itself, and run against about 1,400 random programs and the hand-written traps:
 
-MUT
+| Mistake | Programs that caught it | Traps that caught it |
+|---|--:|--:|
+| a step that only reaches a goal is no reaction | 443 | 0 |
+| a state that spent more outdoes one that spent less | 77 | 2 |
+| a longer burst that spent more stands for a shorter one | 73 | 1 |
+| other nodes' events are no race | 52 | 2 |
+| a shorter burst is skipped although its node is due again | 31 | 0 |
+| a run that was cut at a loop still shows all races | 27 | 1 |
+| all events commute | 26 | 2 |
+| races are trusted below an inherited sleep set (the hole above) | **0** | 1 |
+
+So neither kind of test would have been enough. The hole that was found on paper is real, and only the trap written
+from that argument shows it.
