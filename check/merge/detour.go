@@ -19,7 +19,7 @@ func (s *search) detour(view uint32, index int) *detour {
 		direct := s.views.At(view).exits[index]
 		target := s.views.At(direct.to)
 		legs, muted := []leg{{view, direct}}, slices.Clone(target.muted)
-		for s.uses(Detours) {
+		for s.uses(Detours) && !s.stopped() {
 			first, then, ok := s.split(legs[len(legs)-1])
 			if !ok {
 				break

@@ -104,7 +104,7 @@ func (e *expander) emit(l leg) *check.Violation {
 // every exit that is free.
 func (e *expander) settle() {
 	b, lefts := e.to, e.left(e.to, make([]local.Spent, 0, 8))
-	for again := true; again; {
+	for again := true; again && !e.stopped(); {
 		again = false
 		for node, left := range lefts {
 			b[node] = e.hush(b[node], left, e.isNews)

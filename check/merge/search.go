@@ -88,6 +88,10 @@ func (s *search) again() *search {
 	return newSearch(s.ctx, s.graph, s.opts, s.wrong, s.store)
 }
 
+// stopped must end every loop over views: those summarised from then on lack steps,
+// and can lead back to earlier ones.
+func (s *search) stopped() bool { return s.ctx.Err() != nil }
+
 func (s *search) uses(r Reductions) bool { return s.opts.Without&r == 0 }
 
 // advance expands the boxes that are known but not expanded. Going by levels
@@ -105,7 +109,7 @@ func (s *search) advance() {
 	table.Parallel(ctx, s.opts.Workers, start, end, func() func(uint32) {
 		e := s.newExpander()
 		return func(id uint32) {
-			if bad := e.expand(id); bad != nil && s.ctx.Err() == nil {
+			if bad := e.expand(id); bad != nil && !s.stopped() {
 				s.note(func() { s.bad = bad })
 				found()
 			}

@@ -74,7 +74,7 @@ func (s *search) receive(id uint32, message *local.OutputInfo) uint32 {
 func (s *search) hush(id uint32, left local.Spent, isNews func(local.Output) bool) uint32 {
 	const word = 48 // outputs to a key, the rest of which is their offset
 	id = s.resolve(id)
-	for from := 0; s.uses(Fold) && from < len(s.views.At(id).loud); {
+	for from := 0; s.uses(Fold) && from < len(s.views.At(id).loud) && !s.stopped(); {
 		v := s.views.At(id)
 		loud := v.loud[from:min(from+word, len(v.loud))]
 		var stale uint64

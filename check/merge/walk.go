@@ -73,10 +73,10 @@ func (s *search) newWalk(v *view) *walk {
 	return w
 }
 
-// edges has none once the search is stopped, which ends every loop, even over a
+// edges has none once the search is stopped, which ends every walk, even over a
 // node that has no end of states.
 func (s *search) edges(from local.State, inbox table.Bits, spent local.Spent) ([]local.Edge, uint16) {
-	if s.ctx.Err() != nil {
+	if s.stopped() {
 		return nil, 0
 	}
 	return s.graph.Edges(from, inbox, spent)

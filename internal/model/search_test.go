@@ -1,7 +1,9 @@
 package model_test
 
 import (
+	"context"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
@@ -44,5 +46,25 @@ func TestASearchThatIsStoppedSaysWhatItCovered(t *testing.T) {
 	}})
 	if err != nil || report.Outcome != check.Incomplete || !strings.Contains(report.Stopped, "memory") || report.Frontier == 0 {
 		t.Errorf("%v%v", report, err)
+	}
+}
+
+// Views that are summarised after the stop are cut short, and once sent the search
+// round in circles.
+func TestASearchEndsWheneverItIsStopped(t *testing.T) {
+	for limit := int64(1); limit < 80; limit += 4 {
+		ctx, stop := context.WithCancel(t.Context())
+		system := model.Scenario{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1}.System()
+		var messages atomic.Int64
+		// Noise is asked once about each new message, which makes it a clock.
+		system.Noise = func(any) bool {
+			if messages.Add(1) == limit {
+				stop()
+			}
+			return false
+		}
+		if report, err := merge.Search(ctx, system, merge.Options{}); err != nil || report.Outcome != check.Incomplete {
+			t.Fatalf("%v%v", report, err)
+		}
 	}
 }
