@@ -47,7 +47,9 @@ type search struct {
 type store struct {
 	places table.Index[string, place]
 	cores  table.Index[string, core]
-	views  table.Index[string, view]
+	views  table.Index[[2]uint32, view] // by core and muted
+	muteds table.Index[string, []local.Output]
+	voices table.Index[string, voice]
 }
 
 // badStep is an exit that breaks a promise.

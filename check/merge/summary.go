@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -12,6 +13,11 @@ type summary struct {
 	exits []exit
 	// free is the index of a free exit, or -1.
 	free int
+	*voice
+}
+
+// voice is what a view can say, and at what cost. Many views share one.
+type voice struct {
 	// loud lists the outputs that are not muted, and heard, in order, those that are.
 	loud  []costed
 	heard []local.Output
@@ -53,17 +59,8 @@ func (s *summary) occurring(muted []local.Output) []local.Output {
 }
 
 func (w *walk) summarise() *summary {
-	sum := &summary{wants: w.wants, initiatives: w.initiatives}
 	effects := slices.SortedFunc(maps.Keys(w.effects), w.graph.CompareEffects)
-	for _, effect := range effects {
-		w.sortOutputs(sum, effect)
-	}
-	sum.heard, sum.loud = slices.Clone(sortedSet(sum.heard)), slices.Clone(sum.loud)
-	for _, o := range sum.heard {
-		if info := w.graph.Output(o); w.core.open && info.Kind == local.Message || w.isNoise(info, false) {
-			sum.unasked = append(sum.unasked, info)
-		}
-	}
+	sum := &summary{voice: w.voiceOf(effects)}
 	// Views that differ only in what never occurs share this summary, so none of
 	// that may show in it.
 	muted := sum.occurring(w.view.muted)
@@ -82,25 +79,50 @@ func (w *walk) summarise() *summary {
 	return sum
 }
 
-// sortOutputs enters the outputs of one effect in a summary.
-func (w *walk) sortOutputs(sum *summary, effect local.Effect) {
+func (w *walk) voiceOf(effects []local.Effect) *voice {
+	v := voice{wants: w.wants, initiatives: w.initiatives}
+	for _, effect := range effects {
+		w.sortOutputs(&v, effect)
+	}
+	v.heard = sortedSet(v.heard)
+	var unasked []local.Output
+	for _, o := range v.heard {
+		if info := w.graph.Output(o); w.core.open && info.Kind == local.Message || w.isNoise(info, false) {
+			v.unasked, unasked = append(v.unasked, info), append(unasked, o)
+		}
+	}
+	key := append(local.AppendKey(local.AppendKey(nil, v.heard), unasked), v.wants[:]...)
+	for _, n := range []int{len(v.loud), len(v.goals), v.announcements, int(v.dearest)} {
+		key = binary.AppendUvarint(key, uint64(n))
+	}
+	for _, c := range slices.Concat(v.loud, v.goals) {
+		key = binary.AppendUvarint(binary.AppendUvarint(key, uint64(c.output)), uint64(c.spent))
+	}
+	for _, spent := range v.initiatives {
+		key = binary.AppendUvarint(key, uint64(spent))
+	}
+	return w.voices.At(w.voices.Intern(string(key), func(_ uint32, stored *voice) { *stored = v }))
+}
+
+// sortOutputs enters the outputs of one effect in a voice.
+func (w *walk) sortOutputs(v *voice, effect local.Effect) {
 	group := w.effects[effect]
 	var kinds [local.Panic + 1]int
 	for _, o := range w.graph.Outputs(effect) {
 		kind := w.graph.Output(o).Kind
 		if kinds[kind]++; !w.isMuted(o) {
-			sum.loud = appendCosts(sum.loud, o, group.all)
+			v.loud = appendCosts(v.loud, o, group.all)
 			continue
 		}
-		if sum.heard = append(sum.heard, o); kind == local.Goal {
-			sum.goals = appendCosts(sum.goals, o, group.all)
+		if v.heard = append(v.heard, o); kind == local.Goal {
+			v.goals = appendCosts(v.goals, o, group.all)
 		}
 	}
 	if w.core.open && group.says {
-		sum.dearest = sum.dearest.Max(group.all[0].to.Spent)
+		v.dearest = v.dearest.Max(group.all[0].to.Spent)
 	}
 	if kinds[local.Message] > 1 && kinds[local.Events] == 0 {
-		sum.announcements++
+		v.announcements++
 	}
 }
 

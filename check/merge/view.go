@@ -1,7 +1,6 @@
 package merge
 
 import (
-	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,8 +42,8 @@ type viewLinks struct {
 
 // intern returns the number of a view, without doing any work on it.
 func (s *search) intern(core uint32, muted []local.Output) uint32 {
-	key := local.AppendKey(binary.AppendUvarint(nil, uint64(core)), muted)
-	return s.views.Intern(string(key), func(_ uint32, v *view) { v.core, v.muted = core, muted })
+	list := s.muteds.Intern(string(local.AppendKey(make([]byte, 0, 64), muted)), func(_ uint32, stored *[]local.Output) { *stored = muted })
+	return s.views.Intern([2]uint32{core, list}, func(_ uint32, v *view) { v.core, v.muted = core, *s.muteds.At(list) })
 }
 
 // resolve summarises a view, and returns the number of its canonical form.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +18,6 @@ import (
 )
 
 func init() { register(groupTest, newCheckCommand()) }
-
-// defaultSearchGiB leaves a machine of 16 GiB room to breathe.
-const defaultSearchGiB = 14
 
 // checker holds the flags of "verdict check".
 type checker struct {
@@ -71,7 +67,7 @@ writing the trace of a violation, and 4 if it ran out of time or memory, or only
 	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
-	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB, "stop before using this many `GiB`")
+	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	flags.StringVar(&c.certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
@@ -141,15 +137,6 @@ func (c *checker) run(cmd *cobra.Command) error {
 		}
 	}
 	return out.conclude()
-}
-
-// tuneForSearch trades memory for fewer collections, up to the limit, and returns
-// the live heap at which a search should give up.
-func tuneForSearch(memoryGiB float64) uint64 {
-	limit := memoryGiB * (1 << 30)
-	debug.SetGCPercent(300)
-	debug.SetMemoryLimit(int64(limit))
-	return uint64(0.8 * limit)
 }
 
 func (c *checker) search(ctx context.Context, system *check.System, samples int64, last bool) (check.Report, error) {

@@ -31,7 +31,7 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 				return err
 			}
 			defer file.Close()
-			tuneForSearch(defaultSearchGiB)
+			tuneForSearch(defaultSearchGiB())
 			v, err := certificate.Verify(cmd.Context(), file, openScenario)
 			if errors.Is(err, certificate.ErrRejected) {
 				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
