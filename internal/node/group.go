@@ -82,9 +82,7 @@ func (g *group) leave(t *turn) {
 func (g *group) apply(t *turn) (learned int) {
 	effects := g.replica.Effects()
 	for i := range effects.Messages {
-		if m := &effects.Messages[i]; !g.spares(m) {
-			t.sendReplica(g.id, m)
-		}
+		t.sendReplica(g.id, &effects.Messages[i])
 	}
 	for _, slot := range effects.Timers {
 		g.arm(slot)
@@ -105,25 +103,6 @@ func (g *group) apply(t *turn) (learned int) {
 		t.flusher = g.host.flusher
 	}
 	return len(effects.Learned)
-}
-
-// spares reports whether m is a home's first accept to a seat that the round can do
-// without. That seat then writes only the decision, and the retry timer asks it if need be.
-func (g *group) spares(m *replica.Message) bool {
-	if m.Kind != replica.Accept || !m.Ballot.IsHome() {
-		return false
-	}
-	if s := g.open[m.Slot]; s != nil && s.tries > 0 {
-		return false
-	}
-	size := m.Epoch.Size()
-	order := paxos.Order(m.Slot, size)
-	for _, seat := range order[1:paxos.Majority(size)] {
-		if holder := m.Epoch[seat].Holder; holder == m.To || !g.node.peers.Up(holder) {
-			return false
-		}
-	}
-	return true
 }
 
 // ask hands a request to the replica. The group must be entered.
