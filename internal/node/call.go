@@ -118,7 +118,10 @@ func (c *call) rank(id uint32) int {
 func (c *call) alone() bool { return c.req.Direct && c.node.group(c.route.Group) != nil }
 
 func (c *call) setTimer(now time.Time) {
-	delay := deadline - now.Sub(c.began)
+	delay := minorityDeadline - now.Sub(c.began)
+	if delay <= 0 {
+		delay += deadline - minorityDeadline
+	}
 	if !c.alone() {
 		delay = min(delay, c.node.pace.hedge(c.expiries))
 	}
@@ -135,9 +138,7 @@ func (c *call) expired() {
 		c.finish(stopping)
 		return
 	}
-	if now.Sub(c.began) >= deadline {
-		status, member := n.group(c.route.Group).status()
-		n.admission.timedOut(member && status.Trouble == "", now)
+	if c.hopeless(now) {
 		c.finish(n.unavailable(c.route.Group))
 		return
 	}
@@ -154,6 +155,20 @@ func (c *call) expired() {
 		n.health.suspect(t, target)
 	}
 	c.advance(t)
+}
+
+// hopeless reports whether the call has had its time, and if so tells admission.
+func (c *call) hopeless(now time.Time) bool {
+	age := now.Sub(c.began)
+	if age < minorityDeadline {
+		return false
+	}
+	status, member := c.node.group(c.route.Group).status()
+	if age < deadline && (!member || status.Voters >= paxos.Majority(int(c.route.Size))) {
+		return false
+	}
+	c.node.admission.timedOut(member && status.Trouble == "", now)
+	return true
 }
 
 // passOver reports whether it is time to ask another replica, and otherwise sets

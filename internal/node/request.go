@@ -14,6 +14,9 @@ const (
 	// deadline is when a request is given up. Clients are promised 2 s, and a
 	// request may have queued in the kernel before it is seen here.
 	deadline = 1500 * time.Millisecond
+	// minorityDeadline replaces it where no majority is known to vote. That is so
+	// after an outage, when every client connects at once and the queue is longest.
+	minorityDeadline = time.Second
 )
 
 // Request is a proposal or a read.
