@@ -17,10 +17,33 @@ which keeps the balance and the zones. Counted for 200 groups in five equal zone
 | 250 | shuffled | 16 | 0.078% | 1.0 |
 | 1,000 | either | 4 | 0.001% | 1 |
 
-The expected number of stopped groups is the same; the tape makes the event 18 times rarer at 50 nodes, and as much
-larger. We chose it because any stopped group is an incident for a payments firm, and because four neighbours let many
-groups share a frame. The price is that a failed node's load, and the copying when it returns, fall on four nodes and
-not forty. These are counts: the effect on waits and on the time to recover is not measured here.
+The expected number of stopped groups is the same; the tape makes the event 18 times rarer at 50 nodes, and as much larger.
+
+## Measured
+
+The usual case for shuffling is that a failed node's load, and the copying when it returns, fall on forty nodes and not four.
+So the shuffle was built (`3f5167c`), and both ran on 50 virtual machines of two cores, through the Go client.
+
+| | tape | shuffled |
+|---|---|---|
+| most decisions a second, 12 s | 334,000 | 259,000 |
+| frames between nodes for each of them | 0.46 | 1.2 |
+| loading 10 million slots | 35 s, with 5,912 timeouts | 44 s, with none |
+| at peak: p99 in ms; machines' CPU | 6.5; 20% | 7.4; 24% |
+| p99 of a killed node's groups in the next 5 s | 7.6 | 8.9 |
+| refilling a wiped node with a million records, at peak | 4.2 s | 5.3 s |
+
+Those are single runs. As 50 processes on one machine, three runs each, the tape loaded 103,000 slots a second (70,000 to 105,000) against
+86,000 (85,000 to 89,000), and both refilled 200,000 records in 1.2 s (1.1 to 1.5).
+
+We kept the tape (`d66c316`): it batches better, and any stopped group is an incident for a payments firm.
+
+**Wrong guess:** that shuffling recovers faster. The limit is the one node that takes the records in, not the four that give them.
+
+**What the tape does cost** we had not foreseen. Fifty machines are ten islands of five, and an island is as fast as its slower machines:
+alone, three of them made 43,000, 58,000 and 61,000 decisions a second. Flat out, the callers all end up waiting at the slowest island, which sheds them while
+the others have room. Shuffled, every group has a mixture and the slow machines are outvoted. That matters at a hundred times the peak;
+[fifty-machines.md](fifty-machines.md) has the rest.
 
 The placement is written out in the cluster file, so a later release is free to place new clusters differently.
 
