@@ -94,6 +94,13 @@ func (a *admission) timedOut(majority bool, now time.Time) {
 	}
 }
 
+// busy reports whether many calls are in flight.
+func (a *admission) busy() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.calls >= minChoked
+}
+
 // queueing returns how long calls have lately waited for each other.
 func (a *admission) queueing() time.Duration { return time.Duration(a.queued.Load()) }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 const (
@@ -153,7 +154,7 @@ func (g *group) takePage(t *turn, m *replica.Message) {
 		g.host.flusher.backlog.Add(entries * writeOverhead)
 		repair.copied.Add(entries)
 		if !g.replica.CatchingUp() {
-			repair.waste.Add(entries - int64(learned))
+			repair.charge(entries-int64(learned), store.Scanning(m.Page.Next))
 		}
 	}
 

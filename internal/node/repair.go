@@ -19,6 +19,9 @@ const (
 	// wastePerSecond bounds the records that background repair fetches only to
 	// find them already here, as happens when writes never pause.
 	wastePerSecond = 2000
+	// scanSpeedUp is how many times more a scan of a whole group may fetch, on a node
+	// with room for it. Unlike writes it has an end, and until then copies are missing.
+	scanSpeedUp = 20
 	// reportInterval is how often the progress of catching up is logged.
 	reportInterval = 2 * time.Second
 )
@@ -86,6 +89,14 @@ func (r *repair) beginFetch(voting bool) bool {
 func (r *repair) endFetch() {
 	r.fetches.Add(-1)
 	r.wake()
+}
+
+// charge counts records that were fetched only to be found here already.
+func (r *repair) charge(wasted int64, scanning bool) {
+	if scanning && !r.host.node.admission.busy() {
+		wasted /= scanSpeedUp
+	}
+	r.waste.Add(wasted)
 }
 
 // mayFetch reports whether there is room for another page now.

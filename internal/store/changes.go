@@ -41,6 +41,9 @@ func decodeCursor(encoded replica.Cursor) cursor {
 	return c
 }
 
+// Scanning reports whether a cursor, of any store, is in the middle of a scan.
+func Scanning(c replica.Cursor) bool { return decodeCursor(c).scanning }
+
 // Changes implements replica.Disk. It follows the change log from the later of
 // after and have. If neither is in the log it scans the group, and then follows
 // the log from where the scan began.
