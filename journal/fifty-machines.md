@@ -40,9 +40,12 @@ of the change log. That is harmless if the digests agree once it is quiet, as th
 whole groups at 2,000 records a second. When we then cut a zone off, what that island's node missed waited behind the scan; the other nine were mended in two seconds.
 
 A scan, unlike a stream of writes, has an end. It now gets twenty times the budget on a node with few calls in flight. A rolling restart had mended the island
-before that could be tried there, so it was tried on one machine: REPRO
+before that could be tried there, so it was tried on one machine: a node was frozen while a store of a million records gained 400,000.
+Before, it had none of them a minute after it woke, and would have needed eight more to reach the first. After, it had them all within 25 s.
+(A first trial showed 5 s. Its random names happened to put the missing records at the start of the scan.)
 
-It is still a scan of everything to find a thousandth. Digests of ranges would end that.
+It is still a scan of everything to find a thousandth. And a node that restarts with such cursors scans at full speed: in that rolling restart one copied
+7 million records, and the worst p99 after a restart was 34 ms, against 15 in the next round. Digests of ranges would end both.
 
 ## A thousand processes on one machine
 
