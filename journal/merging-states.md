@@ -71,3 +71,13 @@ At 3x2 with a disk loss:
 Waiting is a real narrowing of the claim, which the report states; the ladder runs without it. It cut
 3x2 with a change of members from 1,037,669 states to 136,131. The last change costs nothing: as a silent step, losing a disk
 was explored in every view of every node, long after the budget had been spent elsewhere.
+
+With a crash as well it is 8,002,934 states and 3,160 s. That ran out of 14 GiB at 6 million. Sharing the lists that
+many views have in common saved only a sixth of the memory, so the default limit became 22 GiB.
+
+## What is still out of reach
+
+3x2 with two retries, a read and a crash had 1.4 million local states and 834,317 unexplored boxes when we stopped it
+after 1,637 s, near its limit of 12 GiB. A seal is not tried while anyone can still time out or read, so little is sealed.
+Either half completes: without the read, or without the crash. Two slots with a crash, and a move with a crash, were
+stopped unfinished too. We did not try retries at 5x3.

@@ -12,5 +12,5 @@ check --replicas 5 --proposers 3 --crashes 2 --certificate "$out/safe.cert"
 check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
 check --replicas 3 --proposers 2 --crashes 0 --move
 check --replicas 3 --proposers 2 --crashes 0 --slots 2
-check --replicas 3 --proposers 1 --crashes 0 --forming
+check --replicas 3 --proposers 2 --crashes 0 --forming
 check --replicas 3 --proposers 2 --crashes 1 --stateless
