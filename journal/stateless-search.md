@@ -83,6 +83,8 @@ It went further than it had to. Each row is `verdict check --stateless`, with th
 | 5 x 2 | 213,481 | 4e66 | 12 s |
 | 5 x 2, two crashes | 6,060,169 | 2e71 | 108 s |
 
+It did not finish 5 x 3: we stopped it after 32 million runs and 17 minutes of processor time.
+
 ## What failed, and wrong guesses
 
 - We expected this search to need its ten minutes, and the races to matter most. The choice of step did nearly all the
