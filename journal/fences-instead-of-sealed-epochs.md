@@ -62,7 +62,8 @@ majority had flushed each of those. This one nobody had. If the disk was then lo
 vote was not struck out, and two proposals won (`testdata/a_restart_does_not_outrank_the_fence`).
 
 An audit found it by reading. No search had: it takes five replicas, a crash, a renewal and a lost disk, and three million
-random schedules of just that scenario miss it too. So only the story guards it.
+random schedules of just that scenario miss it too. So `lives_test.go` tests the assumption itself rather than its
+consequence, and fails on the old code within milliseconds.
 
 | repair | why not, or why |
 |---|---|
