@@ -11,8 +11,11 @@ const (
 	// idleTick while none differs from its peers.
 	busyTick = 20 * time.Millisecond
 	idleTick = time.Second
-	// maxFetches is how many groups may fetch records at once.
-	maxFetches = 16
+	// maxFetches is how many groups may fetch records at once. Each gets a page a
+	// round trip, so this is the window that a distant node catches up through.
+	maxFetches = 48
+	// maxVotingFetches leaves most of that to the replicas that cannot vote.
+	maxVotingFetches = 8
 	// fetchBacklog is the backlog of writes at which fetching pauses, so that
 	// the votes that share a flush with copied records do not wait long.
 	fetchBacklog = 1 << 20
@@ -76,10 +79,9 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	return next
 }
 
-// beginFetch takes one of the places to fetch in, if one is free. Half of them
-// are kept for replicas that cannot vote until they are done.
+// beginFetch takes one of the places to fetch in, if one is free.
 func (r *repair) beginFetch(voting bool) bool {
-	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxFetches/2 {
+	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxVotingFetches {
 		r.fetches.Add(-1)
 		return false
 	}
