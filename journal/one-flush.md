@@ -37,6 +37,12 @@ The fast round has the better median where the hop is long, and loses the tail e
 the slots are contested, but they hold a third of the proposals, so the slowest 1% are all collisions. The Go client goes
 straight to the home, which takes away the hop and with it the fast round's one advantage.
 
+## In the checker
+
+The home ballot passes every search in [docs/checker.md](../docs/checker.md). The fast round, applied to a later tree, is safe at 3 x 2 and at
+5 x 2 with a crash, and at 3 x 2 with a lost disk. At 5 x 2 with one wiped disk, sampling breaks agreement in 0.3 s, for the reason given last
+below. It was not run at 5 x 3.
+
 ## The home ballot as built is not the one planned
 
 The plan let the home use a ballot of its boot count, provided that its own flushed vote was in the majority. That puts one
@@ -53,5 +59,7 @@ restart a node votes at once, but runs both phases for its own slots until it ha
 - *"The home's own acceptor takes the proposal in the same event, so the ballot cannot be used twice."* Not while an unflushed epoch
   holds all messages back, the one to itself included. Cancel the request then, propose another value, and both go out under one ballot.
   Found while writing the comment that claimed it. `begin` now writes the promise first.
+- *"A restarted voter may claim a new life and go on voting."* That let two proposals win; see the end of
+  [fences-instead-of-sealed-epochs.md](fences-instead-of-sealed-epochs.md).
 - A fast vote cannot simply be copied to another replica, since phase one counts them. The rival skips them when it copies, which is
   wrong for a replica that has forgotten its own. Mending that needs a tally across sources for each slot, and a way to abstain. It had lost by then.

@@ -45,6 +45,19 @@ The rows from the third on also hedge only against a node that has gone silent, 
 - **A second thread on one core** helped, probably because a goroutine that compacts or collects otherwise keeps the only thread for 10 ms,
   whereas the kernel lets a waking thread in at once.
 
+## Plain HTTP is still out of reach there
+
+| attempt | at 3,000 decisions a second |
+|---|---|
+| budgets of 1,500 and 3,000 writes a second | 140 to 2,710 decided; p99 over 1.5 s |
+| a budget of 1,000, raw calls, two threads | holds the load in one run; p99 104 ms |
+| on slower machines, with the lean HTTP path and shedding, four threads | 370 to 2,100 decided |
+| the same with two threads | 1,040 to 2,630 decided |
+
+A node must take 2,000 requests a second as packets of their own, which no budget can merge, and that leaves the slowest machine no slack. One
+hiccup, or just the cold start, makes callers open new connections, 1,000 to 2,400 a second, and the handshakes then keep it behind. On the
+slower machines the Go client had a p99 of 31 to 42 ms, and etcd 157 to 198.
+
 ## What it cost elsewhere, and wrong guesses
 
 - *"1,500 writes a core will never bind on a big machine."* A node at peak makes about 15,000, so it bound on eight cores, and a held

@@ -1,0 +1,43 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures are those of
+their day; the current ones are in [docs/](../docs).
+
+**The protocol**
+- [The baseline](baseline.md)
+- [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md), and the one wrong answer that reached the code
+- [One flush instead of two](one-flush.md): the home ballot against the fast round
+- [Changing the members](changing-members.md)
+- [Evidence that a disk is current](evidence-of-a-current-disk.md)
+- [Copying what was missed](store-change-log.md)
+- [When the disk fails, rots or fills](store-failures.md)
+
+**Speed**
+- [The main job, step by step](the-main-job-step-by-step.md)
+- [How we measure](measuring.md)
+- [Hiding a failing node](hiding-a-failing-node.md)
+- [How the Go client's calls travel](client-stream.md)
+- [Serving plain HTTP](serving-http.md)
+- [Links between nodes](links-between-nodes.md)
+- [Packets on small machines](packets-on-small-machines.md)
+- [Making the store cheap](store-speed.md)
+- [Go's runtime](runtime-settings.md)
+- [Shedding load](shedding-load.md)
+
+**Size**
+- [Placing groups on nodes](placement.md)
+- [Fifty machines, and a thousand processes](fifty-machines.md)
+
+**The checker, and other ways to break it**
+- [Choosing the search](choosing-the-search.md)
+- [Merging states](merging-states.md)
+- [The stateless search](stateless-search.md)
+- [Finding bugs beyond a complete search](finding-deep-bugs.md)
+- [Checking progress](checking-progress.md)
+- [Testing the running system with faults](fault-testing.md)
+- [Auditing the promises](auditing.md)
+
+**Operating it**
+- [Who may decide](who-may-decide.md)
+- [Seeing a thousand nodes without a master](seeing-the-cluster.md)
+- [An export that leaves nothing out](a-complete-export.md)

@@ -1,0 +1,47 @@
+# The main job, step by step
+
+Each step has an entry of its own; this one puts them in a row, and records the attempts on throughput that belong to no other.
+Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 6 to 12 s a run. Every run is
+shown. Only the rows of one block ran in turn on one machine, and machines differ by a third, so compare within a block.
+
+| commit | what it added | peak p99, HTTP (ms) | peak p99, Go client | flat out, HTTP (thousands a second) | flat out, Go client |
+|---|---|---|---|---|---|
+| `1b129bd` | the [baseline](baseline.md) | 7.4, 7.3, 6.0 | 8.0, 7.2, 7.0 | 21, 23, 24 | |
+| `b6352d3` | [one flush](one-flush.md), [the stream](client-stream.md), [lean HTTP](serving-http.md), [fewer packets](packets-on-small-machines.md) | 3.0, 2.9, 2.6 | 2.3, 2.3, 2.1 | 37, 47, 43 | |
+| | | | | | |
+| `b6352d3` | | 3.8, 3.5, 2.9 | | 35, 36, 41 | 49, 52, 57 |
+| `dec74ba` | [a cheaper store](store-speed.md), messages off the heap | 3.4, 3.2, 2.9 | | 44, 46, 50 | 74, 80, 87 |
+| | | | | | |
+| `dec74ba` | | | | | 79, 67, 72 |
+| `d74bb50` | probes from memory | | | | 73, 70, 77 |
+| | | | | | |
+| `0afb69d` | a stage's memory used again | | 2.4, 2.4, 2.6 | | 77, 82, 85 |
+| `8b6874f` | ask only a majority (removed) | | 3.1, 3.4, 3.3 | | 85, 77, 84 |
+| | | | | | |
+| `1b129bd` | | 17.7, 10.3, 9.2 | | 17, 20, 20 | |
+| `c7f4046` | all of it; etcd had 15.6, 14.5, 16.7 and 24, 26, 24 | 3.1, 2.9, 2.8 | 2.7, 2.4, 2.6 | 45, 50, 49 | 79, 77, 73 |
+
+## What stands between 3.2 and 4 times etcd
+
+Flat out, the 12 cores are 93% busy, so the limit is processor time: about 25 µs a decision on each node. It would have to fall by a fifth,
+and the profile has no peak left to take that from.
+
+| share of a node | |
+|---|---|
+| 22% | the store's commit, half of it Pebble's memtable |
+| 20% | the replica, half of it looking up and staging records |
+| 12% | Pebble's flushes and compactions |
+| 8% | socket calls |
+| 6% | taking requests in |
+
+Tried, after the store had been halved:
+
+- **Asking only a majority for its votes** (`8b6874f`, removed by `c7f4046`). It spares a third of the messages and a fifth of the writes, so the
+  guess was 15% more. It gave nothing that three runs could show. It did raise the p99 at peak by a third, and with one disk at 200 ms from
+  2.3, 2.6, 2.4 ms to 356, 330, 342. The two spare votes are what hides a failing machine.
+- **Probes from memory**, and **a stage's memory used again**. Background repair was 8% of a saturated node's profile, and staging was most of its
+  garbage. Both are kept, but the first showed no gain beyond the noise, and the second was not timed by itself.
+- **Never storing a vote that is soon overwritten.** A mock-up bounded the gain at 6 to 13% of the store's share ([store-speed.md](store-speed.md)).
+- **Staging one batch while the last one syncs** was not built. The guess had been that the one flusher was the limit; the idle time says it is not.
+
+What is left is a store that appends records in order and keeps only a hash of each name in an index. That replaces Pebble's part, and its recovery with it.
