@@ -27,3 +27,23 @@ changed at the same time, this took a decision from 28 to 22 µs (store-speed.md
 
 Digests are all or nothing. Two replicas that differ in one record, and have no usable cursor, scan the whole group. Digests of ranges
 would bound that, at the price of more round trips in the protocol.
+
+## On the running cluster
+
+`go test ./test -run - -bench CatchUp -timeout 30m`: five local nodes with 5 million slots, at peak through the Go client, on a busy
+machine. One node is down for 10 s, and so misses 30,000 decisions. One run, at `4afe1ac`:
+
+| it returns with | votes after | records copied | longest wait of any caller |
+|---|---|---|---|
+| its disk | 0.3 s | 350,598 | 15 ms |
+| its disk, after a reboot | 1.2 s | 66,148 | 12 ms |
+| an empty disk | 18 s | 5,194,922 | 35 ms |
+
+The first row copies ten times what it missed, and votes meanwhile. It comes straight after the fill, and flat out digests seldom match,
+so the cursors were probably old. The cost follows what was written since two replicas last agreed, which is what was missed only if
+the cluster had room to breathe. The worst case is a blackout within a second or two of a wiped node's return: it has no cursors yet
+for the peers that it did not copy from, nor they for it, and they scan in full. Digests of ranges of names would close that gap.
+
+Two wrong guesses about pace. Sixteen fetches at once seemed plenty, but with 18 ms each way they allowed exactly 105,000 records a second,
+and 5.6 million took 61 s; there are now 48. And a rebooted node took 3.5 s, most of it waiting for its next probe after a place
+had come free.
