@@ -79,7 +79,7 @@ the two-flush Verdict of that hour:
 - **Ballots a slot came out below 1** (0.94 on `rolling-restart`). Counters were read every two seconds, and a killed node took
   its last ones with it. They are now read just before each kill, and the figure is left out if a reading fails.
 - **`go test` reported a cached pass on a broken server.** The process tests build the binary, which the test cache cannot see.
-  We found out when three planted bugs all "passed". The helper now opens the binary's source directories.
+  We found out when three planted bugs all "passed". `localtest` now opens the binary's source directories.
 - **A mark directory once implied a synced mark**, so local clusters paid a second fsync that a default node does not (04963c8).
 - **A temporary directory may be in memory**, where a flush is free. Local clusters live under the current directory.
 
