@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/paxos"
 	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // pull copies group 0 from source to n, and returns the cursor and the number of entries sent.
@@ -59,6 +60,9 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	source.decide(0, 10)
 	cursor, _ := n.pull(source, "")
 	source.decide(10, 3000)
+	if next := n.pullPage(source, cursor, false).Next; store.Scanning(cursor) || !store.Scanning(next) {
+		t.Error("a scan is not told from a place in the log")
+	}
 	if _, sent := n.pull(source, cursor); sent != 3000 {
 		t.Errorf("sent %d entries, want a scan of all 3000", sent)
 	}
