@@ -61,7 +61,7 @@ func drawColumn(p *plot.Plot, number int, name string, rows [][]string, column i
 			return err
 		}
 		points = append(points, plotter.XY{X: float64(i), Y: value})
-		p.Y.Min, p.Y.Max = 0, max(p.Y.Max, 1.4*value) // room for the legend
+		p.Y.Min, p.Y.Max = 0, max(p.Y.Max, 1.5*value) // room for the legend
 	}
 	return drawLine(p, number, name, points)
 }
