@@ -32,6 +32,10 @@ Runs found three mistakes in that first version (6f9d472):
 3. **The floor of 1,024 calls** is there so that a closed loop of 1,024 clients is never shed, but it made admitted calls wait 350 ms. A floor of 256 gave
    the same throughput (13,600 against 13,200, medians of four) at 120 ms. The floor is now 1,024 until something is shed, and 256 while that goes on.
 
+A fourth came from two 30-minute fault runs, in which 8 and 336 of some 7 million requests were refused at once, at an ordinary load, while members
+changed. The record did not keep the status, so the cause is inferred: **one time-out was enough** to cut the bound to what is answered in 100 ms, and
+between distant replicas that many are always in flight. A simulated queue shows it. Now more calls must time out than are answered.
+
 Tried and dropped: holding a connection's next request for 100 ms after a 429. With 12,000 closed-loop clients it gave 22,000, 29,600 and 32,300 decisions a second, against 27,000,
 33,700 and 21,800 without: nothing that could be told from noise.
 

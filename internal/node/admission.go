@@ -12,7 +12,7 @@ const (
 	minAdmitted = 1 << 10
 	// minShedding replaces it once calls are shed anyway, to keep the others prompt.
 	minShedding = 256
-	// minChoked replaces it while calls time out. Each is then tried again and again
+	// minChoked replaces it while most calls time out. Each is then tried again and again
 	// on every replica, and a small part of the usual load keeps the cluster choked.
 	minChoked = 64
 	// maxAdmitted and maxAdmittedBytes bound memory when nothing can be decided.
@@ -46,7 +46,8 @@ type admission struct {
 	answered int
 	waited   time.Duration // by those answered, in all
 	best     time.Duration // the least mean wait of any period: distance and disks, not queues
-	choked   time.Time     // when one of many calls last timed out with a majority in reach
+	expired  int           // calls that timed out, among many, with a majority in reach
+	choked   time.Time     // when a period last had more of those than answers
 
 	queued atomic.Int64 // the last period's mean wait, less the best
 }
@@ -84,13 +85,13 @@ func (a *admission) release(size int, took time.Duration) {
 }
 
 // timedOut notes a call that met its deadline.
-func (a *admission) timedOut(majority bool, now time.Time) {
+func (a *admission) timedOut(majority bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if !majority {
-		a.choked = time.Time{}
+		a.choked, a.expired = time.Time{}, 0
 	} else if a.calls >= minChoked {
-		a.choked = now
+		a.expired++
 	}
 }
 
@@ -125,8 +126,11 @@ func (a *admission) revise(now time.Time) {
 		floor = minShedding
 	}
 	a.limit = max(int(min(limit, maxAdmitted)), floor)
+	if a.expired > a.answered && periods < 2 {
+		a.choked = now
+	}
 	if now.Sub(a.choked) < chokedFor {
 		a.limit = min(a.limit, max(int(float64(a.answered)/periods), minChoked))
 	}
-	a.since, a.shed, a.answered, a.waited = now, false, 0, 0
+	a.since, a.shed, a.answered, a.expired, a.waited = now, false, 0, 0, 0
 }

@@ -41,7 +41,7 @@ func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 				q.door.release(32, took)
 				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
 			} else if took >= deadline {
-				q.door.timedOut(q.majority, q.now)
+				q.door.timedOut(q.majority)
 				q.door.release(32, 0)
 			} else {
 				break
@@ -113,6 +113,18 @@ func TestAMajorityThatAnswersNobodyIsGivenRoomToRecover(t *testing.T) {
 	q.offer(10, time.Second)
 	if got := q.offer(10, time.Second); got.shed > 0 {
 		t.Errorf("a second after it answers again: %+v", got)
+	}
+}
+
+// Between distant replicas many calls are always in flight, and a group that is
+// changing hands can let a few of them down while all the others are well.
+func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
+	q := newQueueing(20, 96*time.Millisecond)
+	q.offer(2, time.Second)
+	q.door.timedOut(true)
+	q.offer(2, 200*time.Millisecond)
+	if got := q.offer(40, time.Millisecond); got.shed > 0 {
+		t.Errorf("of forty racers: %+v", got)
 	}
 }
 

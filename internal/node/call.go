@@ -167,7 +167,7 @@ func (c *call) hopeless(now time.Time) bool {
 	if age < deadline && (!member || status.Voters >= paxos.Majority(int(c.route.Size))) {
 		return false
 	}
-	c.node.admission.timedOut(member && status.Trouble == "", now)
+	c.node.admission.timedOut(member && status.Trouble == "")
 	return true
 }
 
