@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 )
 
 const defaultMaxConnections = 1000
@@ -19,6 +20,8 @@ type Client struct {
 
 	open  context.Context // ends with Close
 	close context.CancelFunc
+
+	answers atomic.Uint64 // from all nodes so far
 }
 
 // Option configures a Client.

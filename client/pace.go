@@ -36,6 +36,7 @@ func (p *pace) usual() time.Duration { return time.Duration(max(p.wins.Load(), p
 
 // observe counts an answer for the whole cluster, and for each replica of its slot.
 func (c *Client) observe(slot string, outcome stream.Outcome, took time.Duration) {
+	c.answers.Add(1)
 	c.pace.observe(outcome, took)
 	if m := c.links.layout.Load(); m != nil {
 		for _, l := range m.holders[m.Locate(slot).Group] {

@@ -31,6 +31,7 @@ type watch struct {
 	heard    bool      // a reply has come since the timer last fired
 	owedFrom time.Time // since when a reply is owed and none has come; zero if none is
 	usedAt   time.Time
+	answers  uint64 // the client's count when the timer last fired
 }
 
 func (l *link) startWatch() {
@@ -69,7 +70,7 @@ func (l *link) look() {
 			w.owedFrom = now
 		}
 	}
-	next := idleLimit
+	next, answers := idleLimit, l.client.answers.Load()
 	switch quiet := now.Sub(w.owedFrom); {
 	case w.owedFrom.IsZero() && now.Sub(w.usedAt) >= idleLimit:
 		l.close(nil)
@@ -80,16 +81,18 @@ func (l *link) look() {
 		return
 	case quiet >= quietLimit:
 		l.probe("")
-		fallthrough
+		// Silence while others answer is no mere slowness, whatever the scouts found.
+		next = min(quietLimit, l.reportLate(now, answers > w.answers))
 	default:
-		next = min(quietLimit, l.reportLate(now))
+		next = min(quietLimit, l.reportLate(now, false))
 	}
-	w.due = now.Add(next)
+	w.due, w.answers = now.Add(next), answers
 	w.timer.Reset(next)
 }
 
-// reportLate reports the oldest attempt that is late, and returns when to look again.
-func (l *link) reportLate(now time.Time) time.Duration {
+// reportLate reports the oldest attempt that is late, or all of them, and returns
+// when to look again.
+func (l *link) reportLate(now time.Time, all bool) time.Duration {
 	delay := l.hedgeDelay()
 	for w := &l.watch; w.cursor <= l.lastID; w.cursor++ {
 		a := l.pending[w.cursor]
@@ -100,8 +103,10 @@ func (l *link) reportLate(now time.Time) time.Duration {
 			return delay - age
 		}
 		a.events <- event{attempt: a, late: true}
-		w.cursor++
-		return delay
+		if !all {
+			w.cursor++
+			return delay
+		}
 	}
 	return quietLimit
 }

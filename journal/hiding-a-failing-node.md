@@ -99,3 +99,10 @@ many clients together can send to a node that is in trouble, and it took the cli
 lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now wakes one call,
 and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000 dead endpoints it
 went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the whole cluster.
+
+## A suspect that is also frozen
+
+On five one-core machines near their limit, one run of `peak-pause` in three had calls that waited 3.0 s, which is exactly when a silent connection is given up.
+By reading: a busy cluster makes suspects of healthy nodes too, calls then go to a suspect as a last resort, and a scout cannot convict a node twice. So those
+calls left one at a time. Now all late calls leave a node that has been silent for a second while others answer. A unit test shows the old behaviour and the
+new; the run was not repeated.

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/stream"
+)
+
+// A suspect gets calls when all the others are suspects too, and no scout can then
+// convict it again. Those calls must not wait for the connection to be given up.
+func TestAllCallsLeaveANodeThatIsSilentWhileOthersAnswer(t *testing.T) {
+	const calls = 100
+	for othersAnswer, want := range map[bool]int{true: calls, false: 1} {
+		c, froze, events := &Client{}, time.Now().Add(-quietLimit), make(chan event, calls)
+		c.links = newLinks(c, nil)
+		l := &link{client: c, conn: new(stream.ClientEnd), pending: map[uint64]*attempt{}, lastID: calls}
+		l.watch = watch{timer: time.NewTimer(time.Hour), cursor: 1, owedFrom: froze}
+		l.health.probing = true
+		for id := range uint64(calls) {
+			l.pending[id+1] = &attempt{prompt: true, events: events, sentAt: froze}
+		}
+		if othersAnswer {
+			c.observe("slot", stream.Won, time.Millisecond)
+		}
+		if l.look(); len(events) != want {
+			t.Errorf("others answer: %v; %d calls were told to try elsewhere, want %d", othersAnswer, len(events), want)
+		}
+	}
+}
