@@ -14,7 +14,8 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | the same | 158ea70, 3b84fed, 4afe1ac | each 9,384 faults, 1.7-1.8 million decisions | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, with seed 1001 over plain HTTP and seed 1002 through the Go client. Every
-one that was started is listed. None gave a wrong answer or lost a decision; **each broke a promise about time.**
+one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **each broke a promise
+about time.**
 
 | seed | commit | faults | decisions | broken |
 |---|---|---|---|---|
@@ -24,6 +25,8 @@ one that was started is listed. None gave a wrong answer or lost a decision; **e
 | 1002 | 6e6bfc4 | 1,506 | 5,810,806 | 429 refused under a majority; one return of 61 s |
 | 1001 | 3b84fed | 1,814 | 5,162,726 | 336 of 6.9 million refused under a majority |
 | 1002 | 3b84fed | 1,510 | 5,688,757 | 8 of 8.0 million refused under a majority |
+| 1002 | 4afe1ac | 1,499 | 5,705,020 | 63 of 8.2 million refused under a majority, in the same episode |
+| 1001 | 4afe1ac | | 5,235,212 | stopped during its read-back, so never judged |
 
 Checking 17 million requests took about 20 s, and reading every decision back from every node five or six minutes.
 The recorder had used 4.9 GB by then.
@@ -56,7 +59,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A node with damaged files refused connections for 7 s at 2 million records and 30 s at 5 million, and was not voting after a minute | It salvaged its files before it opened its port, and then copied everything from its peers anyway. | Salvage in the background, and only when three disks are lost (3b84fed). |
 | A blackout just after a wiped node had caught up took 78 s, at 4.7 million records | Two nodes copied over a million records each, and the others 30,000: probably a full scan for want of cursors, slowed by the client above. | None but the client's. Such a return still costs what is stored. |
 | A node wiped at 5.6 million records took 61 s, with links of 18 ms each way | 16 fetches of 256 records a round trip: 105,000 a second. | 48 fetches (4afe1ac). A million records then took 8 s, not 15, in one run each. |
-| Refusals within 2 ms under a settled majority, during a change of members | So quick a refusal should be a `429`; the record does not keep the status. A guess: admission compares waits with the best ever seen, and takes longer links or a moving seat for a queue. | **None yet.** The contract allows `429`, but the check counts it and was not loosened. |
+| Refusals within 2 ms under a settled majority, during a change of members | So quick a refusal should be a `429`; the record does not keep the status. A guess: admission compares waits with the best ever seen, and takes longer links or a moving seat for a queue. | **Not shown.** f5e3817 stops one time-out from choking admission, but no long run was made on it; seed 1002 met the breach in its fourth minute both times. The contract allows `429`, but the check counts it and was not loosened. |
 
 For the 77 s, the first guess was slow copying, since the nodes' logs showed 10,000 records a second. `top` showed the
 nodes nearly idle.
