@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // errRefused is a node's word that it cannot reach a majority.

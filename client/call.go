@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/server"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // patience is far longer than any machine should need.

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // The gap between the probes of a suspect starts at a few hedge delays, so that

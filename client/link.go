@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // standIn starts a node that decides nothing, and gives every proposal the outcome

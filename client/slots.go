@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // DefaultTimeout limits a Propose or Read whose context has no deadline.

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // A suspect gets calls when all the others are suspects too, and no scout can then

@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/verdict-project/verdict/internal/stream"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // windowSize is how many attempts may be on their way to one node. It is enough

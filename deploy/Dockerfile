@@ -7,7 +7,7 @@ RUN go mod download
 COPY . .
 ARG VERSION
 RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
-    -ldflags "-X github.com/verdict-project/verdict/internal/release.version=$VERSION" ./cmd/verdict
+    -ldflags "-X github.com/verdict-project/verdict/internal/service/release.version=$VERSION" ./cmd/verdict
 
 FROM alpine:3
 RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /mark

@@ -4,7 +4,7 @@
 
 A replica that has lost its disk, or got an old one back, must do two things before it votes: copy what it may have
 promised, and stop the replies of its old life from counting. The second is easy to miss.
-`internal/replica/testdata/a_forgotten_vote_does_not_count` is the race: c's vote is in flight when c forgets, c copies
+`internal/core/replica/testdata/a_forgotten_vote_does_not_count` is the race: c's vote is in flight when c forgets, c copies
 from three replicas that have not voted yet, and then two different values each have three votes.
 
 A replaced machine has the same problem, with the difference that its old life may still be running.

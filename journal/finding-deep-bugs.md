@@ -74,7 +74,7 @@ and no rung but the last may take more than a quarter of the budget.
 
 The hardest test was a real bug, found by review: a life claimed after a plain restart could outrank the claim that
 followed the loss of that disk. It needs 5 replicas, a crash, a renewal and a lost disk, and 3 million samples of that
-scenario missed it. The ladder does not find it. Two stories in `internal/replica/testdata` guard the fix.
+scenario missed it. The ladder does not find it. Two stories in `internal/core/replica/testdata` guard the fix.
 
 ## etcd's Raft
 

@@ -48,7 +48,7 @@ below. It was not run at 5 x 3.
 The plan let the home use a ballot of its boot count, provided that its own flushed vote was in the majority. That puts one
 particular disk on the path of every decision, so a disk that slows to 200 ms must first be noticed and routed round.
 
-Here the ballot belongs to a *life*, and catching up is its phase one for all slots at once (`internal/replica/home.go`).
+Here the ballot belongs to a *life*, and catching up is its phase one for all slots at once (`internal/core/replica/home.go`).
 Any three votes do. The row with the slow disk shows the result, with no failure detector involved. The price: after a plain
 restart a node votes at once, but runs both phases for its own slots until it has copied what it missed.
 

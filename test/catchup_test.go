@@ -15,7 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/service/node"
 )
 
 var stored = flag.Int("stored", 5_000_000, "how many slots BenchmarkCatchUp begins with")

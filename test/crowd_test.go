@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/load"
-	"github.com/verdict-project/verdict/internal/socket"
+	"github.com/verdict-project/verdict/internal/service/socket"
 )
 
 func TestOneNodeHoldsTenThousandClientsAndTheirAllReconnecting(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/archive"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/service/archive"
 )
 
 // verdict runs a command against the cluster, and returns its output.

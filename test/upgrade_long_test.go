@@ -11,8 +11,8 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/plant"
-	"github.com/verdict-project/verdict/internal/peer"
-	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/service/store"
 )
 
 // These follow docs/upgrading.md, with later releases made from this source.
@@ -21,13 +21,13 @@ import (
 func buildRelease(t *testing.T, disk, wire int) string {
 	changes, err := plant.Parse("release", fmt.Sprintf(`A later release.
 
---- internal/release/release.go
+--- internal/service/release/release.go
 -var version string
 +var version = "v9"
---- internal/store/keys.go
+--- internal/service/store/keys.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
---- internal/peer/hello.go
+--- internal/service/peer/hello.go
 -const Protocol = %d
 +const Protocol = %[3]d + %d
 `, store.FormatVersion, disk, peer.Protocol, wire))

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // devPort is the first node's port, where the other commands look by default.

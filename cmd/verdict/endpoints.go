@@ -18,9 +18,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/access"
-	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // endpoints is how a command finds a running cluster.

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/archive"
+	"github.com/verdict-project/verdict/internal/service/archive"
 )
 
 func init() { register(groupOperate, newExportCommand()) }

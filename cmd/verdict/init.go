@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 func init() { register(groupOperate, newInitCommand()) }

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/overview"
+	"github.com/verdict-project/verdict/internal/service/overview"
 )
 
 func init() { register(groupOperate, newInspectCommand()) }

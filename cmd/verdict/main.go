@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/peer"
-	"github.com/verdict-project/verdict/internal/release"
-	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/service/release"
+	"github.com/verdict-project/verdict/internal/service/store"
 )
 
 // The headings under which "verdict help" lists the subcommands.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/service/server"
 )
 
 func init() {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 func init() { register(groupUse, newProposeCommand()) }

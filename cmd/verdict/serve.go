@@ -8,9 +8,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/node"
-	"github.com/verdict-project/verdict/internal/server"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 func init() { register(groupOperate, newServeCommand(vfs.Default)) }

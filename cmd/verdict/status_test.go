@@ -10,7 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/overview"
+	"github.com/verdict-project/verdict/internal/service/overview"
 )
 
 func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {

@@ -4,8 +4,8 @@ import (
 	"fmt"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // The actions that forming a group and a calm need by name.

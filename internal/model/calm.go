@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // Progress. From any state, the faults may stop with a majority connected, and

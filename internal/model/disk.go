@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
-	"github.com/verdict-project/verdict/internal/wire"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // records holds a record for each of slotNames.

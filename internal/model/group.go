@@ -2,8 +2,8 @@ package model
 
 import (
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // group is what the nodes of one system share. It never changes.

@@ -4,8 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/model"
-	"github.com/verdict-project/verdict/internal/paxos"
 )
 
 func TestAScenarioIsKnownByItsName(t *testing.T) {

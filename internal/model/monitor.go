@@ -6,8 +6,8 @@ import (
 	"strconv"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // The promises that the monitor holds replicas to.

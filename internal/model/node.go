@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // node is a machine: a disk, and the process that runs on it.

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // The budgets that actions spend.

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/verdict-project/verdict/internal/paxos"
-	"github.com/verdict-project/verdict/internal/replica"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // packet is an encoded replica.Message.

@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/topology"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 const ballotsMetric = "verdict_ballots_total"

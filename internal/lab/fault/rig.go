@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/netfault"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/peer"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
 // ServeCommand is the hidden subcommand that is "serve" on a bad disk. It finds

@@ -12,8 +12,8 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/verdict-project/verdict/internal/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // HTTP is a Target that asks one node over plain HTTP/1.1, with a kept-alive

@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/verdict-project/verdict/internal/access"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // crowd is the number of nodes beyond which each runs Go code on one thread only.

@@ -7,7 +7,7 @@
 //
 //	An acceptor votes on a ballot below its promise.
 //
-//	--- internal/paxos/record.go
+//	--- internal/core/paxos/record.go
 //	 func (r Record) Accept(b Ballot, p Proposal) (Record, bool) {
 //	-	if b.Less(r.Promised) {
 //	+	if b.Less(r.Voted) {

@@ -22,7 +22,7 @@ func TestEveryBugStillFitsTheSource(t *testing.T) {
 
 func TestTheCompilerSeesThePlantedLine(t *testing.T) {
 	bug, err := plant.Parse("typo", `A typo.
---- internal/paxos/ballot.go
+--- internal/core/paxos/ballot.go
 -const   MaxSeats = 5
 +const MaxSeats = plantedTypo
 `)
@@ -41,10 +41,10 @@ func TestTheCompilerSeesThePlantedLine(t *testing.T) {
 
 func TestABugThatDoesNotFitFailsLoudly(t *testing.T) {
 	for _, c := range []struct{ name, text, want string }{
-		{"line gone", "x\n--- internal/paxos/ballot.go\n-no such line\n", "has 0 places like this"},
-		{"line ambiguous", "x\n--- internal/paxos/ballot.go\n-}\n", "places like this, not one"},
-		{"file gone", "x\n--- internal/paxos/gone.go\n-}\n", "the source has moved"},
-		{"no change", "x\n--- internal/paxos/ballot.go\n type Seat uint8\n", "change some"},
+		{"line gone", "x\n--- internal/core/paxos/ballot.go\n-no such line\n", "has 0 places like this"},
+		{"line ambiguous", "x\n--- internal/core/paxos/ballot.go\n-}\n", "places like this, not one"},
+		{"file gone", "x\n--- internal/core/paxos/gone.go\n-}\n", "the source has moved"},
+		{"no change", "x\n--- internal/core/paxos/ballot.go\n type Seat uint8\n", "change some"},
 		{"no diff", "only words\n", "want a description"},
 	} {
 		bug, err := plant.Parse("bug", c.text)

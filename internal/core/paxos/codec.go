@@ -1,0 +1,54 @@
+package paxos
+
+import "github.com/verdict-project/verdict/internal/core/wire"
+
+// Append appends the ballot's encoding.
+func (b Ballot) Append(to []byte) []byte {
+	to = wire.AppendUint(to, b.Round)
+	to = wire.AppendUint(to, uint64(b.Seat))
+	to = wire.AppendWord(to, b.Boot)
+	if b.IsHome() {
+		to = wire.AppendUint(to, b.Era)
+	}
+	return to
+}
+
+// ReadBallot decodes what Ballot.Append wrote.
+func ReadBallot(r *wire.Reader) Ballot {
+	b := Ballot{Round: r.Uint(), Seat: ReadSeat(r), Boot: r.Word()}
+	if b.IsHome() {
+		b.Era = r.Uint()
+	}
+	return b
+}
+
+// ReadSeat decodes a seat that was written as a varint.
+func ReadSeat(r *wire.Reader) Seat { return Seat(r.UpTo(MaxSeats - 1)) }
+
+// Append appends the proposal's encoding to b.
+func (p Proposal) Append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Key), p.Value), p.At)
+}
+
+// ReadProposal decodes what Proposal.Append wrote.
+func ReadProposal(r *wire.Reader) Proposal {
+	return Proposal{Key: r.Text(), Value: r.Text(), At: r.Uint()}
+}
+
+// Append appends the record's encoding to b. Equal records encode equally, and
+// a decided one, the kind that is kept for ever, spends nothing on ballots.
+func (r Record) Append(b []byte) []byte {
+	b = wire.AppendBool(b, r.Decided)
+	if !r.Decided {
+		b = r.Voted.Append(r.Promised.Append(b))
+	}
+	return r.Proposal.Append(b)
+}
+
+// ReadRecord decodes what Record.Append wrote.
+func ReadRecord(r *wire.Reader) Record {
+	if r.Bool() {
+		return Decision(ReadProposal(r))
+	}
+	return Record{Promised: ReadBallot(r), Voted: ReadBallot(r), Proposal: ReadProposal(r)}
+}

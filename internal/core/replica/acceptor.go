@@ -1,0 +1,66 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// serve answers a Prepare, an Accept or a Query.
+func (r *Replica) serve(m *Message) {
+	if !r.Voting() {
+		return
+	}
+	was, ok := r.record(m.Slot)
+	if !ok {
+		return
+	}
+	reply := r.message(Decided, m.Slot)
+	reply.To = m.From
+	switch {
+	case was.Decided:
+		reply.Proposal = was.Proposal
+	case m.Kind == Query:
+		reply.Kind, reply.Query = NoVote, m.Query
+		if was.HasVote() {
+			reply.Kind = HasVote
+		}
+	default:
+		r.write(m.Slot, was, vote(was, m, &reply))
+	}
+	r.send(&reply)
+}
+
+// vote fills in the reply to a Prepare or an Accept, and returns the record
+// that the reply rests on.
+func vote(was paxos.Record, m, reply *Message) paxos.Record {
+	var now paxos.Record
+	var agreed bool
+	if m.Kind == Prepare {
+		now, agreed = was.Prepare(m.Ballot)
+	} else {
+		now, agreed = was.Accept(m.Ballot, m.Proposal)
+	}
+	reply.Ballot = m.Ballot
+	switch {
+	case !agreed:
+		reply.Kind, reply.Other = Reject, was.Promised
+	case m.Kind == Prepare:
+		reply.Kind, reply.Other, reply.Proposal = Promise, was.Voted, was.Proposal
+	default:
+		reply.Kind = Accepted
+	}
+	return now
+}
+
+// merge adds what another replica holds for a slot, or a decision. Nothing
+// waits for that write: if it is lost, it can be learned again.
+func (r *Replica) merge(slot string, other paxos.Record) bool {
+	was, ok := r.record(slot)
+	if !ok {
+		return false
+	}
+	now := was.Merge(other)
+	r.write(slot, was, now)
+	if now.Decided && !was.Decided {
+		r.effects.Learned = append(r.effects.Learned, Entry{slot, now})
+		r.close(slot, Chosen, now.Proposal)
+	}
+	return true
+}

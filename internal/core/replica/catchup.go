@@ -1,0 +1,161 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// When a replica may begin to vote. It must have claimed a life in this boot,
+// and then copied to the end from enough seats, all in one epoch. A page of
+// another epoch may come from a life that has since forgotten the claim.
+
+// CatchingUp reports whether the replica still has such a copy to make. After a
+// plain restart it has, for the sake of its home ballot, and votes meanwhile.
+func (r *Replica) CatchingUp() bool { return !r.fresh && !r.Retired() }
+
+// source is a seat that has been copied to its end.
+type source struct {
+	copied   bool
+	joined   bool
+	standing Standing
+}
+
+// tally counts sources, this replica included.
+type tally struct {
+	copied  int
+	joined  int // have been part of the group
+	current int // joined, and known to hold all that they ever said
+	known   int // joined, and not known to have forgotten
+	blank   int // never joined, and not known to have forgotten
+}
+
+func (r *Replica) tally() (t tally) {
+	sources := r.sources
+	sources[r.header.Seat] = source{true, r.header.Joined, r.header.Standing}
+	for _, s := range sources {
+		if !s.copied {
+			continue
+		}
+		t.copied++
+		if s.joined {
+			t.joined++
+		}
+		switch {
+		case s.standing == Behind:
+		case !s.joined:
+			t.blank++
+		case s.standing == Current:
+			t.current++
+			t.known++
+		default:
+			t.known++
+		}
+	}
+	return t
+}
+
+// Copied returns the other seats that have been copied to their end in the
+// present epoch, while the replica is catching up.
+func (r *Replica) Copied() (seats paxos.Seats) {
+	for seat, s := range r.sources {
+		if s.copied {
+			seats = seats.With(paxos.Seat(seat))
+		}
+	}
+	return seats
+}
+
+// progress takes note of a page whose records have been merged.
+func (r *Replica) progress(m *Message) {
+	if !r.header.Joined && r.holdsSeat() && m.Page.Founders[r.header.Seat] == r.life() {
+		r.found(m.Page.Founders)
+		return
+	}
+	if !m.Page.End || m.Epoch != r.header.Epoch || r.fenced(m) {
+		return
+	}
+	r.sources[m.Seat] = source{true, m.Page.Joined, m.Page.Standing}
+	r.heedVouch()
+
+	t, majority := r.tally(), paxos.Majority(r.size())
+	switch {
+	case t.current >= majority:
+		r.caughtUp()
+	case t.copied < r.size():
+	case t.joined > 0 || t.blank < majority:
+		r.Settle()
+	case r.holdsSeat():
+		r.found(r.header.Epoch)
+	default:
+		r.claim() // the seat changes hands before the group has formed
+	}
+}
+
+// Settle tells a replica that is catching up not to wait for more sources.
+//
+// Short of a current majority, disks of unknown standing count too, so that a
+// loss of power to all ends unaided. It takes one more of them than a majority,
+// which outvotes one unnoticed rollback; each further one outvotes another.
+func (r *Replica) Settle() {
+	if !r.Voting() && !r.Retired() && r.tally().known > paxos.Majority(r.size()) {
+		r.caughtUp()
+	}
+}
+
+// Vouch takes an operator's word that a disk of unknown standing is current.
+// It reports whether there was such a doubt.
+func (r *Replica) Vouch() bool {
+	if r.header.Standing != Unknown {
+		return false
+	}
+	r.vouched = true
+	r.heedVouch()
+	return true
+}
+
+// heedVouch waits until a majority has flushed the life claimed at the start.
+func (r *Replica) heedVouch() {
+	if r.vouched && r.header.Standing == Unknown && r.tally().copied >= paxos.Majority(r.size()) {
+		r.header.Standing, r.vouched = Current, false
+		r.saveHeader()
+	}
+}
+
+// AcceptLoss takes an operator's word that what a majority of seats hold, of
+// whatever standing, is all that is left. Slots that only the lost disks knew
+// may then be decided again.
+func (r *Replica) AcceptLoss() {
+	if !r.Voting() && !r.Retired() && r.tally().copied >= paxos.Majority(r.size()) {
+		r.caughtUp()
+	}
+}
+
+func (r *Replica) caughtUp() {
+	if r.Voting() && !r.claimed() {
+		r.renew()
+		return
+	}
+	if !r.claimed() {
+		// That was the bulk. The copy that counts is the one behind a fence.
+		r.claim()
+		return
+	}
+	r.fresh, r.sources = true, [paxos.MaxSeats]source{}
+	if !r.Voting() {
+		r.header.Joined, r.header.Standing = true, Current
+		r.saveHeader()
+	}
+}
+
+// found joins a group that forms in the given epoch: one in which every seat
+// said that it had never joined, so there is nothing to catch up with. The
+// first to see that records the epoch, and the others find their lives in it.
+func (r *Replica) found(founders Epoch) {
+	r.header.Joined, r.header.Founders = true, founders
+	if r.claimed() {
+		r.header.Standing, r.fresh = Current, true
+	}
+	r.sources = [paxos.MaxSeats]source{}
+	r.saveHeader()
+	if r.header.Standing != Current {
+		// The disk may have been put back to before this life's first vote.
+		r.claim()
+	}
+}

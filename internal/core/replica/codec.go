@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Append appends the header's encoding to b.
+func (h *Header) Append(b []byte) []byte {
+	b = wire.AppendUint(b, uint64(h.Seat))
+	b = wire.AppendUint(b, uint64(h.Term))
+	b = h.Epoch.append(b)
+	b = wire.AppendUint(b, uint64(h.Standing))
+	b = wire.AppendBool(b, h.Joined)
+	b = h.Founders.append(b)
+	for _, cursor := range h.Cursors {
+		b = wire.AppendString(b, string(cursor))
+	}
+	return b
+}
+
+// DecodeHeader decodes what Header.Append wrote.
+func DecodeHeader(b []byte) (Header, error) {
+	r := wire.NewReader(b)
+	h := Header{
+		Seat:     paxos.ReadSeat(&r),
+		Term:     r.Uint32(),
+		Epoch:    readEpoch(&r),
+		Standing: Standing(r.UpTo(uint64(Behind))),
+		Joined:   r.Bool(),
+		Founders: readEpoch(&r),
+	}
+	for seat := range h.Cursors {
+		h.Cursors[seat] = Cursor(r.Text())
+	}
+	return h, r.Finish()
+}
+
+func (e *Epoch) append(b []byte) []byte {
+	lives := e[:e.Size()]
+	b = wire.AppendUint(b, uint64(len(lives)))
+	for _, life := range lives {
+		b = wire.AppendUint(b, uint64(life.Term))
+		b = wire.AppendUint(b, uint64(life.Holder))
+		b = wire.AppendUint(b, uint64(life.Count))
+		b = wire.AppendWord(b, life.Boot)
+	}
+	return b
+}
+
+func readEpoch(r *wire.Reader) (e Epoch) {
+	for seat := range r.UpTo(paxos.MaxSeats) {
+		e[seat] = Life{Term: r.Uint32(), Holder: r.Uint32(), Count: r.Uint32(), Boot: r.Word()}
+		if e[seat].Holder == 0 {
+			r.Fail()
+		}
+	}
+	return e
+}
+
+// Append appends the message's encoding to b. From and To are left to the
+// transport, which knows better than the sender's word who is at each end.
+func (m *Message) Append(b []byte) []byte {
+	b = m.Epoch.append(append(b, byte(m.Kind), byte(m.Seat)))
+	switch m.Kind {
+	case Pull:
+		return m.Pull.append(b)
+	case Page:
+		return m.Page.append(m.Pull.append(b))
+	}
+	b = wire.AppendString(b, m.Slot)
+	switch m.Kind {
+	case Prepare, Accepted:
+		b = m.Ballot.Append(b)
+	case Promise:
+		b = m.Proposal.Append(m.Other.Append(m.Ballot.Append(b)))
+	case Accept:
+		b = m.Proposal.Append(m.Ballot.Append(b))
+	case Reject:
+		b = m.Other.Append(m.Ballot.Append(b))
+	case Decided:
+		b = m.Proposal.Append(b)
+	case Query, NoVote, HasVote:
+		b = wire.AppendUint(wire.AppendWord(b, m.Query.Boot), uint64(m.Query.Request))
+	}
+	return b
+}
+
+// DecodeMessage decodes what Message.Append wrote.
+func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
+	r := wire.NewReader(b)
+	m := Message{From: from, To: to, Kind: Kind(r.UpTo(uint64(Page))), Seat: paxos.ReadSeat(&r), Epoch: readEpoch(&r)}
+	if m.Kind != Pull && m.Kind != Page {
+		m.Slot = r.Text()
+	}
+	switch m.Kind {
+	case Prepare, Accepted:
+		m.Ballot = paxos.ReadBallot(&r)
+	case Promise:
+		m.Ballot, m.Other, m.Proposal = paxos.ReadBallot(&r), paxos.ReadBallot(&r), paxos.ReadProposal(&r)
+	case Accept:
+		m.Ballot, m.Proposal = paxos.ReadBallot(&r), paxos.ReadProposal(&r)
+	case Reject:
+		m.Ballot, m.Other = paxos.ReadBallot(&r), paxos.ReadBallot(&r)
+	case Decided:
+		m.Proposal = paxos.ReadProposal(&r)
+	case Query, NoVote, HasVote:
+		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
+	case Pull:
+		m.Pull = readPull(&r)
+	case Page:
+		m.Pull, m.Page = readPull(&r), readPage(&r)
+	default:
+		r.Fail()
+	}
+	return m, r.Finish()
+}
+
+func (p *PullRequest) append(b []byte) []byte {
+	b = wire.AppendString(wire.AppendWord(b, p.Boot), string(p.After))
+	b = wire.AppendWord(wire.AppendWord(b, p.Have[0]), p.Have[1])
+	return wire.AppendBool(wire.AppendBool(b, p.Probe), p.Blank)
+}
+
+func readPull(r *wire.Reader) PullRequest {
+	return PullRequest{Boot: r.Word(), After: Cursor(r.Text()), Have: Digest{r.Word(), r.Word()}, Probe: r.Bool(), Blank: r.Bool()}
+}
+
+func (p *PullReply) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendUint(b, uint64(p.Standing)), p.Joined)
+	b = wire.AppendBool(wire.AppendString(p.Founders.append(b), string(p.Next)), p.End)
+	b = wire.AppendUint(b, uint64(len(p.Entries)))
+	for _, entry := range p.Entries {
+		b = entry.Record.Append(wire.AppendString(b, entry.Slot))
+	}
+	return b
+}
+
+func readPage(r *wire.Reader) *PullReply {
+	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind))), Joined: r.Bool(), Founders: readEpoch(r)}
+	p.Next, p.End = Cursor(r.Text()), r.Bool()
+	for range r.Count() {
+		if r.Len() == 0 {
+			r.Fail()
+			break
+		}
+		p.Entries = append(p.Entries, Entry{Slot: r.Text(), Record: paxos.ReadRecord(r)})
+	}
+	return p
+}

@@ -1,0 +1,100 @@
+package replica_test
+
+import (
+	"reflect"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+var (
+	someEpoch    = replica.Epoch{{Holder: 1}, {Term: 2, Holder: 7, Count: 3, Boot: 1 << 60}, {Holder: 3, Count: 1, Boot: 9}}
+	someBallot   = paxos.Ballot{Round: 300, Seat: 2, Boot: 1 << 63}
+	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
+	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff", At: 1 << 40}
+	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: replica.Digest{1, 2}, Probe: true, Blank: true}
+)
+
+func messageOfEachKind() []replica.Message {
+	query := replica.QueryID{Boot: 8, Request: 1 << 40}
+	messages := []replica.Message{
+		{Kind: replica.Prepare, Slot: "s", Ballot: someBallot},
+		{Kind: replica.Promise, Slot: "s", Ballot: someBallot, Other: otherBallot, Proposal: someProposal},
+		{Kind: replica.Accept, Slot: "s", Ballot: someBallot, Proposal: someProposal},
+		{Kind: replica.Accepted, Slot: "s", Ballot: someBallot},
+		{Kind: replica.Reject, Slot: "s", Ballot: otherBallot, Other: someBallot},
+		{Kind: replica.Decided, Slot: "s", Proposal: someProposal},
+		{Kind: replica.Query, Slot: "s", Query: query},
+		{Kind: replica.NoVote, Slot: "s", Query: query},
+		{Kind: replica.HasVote, Slot: "s", Query: query},
+		{Kind: replica.Pull, Pull: somePull},
+		{Kind: replica.Page, Pull: somePull, Page: &replica.PullReply{
+			Standing: replica.Unknown, Joined: true, Founders: someEpoch,
+			Changes: replica.Changes{Next: "next", End: true, Entries: []replica.Entry{
+				{Slot: "s", Record: paxos.Decision(someProposal)},
+				{Slot: "t", Record: paxos.Record{Promised: someBallot, Voted: otherBallot, Proposal: someProposal}},
+			}},
+		}},
+	}
+	for i := range messages {
+		m := &messages[i]
+		m.From, m.To, m.Seat, m.Epoch = 7, 1, 1, someEpoch
+	}
+	return messages
+}
+
+func TestMessagesSurviveTheWireWholeOrNotAtAll(t *testing.T) {
+	for _, sent := range messageOfEachKind() {
+		b := sent.Append(nil)
+		if got, err := replica.DecodeMessage(7, 1, b); err != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("sent %+v, got %+v, %v", sent, got, err)
+		}
+		for cut := range b {
+			if _, err := replica.DecodeMessage(7, 1, b[:cut]); err == nil {
+				t.Errorf("the first %d bytes of a %v were taken for a message", cut, sent.Kind)
+			}
+		}
+		if _, err := replica.DecodeMessage(7, 1, append(b, 0)); err == nil {
+			t.Errorf("a %v with a byte too many was taken for a message", sent.Kind)
+		}
+	}
+}
+
+// FuzzMessage also hands what decodes to a replica, which must not panic.
+func FuzzMessage(f *testing.F) {
+	for _, m := range messageOfEachKind() {
+		f.Add(m.Append(nil))
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		m, err := replica.DecodeMessage(7, 1, b)
+		if err != nil {
+			return
+		}
+		if again, err := replica.DecodeMessage(7, 1, m.Append(nil)); err != nil || !reflect.DeepEqual(again, m) {
+			t.Fatalf("%+v came back as %+v, %v", m, again, err)
+		}
+		saved := replica.Header{Epoch: someEpoch, Joined: true}
+		r := replica.Start(replica.Config{Self: 1, Boot: 8}, &memoryDisk{}, saved, replica.Current)
+		r.Propose(1, "s", someProposal)
+		r.Receive(&m)
+	})
+}
+
+func FuzzHeader(f *testing.F) {
+	seed := replica.Header{Seat: 2, Term: 3, Epoch: someEpoch, Standing: replica.Behind, Joined: true, Founders: someEpoch}
+	seed.Cursors[1] = "cursor"
+	if got, err := replica.DecodeHeader(seed.Append(nil)); err != nil || got != seed {
+		f.Fatalf("%+v came back as %+v, %v", seed, got, err)
+	}
+	f.Add(seed.Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		h, err := replica.DecodeHeader(b)
+		if err != nil {
+			return
+		}
+		if again, err := replica.DecodeHeader(h.Append(nil)); err != nil || again != h {
+			t.Fatalf("%+v came back as %+v, %v", h, again, err)
+		}
+	})
+}

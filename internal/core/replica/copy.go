@@ -1,0 +1,73 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Copying, page by page. It serves both the repair of a voting replica that has
+// missed decisions and the catching up of one that may have forgotten its own.
+// The caller sets the pace; safety does not depend on it.
+
+// Pull asks another seat for its next page. A probe brings no records, and only
+// finds out whether any are needed.
+func (r *Replica) Pull(seat paxos.Seat, probe bool) {
+	if seat == r.header.Seat || r.Retired() {
+		return
+	}
+	m := r.message(Pull, "")
+	m.To = r.header.Epoch[seat].Holder
+	m.Pull = PullRequest{
+		Boot:  r.boot,
+		After: r.header.Cursors[seat],
+		Have:  r.disk.Digest(),
+		Probe: probe,
+		Blank: !r.header.Joined,
+	}
+	r.send(&m)
+}
+
+// Salvage merges records that were read from damaged files. Like a page from a
+// source that is behind, they add to what is known and prove nothing.
+func (r *Replica) Salvage(entries []Entry) {
+	for _, entry := range entries {
+		r.merge(entry.Slot, entry.Record)
+	}
+}
+
+func (r *Replica) servePull(m *Message) {
+	// A page is read from the disk, and must show all that was promised or voted
+	// before the epoch that it bears. So the pull waits for that epoch's flush.
+	if s := r.blocker(m); s != nil {
+		s.hold(m)
+		return
+	}
+	changes, err := r.disk.Changes(m.Pull.After, m.Pull.Have, m.Pull.Probe)
+	if err != nil {
+		r.effects.Err = err
+		return
+	}
+	page := r.message(Page, "")
+	page.To, page.Pull = m.From, m.Pull
+	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
+	if m.Pull.Blank {
+		page.Page.Founders = r.header.Founders
+	}
+	r.send(&page)
+}
+
+func (r *Replica) takePage(m *Message) {
+	cursor := &r.header.Cursors[m.Seat]
+	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || m.Seat == r.header.Seat {
+		return
+	}
+	for _, entry := range m.Page.Entries {
+		if !r.merge(entry.Slot, entry.Record) {
+			return
+		}
+	}
+	if *cursor != m.Page.Next {
+		// The cursor is flushed with the records that it stands for, never before.
+		*cursor, r.waiting.header = m.Page.Next, true
+	}
+	if r.CatchingUp() {
+		r.progress(m)
+	}
+}

@@ -1,0 +1,94 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Disk is a replica's view of what its group has stored. It must show every
+// Batch whose flush has ended, and may show the one being flushed.
+// A replica never writes to it: see BeginFlush.
+type Disk interface {
+	// Record returns the slot's record, or the zero Record if there is none.
+	// If in any doubt it must fail: an error is never taken for "no vote".
+	Record(slot string) (paxos.Record, error)
+
+	// Digest identifies the set of records held.
+	Digest() Digest
+
+	// Changes returns the next few records that another replica may lack.
+	//
+	// A Cursor stands for a set of records. Given a caller who holds (in the
+	// sense of Record.Merge) the set that after stands for, and whose own disk
+	// had the Digest have, merging Entries gives it the set that Next stands
+	// for. If End is set, that includes everything flushed before the call.
+	// This must hold for any cursor that any Disk ever returned, including
+	// this one before it was rolled back.
+	//
+	// With probe set it returns no entries, so it makes progress only where the
+	// cursor or the digest shows that none are needed.
+	Changes(after Cursor, have Digest, probe bool) (Changes, error)
+}
+
+// Digest is equal for two disks only if they hold equal records.
+type Digest [2]uint64
+
+// Cursor records how much of another replica's disk has been copied. Only a
+// Disk looks inside one. The empty Cursor stands for nothing.
+type Cursor string
+
+// Changes is one page of a copy.
+type Changes struct {
+	Entries []Entry
+	Next    Cursor
+	End     bool
+}
+
+// Entry is a slot with its record.
+type Entry struct {
+	Slot   string
+	Record paxos.Record
+}
+
+// Batch is what one flush must make durable, all of it or none.
+type Batch struct {
+	Header *Header // nil if unchanged
+	Writes []Write // one for each slot; valid until EndFlush
+}
+
+// Write replaces a slot's record.
+type Write struct {
+	Slot string
+	// Was is the record being replaced, so that the disk can keep its Digest
+	// without looking it up again.
+	Was, Now paxos.Record
+}
+
+// Standing says how far a disk can be trusted to hold all that was promised
+// and voted in its seat. A greater value is worse.
+type Standing uint8
+
+const (
+	// Current: it holds all of it.
+	Current Standing = iota
+	// Unknown: nothing shows whether it does, as after a reboot.
+	Unknown
+	// Behind: something shows that it does not.
+	Behind
+)
+
+func (s Standing) String() string { return [...]string{"current", "unknown", "behind"}[s] }
+
+// Header is what a replica stores besides its records. The zero Header is that
+// of an empty disk.
+type Header struct {
+	Seat  paxos.Seat
+	Term  uint32 // the term for which this node was given Seat
+	Epoch Epoch
+	// Standing is stored because the evidence for it does not last, and only a
+	// finished catch-up may clear it.
+	Standing Standing
+	// Joined is set once this disk has founded the group or caught up with it.
+	Joined bool
+	// Founders is the epoch in which the group formed, if this disk took part.
+	Founders Epoch
+	// Cursors says how much has been copied from each seat.
+	Cursors [paxos.MaxSeats]Cursor
+}

@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"cmp"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// NodeID names a machine for ever. Zero is no machine.
+type NodeID = uint32
+
+// Life is one unbroken memory in a seat. Whoever may have forgotten something,
+// and whoever takes a seat over, claims a greater life; that fences the earlier
+// ones, whose replies stop counting.
+type Life struct {
+	// Term is the version of the cluster map that gave the seat to Holder, so
+	// one term has one holder. It is 0 for the founders. It is compared first:
+	// however often a replaced machine restarts, it cannot win its seat back.
+	Term   uint32
+	Holder NodeID
+	// Count rises with each claim in a term.
+	Count uint32
+	// Boot is the process that made the claim. It keeps apart two claims of
+	// one Count, between which the disk was lost. Each renewal adds one to it.
+	Boot uint64
+}
+
+// Less reports whether other fences l.
+func (l Life) Less(other Life) bool {
+	return cmp.Or(
+		cmp.Compare(l.Term, other.Term),
+		cmp.Compare(l.Count, other.Count),
+		cmp.Compare(l.Boot, other.Boot),
+	) < 0
+}
+
+// Epoch is the greatest life known in each seat. Every message carries its
+// sender's epoch, and the receiver keeps the greater life of each seat. Epochs
+// therefore need no agreement, and a group never pauses to change one.
+type Epoch [paxos.MaxSeats]Life
+
+// Size returns the number of seats in the group.
+func (e *Epoch) Size() int {
+	n := 0
+	for n < len(e) && e[n].Holder != 0 {
+		n++
+	}
+	return n
+}
+
+// merge keeps the greater life of each seat, and returns the seats that changed.
+func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
+	if *e == *other {
+		return 0
+	}
+	for seat := range paxos.Seat(other.Size()) {
+		if e[seat].Holder == 0 || e[seat].Less(other[seat]) {
+			e[seat] = other[seat]
+			changed = changed.With(seat)
+		}
+	}
+	return changed
+}

@@ -1,0 +1,71 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Kind says what a Message means and which of its fields are set.
+type Kind uint8
+
+// The kinds of message. Their numbers are part of the wire format.
+const (
+	Prepare  Kind = iota + 1 // Slot, Ballot
+	Promise                  // Slot, Ballot; the vote so far in Other and Proposal
+	Accept                   // Slot, Ballot, Proposal
+	Accepted                 // Slot, Ballot
+	Reject                   // Slot, Ballot; the higher promise in Other
+	Decided                  // Slot, Proposal
+	Query                    // Slot, Query
+	NoVote                   // Slot, Query
+	HasVote                  // Slot, Query
+	Pull                     // Pull
+	Page                     // Pull, as it was asked; Page
+)
+
+var kindNames = [...]string{"invalid", "prepare", "promise", "accept", "accepted", "reject",
+	"decided", "query", "no-vote", "has-vote", "pull", "page"}
+
+func (k Kind) String() string { return kindNames[k] }
+
+// Message goes from one replica of a group to another.
+type Message struct {
+	Kind     Kind
+	From, To NodeID
+	// Seat and Epoch are the sender's, as they were when it made the message.
+	Seat  paxos.Seat
+	Epoch Epoch
+
+	Slot     string
+	Ballot   paxos.Ballot
+	Other    paxos.Ballot
+	Proposal paxos.Proposal
+	Query    QueryID
+
+	Pull PullRequest
+	Page *PullReply
+}
+
+// QueryID ties a reply to the one read that asked for it. An older reply would
+// say nothing of what was decided since.
+type QueryID struct {
+	Boot    uint64
+	Request RequestID
+}
+
+// PullRequest asks for the next page of a copy: see Disk.Changes.
+type PullRequest struct {
+	// Boot keeps a page from reaching a later start, whose disk may hold less
+	// than After and Have claim.
+	Boot  uint64
+	After Cursor
+	Have  Digest
+	Probe bool
+	// Blank asks for the Founders too.
+	Blank bool
+}
+
+// PullReply is a page, with what its source is worth.
+type PullReply struct {
+	Changes
+	Standing Standing
+	Joined   bool
+	Founders Epoch
+}

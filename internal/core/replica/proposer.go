@@ -1,0 +1,95 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+type proposer struct {
+	id       RequestID
+	proposal paxos.Proposal
+}
+
+// outcome compares the key and the value, so a retry wins again and a rival
+// with the same value does not.
+func (p proposer) outcome(decision paxos.Proposal) Outcome {
+	if p.proposal.Same(decision) {
+		return Won
+	}
+	return Lost
+}
+
+// Propose asks that the slot decide p. The answer is Won, Lost or Refused.
+func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
+	record, ok := r.admit(id, slot)
+	if !ok {
+		return
+	}
+	request := proposer{id, p}
+	if record.Decided {
+		r.answer(id, request.outcome(record.Proposal), record.Proposal)
+		return
+	}
+	q := r.open(slot)
+	q.proposers = append(q.proposers, request)
+	switch {
+	case q.round.Phase != paxos.Idle:
+	case r.maySkipPrepare(slot, record):
+		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
+	default:
+		r.prepare(slot, q, record)
+	}
+}
+
+// prepare starts a round above all that this replica has seen.
+func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
+	r.begin(slot, q, record, paxos.Prepare(paxos.Ballot{
+		Round: max(record.Promised.Round, q.round.Rival) + 1,
+		Seat:  r.header.Seat,
+		Boot:  r.boot,
+	}))
+}
+
+// begin enters the ballot in this replica's own record before anything is sent,
+// so that it cannot be made again even if the round is cancelled at once.
+func (r *Replica) begin(slot string, q *question, record paxos.Record, round paxos.Round) {
+	promised, _ := record.Prepare(round.Ballot)
+	r.write(slot, record, promised)
+	q.round = round
+	r.effects.Ballots++
+	r.solicit(slot, q)
+}
+
+// solicit asks the seats that have not yet agreed to the round's phase.
+func (r *Replica) solicit(slot string, q *question) {
+	m := r.message(Prepare, slot)
+	m.Ballot = q.round.Ballot
+	if q.round.Phase == paxos.Accepting {
+		m.Kind, m.Proposal = Accept, q.round.Proposal
+	}
+	r.broadcast(m, q.round.Acks)
+}
+
+func (r *Replica) promised(q *question, m *Message) {
+	if !q.round.Promised(m.Seat, m.Ballot, m.Other, m.Proposal, r.size()) {
+		return
+	}
+	var own paxos.Proposal
+	if len(q.proposers) > 0 {
+		own = q.proposers[0].proposal
+	} else if !q.round.Bound() {
+		// Readers have nothing to propose. The vote that they met is on no
+		// majority, so a query can now find one without votes.
+		q.round, q.voteSeen = paxos.Round{}, false
+		r.queryAgain(m.Slot, q)
+		return
+	}
+	q.round.Accept(own)
+	r.solicit(m.Slot, q)
+}
+
+func (r *Replica) accepted(q *question, m *Message) {
+	if !q.round.Accepted(m.Seat, m.Ballot, r.size()) {
+		return
+	}
+	decided := r.message(Decided, m.Slot)
+	decided.Proposal = q.round.Proposal
+	r.broadcast(decided, 0)
+}

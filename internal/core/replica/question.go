@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// RequestID names a proposal or a read. The caller never uses one twice in a boot.
+type RequestID uint64
+
+// Outcome is how a request ended.
+type Outcome uint8
+
+const (
+	// Won: the slot decided this very proposal.
+	Won Outcome = iota + 1
+	// Lost: the slot decided another proposal.
+	Lost
+	// Chosen: the slot that was read is decided.
+	Chosen
+	// Undecided: nobody had been told a decision when the read began.
+	Undecided
+	// Refused: this replica does not vote, so ask another. A proposal that it
+	// had taken on before may still win.
+	Refused
+)
+
+func (o Outcome) String() string {
+	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused"}[o]
+}
+
+// Answer ends a request.
+type Answer struct {
+	Request  RequestID
+	Outcome  Outcome
+	Decision paxos.Proposal // for Won, Lost and Chosen
+}
+
+// question is a slot for which requests wait here. They share one round, so
+// rivals who meet at one replica do not duel.
+type question struct {
+	proposers []proposer
+	readers   []reader
+	// voteSeen is set once a reader has met a vote that may have been chosen.
+	voteSeen bool
+	round    paxos.Round
+}
+
+// Open reports whether any request waits for the slot.
+func (r *Replica) Open(slot string) bool { return r.questions[slot] != nil }
+
+// Knows reports whether the replica would answer for the slot at once.
+func (r *Replica) Knows(slot string) bool {
+	if !r.Voting() {
+		return false
+	}
+	record, _ := r.record(slot)
+	return record.Decided
+}
+
+// Cancel forgets a request without answering it. A proposal may still win.
+func (r *Replica) Cancel(id RequestID, slot string) {
+	q := r.questions[slot]
+	if q == nil {
+		return
+	}
+	q.proposers = slices.DeleteFunc(q.proposers, func(p proposer) bool { return p.id == id })
+	q.readers = slices.DeleteFunc(q.readers, func(rd reader) bool { return rd.id == id })
+	if len(q.proposers)+len(q.readers) == 0 {
+		delete(r.questions, slot)
+	}
+}
+
+// Timeout tells the replica that a slot has stayed open for too long. It asks
+// again those who have not replied, or else tries a higher ballot.
+func (r *Replica) Timeout(slot string) {
+	q := r.questions[slot]
+	if q == nil {
+		return
+	}
+	r.effects.Timers = append(r.effects.Timers, slot)
+	switch {
+	case q.round.Phase != paxos.Idle && !q.round.Preempted():
+		r.solicit(slot, q)
+	case len(q.proposers) > 0 || q.voteSeen:
+		if record, ok := r.record(slot); ok {
+			r.prepare(slot, q, record)
+		}
+	}
+	r.queryAgain(slot, q)
+}
+
+// admit returns the slot's record if this replica may answer from its own state,
+// and otherwise refuses the request.
+func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool) {
+	if r.Voting() {
+		record, ok = r.record(slot)
+	}
+	if !ok {
+		r.answer(id, Refused, paxos.Proposal{})
+	}
+	return record, ok
+}
+
+func (r *Replica) open(slot string) *question {
+	q := r.questions[slot]
+	if q == nil {
+		if r.questions == nil {
+			r.questions = map[string]*question{}
+		}
+		q = &question{}
+		r.questions[slot] = q
+		r.effects.Timers = append(r.effects.Timers, slot)
+	}
+	return q
+}
+
+// close answers all who wait for the slot, with Chosen or Refused.
+func (r *Replica) close(slot string, outcome Outcome, decision paxos.Proposal) {
+	q := r.questions[slot]
+	if q == nil {
+		return
+	}
+	delete(r.questions, slot)
+	for _, p := range q.proposers {
+		if outcome == Chosen {
+			r.answer(p.id, p.outcome(decision), decision)
+		} else {
+			r.answer(p.id, outcome, decision)
+		}
+	}
+	for _, rd := range q.readers {
+		r.answer(rd.id, outcome, decision)
+	}
+}
+
+func (r *Replica) answer(id RequestID, outcome Outcome, decision paxos.Proposal) {
+	r.effects.Answers = append(r.effects.Answers, Answer{id, outcome, decision})
+}
+
+// count hands an acceptor's reply to the round or the read that asked for it.
+func (r *Replica) count(m *Message) {
+	q := r.questions[m.Slot]
+	if q == nil || r.fenced(m) {
+		return
+	}
+	switch m.Kind {
+	case Promise:
+		r.promised(q, m)
+	case Accepted:
+		r.accepted(q, m)
+	case Reject:
+		q.round.Rejected(m.Ballot, m.Other)
+	case NoVote, HasVote:
+		r.queried(q, m)
+	}
+}

@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// A read writes nothing if it can help it. Whatever a client was told before
+// the read began has votes on a majority, so a majority without votes, asked
+// after the read began, shows the slot undecided.
+//
+// A vote proves neither outcome. Mostly its round is about to end, and the
+// reader hears of that; failing which, Timeout runs a round to finish it.
+
+type reader struct {
+	id      RequestID
+	noVotes paxos.Seats
+}
+
+// Read asks for the slot's decision. The answer is Chosen, Undecided or Refused.
+func (r *Replica) Read(id RequestID, slot string) {
+	record, ok := r.admit(id, slot)
+	if !ok {
+		return
+	}
+	if record.Decided {
+		r.answer(id, Chosen, record.Proposal)
+		return
+	}
+	q := r.open(slot)
+	q.readers = append(q.readers, reader{id: id})
+	if record.HasVote() {
+		q.voteSeen = true // most others will have it too, so asking is no use yet
+		return
+	}
+	r.query(slot, reader{id: id})
+}
+
+func (r *Replica) query(slot string, rd reader) {
+	m := r.message(Query, slot)
+	m.Query = QueryID{Boot: r.boot, Request: rd.id}
+	r.broadcast(m, rd.noVotes)
+}
+
+func (r *Replica) queryAgain(slot string, q *question) {
+	// This replica's own reply may end a read, and so change q.readers.
+	for _, rd := range slices.Clone(q.readers) {
+		r.query(slot, rd)
+	}
+}
+
+func (r *Replica) queried(q *question, m *Message) {
+	i := slices.IndexFunc(q.readers, func(rd reader) bool { return m.Query == QueryID{r.boot, rd.id} })
+	if i < 0 {
+		return
+	}
+	if m.Kind == HasVote {
+		q.voteSeen = true
+		return
+	}
+	rd := &q.readers[i]
+	rd.noVotes = rd.noVotes.With(m.Seat)
+	if rd.noVotes.Len() >= paxos.Majority(r.size()) {
+		r.answer(rd.id, Undecided, paxos.Proposal{})
+		r.Cancel(rd.id, m.Slot)
+	}
+}

@@ -1,0 +1,154 @@
+// Package replica is one member of one group, as a pure state machine. Each
+// method is an event; Effects returns what the caller must then do. There is no
+// goroutine, clock, chance or write in here, so the server and the model checker
+// drive the very same code, and every rule that safety rests on lives here:
+//
+//   - acceptor.go, proposer.go, reader.go: Paxos, for each slot
+//   - home.go: when phase one may be skipped
+//   - flush.go: no reply leaves before the write it rests on is durable
+//   - epoch.go, fence.go: whose replies count
+//   - catchup.go: when a disk that may have forgotten can vote again
+//
+// A Replica is not safe for concurrent use.
+package replica
+
+import (
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// Config is what a process knows of a replica before it reads the disk.
+type Config struct {
+	Self NodeID
+	// Boot must differ from that of every earlier start of this node.
+	Boot uint64
+	// Seat was given to Self by the cluster map of version Term.
+	Seat paxos.Seat
+	Term uint32
+	// Holders has a Term and a Holder for each seat. If it names the previous
+	// holder of Seat, that one goes on voting until this replica has copied
+	// the bulk of the group.
+	Holders Epoch
+}
+
+// Replica is one member of one group.
+type Replica struct {
+	self NodeID
+	boot uint64
+	disk Disk
+
+	header Header
+	// sources holds the seats copied to their end in the present epoch.
+	sources [paxos.MaxSeats]source
+	// fresh is set while the present life both began and caught up in this boot.
+	fresh bool
+	// renewed is set while the present life is a renewal made in this boot.
+	renewed bool
+	// vouched is set while an operator's word for the disk waits to take effect.
+	vouched bool
+
+	questions map[string]*question
+
+	// Writes pass from waiting to flushing to the disk.
+	waiting, flushing stage
+
+	effects Effects
+}
+
+// Effects is what the caller must do after an event.
+type Effects struct {
+	// Messages are to be sent. They may be lost, repeated or reordered.
+	Messages []Message
+	Answers  []Answer
+	// Timers lists slots for which Timeout must be called a little later, unless
+	// they are no longer Open. The delay should grow and vary from call to call.
+	Timers []string
+	// Learned lists decisions that are new to this replica.
+	Learned []Entry
+	// Ballots counts the rounds begun.
+	Ballots int
+	// Err is a failure to read the disk. The event that met it had no effect on
+	// that slot, and the disk should not be trusted further.
+	Err error
+}
+
+// Start returns the replica stored as saved on disk. Evidence is what the
+// store can tell of that disk's being current.
+func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved}
+	h := &r.header
+	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
+		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
+		if cfg.Term > 0 {
+			h.Standing = Behind // the seat has a past that this disk never saw
+		}
+	}
+	h.Standing = max(h.Standing, evidence)
+	h.Epoch.merge(&cfg.Holders)
+	if *h != saved {
+		r.saveHeader()
+	}
+	// A blank keeps its life, by which the founders will know it.
+	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
+	if r.holdsSeat() && (doubted || r.life().Count == 0) {
+		r.claim()
+	}
+	return r
+}
+
+// Effects returns what has come of the events since the last call. The slices
+// are valid until the next event.
+func (r *Replica) Effects() Effects {
+	e := r.effects
+	r.effects = Effects{Messages: e.Messages[:0], Answers: e.Answers[:0], Timers: e.Timers[:0], Learned: e.Learned[:0]}
+	return e
+}
+
+// Header returns the replica's header, which may not be flushed yet.
+func (r *Replica) Header() Header { return r.header }
+
+// Voting reports whether the replica votes and answers.
+func (r *Replica) Voting() bool {
+	return r.header.Joined && r.header.Standing == Current && r.holdsSeat()
+}
+
+// Receive handles a message from another replica of the group.
+func (r *Replica) Receive(m *Message) {
+	if m.Epoch.Size() != r.size() || int(m.Seat) >= r.size() {
+		return
+	}
+	r.adopt(&m.Epoch)
+	switch m.Kind {
+	case Prepare, Accept, Query:
+		r.serve(m)
+	case Promise, Accepted, Reject, NoVote, HasVote:
+		r.count(m)
+	case Decided:
+		r.merge(m.Slot, paxos.Decision(m.Proposal))
+	case Pull:
+		r.servePull(m)
+	case Page:
+		r.takePage(m)
+	}
+}
+
+func (r *Replica) size() int { return r.header.Epoch.Size() }
+
+// message starts a message that bears the present epoch.
+func (r *Replica) message(kind Kind, slot string) Message {
+	return Message{Kind: kind, From: r.self, Seat: r.header.Seat, Epoch: r.header.Epoch, Slot: slot}
+}
+
+// broadcast sends m to every seat not in except. This replica comes last,
+// because it handles m at once and may thereby finish what m belongs to.
+func (r *Replica) broadcast(m Message, except paxos.Seats) {
+	for seat := range paxos.Seat(r.size()) {
+		if seat != r.header.Seat && !except.Has(seat) {
+			m.To = r.header.Epoch[seat].Holder
+			r.send(&m)
+		}
+	}
+	if !except.Has(r.header.Seat) {
+		m.To = r.self
+		r.send(&m)
+	}
+}

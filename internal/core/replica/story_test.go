@@ -1,0 +1,222 @@
+package replica_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// TestStories runs the scripts in testdata. Each tells of one race, in a formed
+// group of five replicas a to e that are asked about one slot. The checker
+// searches all races; these are for people to read. Regenerate with -rewrite.
+//
+//	propose a VALUE | read a | timeout a | vouch a
+//	pull a b c        a pulls from b and c
+//	deliver a b       what is in flight to these, once
+//	flush a b
+//	run a b c         deliver among these, and flush them, until nothing moves
+//	drop              all that is in flight
+//	restart a [empty] [unknown|behind]
+func TestStories(t *testing.T) {
+	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		g := formGroup(t)
+		datadriven.RunTest(t, path, func(_ *testing.T, d *datadriven.TestData) string {
+			var args []string
+			for _, arg := range d.CmdArgs {
+				args = append(args, arg.Key)
+			}
+			g.transcript.Reset()
+			g.command(d.Cmd, args)
+			return g.transcript.String()
+		})
+	})
+}
+
+const (
+	names = "abcde"
+	slot  = "batch/3" // its home is a
+)
+
+type group struct {
+	t          *testing.T
+	members    [len(names)]member
+	inFlight   []replica.Message
+	requests   replica.RequestID
+	transcript strings.Builder
+}
+
+type member struct {
+	*replica.Replica
+	disk   *memoryDisk
+	boots  uint64
+	voting bool
+}
+
+func formGroup(t *testing.T) *group {
+	g, all := &group{t: t}, strings.Split(names, "")
+	for _, name := range all {
+		g.command("restart", []string{name, "empty"})
+	}
+	for range 3 {
+		for _, name := range all {
+			g.command("pull", append([]string{name}, all...))
+		}
+		g.command("run", all)
+	}
+	return g
+}
+
+func index(name string) int { return strings.Index(names, name) }
+
+func (g *group) command(verb string, args []string) {
+	switch verb {
+	case "drop":
+		g.inFlight = nil
+	case "deliver":
+		g.deliver(names, strings.Join(args, ""))
+	case "flush":
+		g.flush(strings.Join(args, ""))
+	case "run":
+		among := strings.Join(args, "")
+		for g.flush(among)+g.deliver(among, among) > 0 {
+		}
+	default:
+		g.event(verb, index(args[0]), args[1:])
+		g.collect(index(args[0]))
+	}
+}
+
+func (g *group) event(verb string, i int, args []string) {
+	m := &g.members[i]
+	switch verb {
+	case "propose":
+		g.requests++
+		m.Propose(g.requests, slot, paxos.Proposal{Key: "key of " + args[0], Value: args[0]})
+	case "read":
+		g.requests++
+		m.Read(g.requests, slot)
+	case "timeout":
+		m.Timeout(slot)
+	case "vouch":
+		m.Vouch()
+	case "pull":
+		for _, source := range args {
+			m.Pull(paxos.Seat(index(source)), false)
+		}
+	case "restart":
+		if slices.Contains(args, "empty") {
+			m.disk = &memoryDisk{records: map[string]paxos.Record{}}
+		}
+		evidence := replica.Current
+		for _, standing := range []replica.Standing{replica.Unknown, replica.Behind} {
+			if slices.Contains(args, standing.String()) {
+				evidence = standing
+			}
+		}
+		m.boots++
+		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i)}
+		for seat := range names {
+			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
+		}
+		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
+	default:
+		g.t.Fatalf("unknown command %q", verb)
+	}
+}
+
+func (g *group) deliver(senders, receivers string) (delivered int) {
+	inFlight := g.inFlight
+	g.inFlight = nil
+	for _, sent := range inFlight {
+		if !strings.Contains(senders, names[sent.From-1:sent.From]) || !strings.Contains(receivers, names[sent.To-1:sent.To]) {
+			g.inFlight = append(g.inFlight, sent)
+			continue
+		}
+		m, err := replica.DecodeMessage(sent.From, sent.To, sent.Append(nil))
+		if err != nil {
+			g.t.Fatal(err)
+		}
+		g.members[m.To-1].Receive(&m)
+		g.collect(int(m.To - 1))
+		delivered++
+	}
+	return delivered
+}
+
+func (g *group) flush(which string) (flushed int) {
+	for _, name := range which {
+		i := index(string(name))
+		if m := &g.members[i]; m.Urgency() != replica.Clean {
+			m.disk.write(m.BeginFlush())
+			m.EndFlush()
+			g.collect(i)
+			flushed++
+		}
+	}
+	return flushed
+}
+
+// collect writes a member's effects into the transcript, a broadcast on one line.
+func (g *group) collect(i int) {
+	m := &g.members[i]
+	effects, to := m.Effects(), ""
+	g.inFlight = append(g.inFlight, effects.Messages...)
+	for n, sent := range effects.Messages {
+		to += names[sent.To-1 : sent.To]
+		if n+1 == len(effects.Messages) || describe(effects.Messages[n+1]) != describe(sent) {
+			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", names[i], to, describe(sent))
+			to = ""
+		}
+	}
+	for _, answer := range effects.Answers {
+		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", names[i], answer.Outcome, answer.Decision.Value)))
+	}
+	if m.voting != m.Voting() {
+		m.voting = m.Voting()
+		fmt.Fprintf(&g.transcript, "%c votes: %v\n", names[i], m.voting)
+	}
+}
+
+func describe(m replica.Message) string {
+	words := []string{m.Kind.String()}
+	for _, b := range []paxos.Ballot{m.Ballot, m.Other} {
+		if !b.IsZero() {
+			words = append(words, b.String())
+		}
+	}
+	return strings.TrimSpace(strings.Join(append(words, m.Proposal.Value), " "))
+}
+
+// memoryDisk hands over all its records in every page.
+type memoryDisk struct {
+	header  replica.Header
+	records map[string]paxos.Record
+}
+
+func (d *memoryDisk) write(batch replica.Batch) {
+	if batch.Header != nil {
+		d.header = *batch.Header
+	}
+	for _, w := range batch.Writes {
+		d.records[w.Slot] = w.Now
+	}
+}
+
+func (d *memoryDisk) Record(slot string) (paxos.Record, error) { return d.records[slot], nil }
+
+func (d *memoryDisk) Digest() replica.Digest { return replica.Digest{} }
+
+func (d *memoryDisk) Changes(replica.Cursor, replica.Digest, bool) (replica.Changes, error) {
+	changes := replica.Changes{End: true}
+	for _, slot := range slices.Sorted(maps.Keys(d.records)) {
+		changes.Entries = append(changes.Entries, replica.Entry{Slot: slot, Record: d.records[slot]})
+	}
+	return changes, nil
+}

@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// How to find every slot that was decided before some moment, as an export must.
+// It is a read of all slots at once (reader.go): each has votes on a majority, so
+// any majority of disks that are looked at after that moment shows at least one.
+// A single disk does not, and the mark "decided" may be missing from all of them.
+
+// Witness is a replica's word that its disk holds all that was voted in its seat.
+type Witness struct {
+	Seat  paxos.Seat
+	Epoch Epoch
+}
+
+// Witness gives that word if it is true, given the header now on the disk. A
+// replica that has just caught up votes while its copy still waits for the flush.
+func (r *Replica) Witness(saved Header) (Witness, bool) {
+	flushed := saved.Joined && saved.Standing == Current && saved.Term == r.header.Term
+	return Witness{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
+}
+
+// Append appends the witness's encoding.
+func (w Witness) Append(b []byte) []byte { return w.Epoch.append(wire.AppendUint(b, uint64(w.Seat))) }
+
+// ReadWitness decodes what Witness.Append wrote.
+func ReadWitness(r *wire.Reader) Witness { return Witness{paxos.ReadSeat(r), readEpoch(r)} }
+
+// Conclusive reports whether the witnesses are a majority, not counting any
+// whose life another knows to have ended.
+func Conclusive(witnesses []Witness) bool {
+	var epoch Epoch
+	for i := range witnesses {
+		epoch.merge(&witnesses[i].Epoch)
+	}
+	var seats paxos.Seats
+	for _, w := range witnesses {
+		if w.Epoch[w.Seat] == epoch[w.Seat] {
+			seats = seats.With(w.Seat)
+		}
+	}
+	return seats.Len() >= paxos.Majority(epoch.Size())
+}
+
+// Record returns what this replica holds for a slot, flushed or not. It is for
+// people to look at, and false if the disk cannot be read.
+func (r *Replica) Record(slot string) (paxos.Record, bool) { return r.record(slot) }

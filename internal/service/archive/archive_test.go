@@ -1,0 +1,127 @@
+package archive_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+func TestAnyKeyAndValueSurviveALine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.OneOf(rapid.StringN(0, 20, 100), rapid.Map(rapid.SliceOfN(rapid.Byte(), 0, 100), func(b []byte) string { return string(b) }))
+		want := archive.Decision{Slot: "a/<é>", Proposal: paxos.Proposal{
+			Key: "k" + text.Draw(t, "key"), Value: text.Draw(t, "value"), At: rapid.Uint64Max(1<<44).Draw(t, "at"),
+		}}
+		line, err := json.Marshal(want)
+		var got archive.Decision
+		if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got != want {
+			t.Fatalf("%s became %+v: %v", line, got, err)
+		}
+	})
+}
+
+func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
+	for _, line := range []string{
+		`null`,
+		`{"slot": "a", "key": "k"}`,
+		`{"slot": "a", "value": "v"}`,
+		`{"slot": "a", "value": "v", "key": ""}`,
+		`{"slot": "a", "value": "v", "value_base64": "dw==", "key": "k"}`,
+		`{"slot": "a", "value": "v", "key": "k", "from_a_later_release": 1}`,
+		`{"slot": "a", "value": "` + "\xff" + `", "key": "k"}`,
+		`{"slot": "a", "value": "` + strings.Repeat("v", topology.MaxValue+1) + `", "key": "k"}`,
+		`{"slot": "\u0000map/1", "value": "v", "key": "k"}`,
+	} {
+		if json.Unmarshal([]byte(line), new(archive.Decision)) == nil {
+			t.Errorf("accepted %.80s", line)
+		}
+	}
+}
+
+// exporter pages through twenty decisions in three groups, two at a time.
+func exporter(t *testing.T) archive.Exporter {
+	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fetch := func(_ context.Context, group uint32, after string) (page archive.Page, err error) {
+		for i := range 20 {
+			if slot := fmt.Sprintf("slot/%02d", i); layout.Locate(slot).Group == group && slot > after && page.Next == "" {
+				page.Decisions = append(page.Decisions, archive.Decision{Slot: slot, Proposal: paxos.Proposal{Key: "k", Value: "v"}})
+				if len(page.Decisions) == 2 {
+					page.Next = slot
+				}
+			}
+		}
+		return page, nil
+	}
+	return archive.Exporter{Map: layout, Fetch: fetch, Progress: func(archive.Position) {}}
+}
+
+func TestAnExportCutAtAnyByteResumesToTheSameFile(t *testing.T) {
+	e := exporter(t)
+	var whole bytes.Buffer
+	if at, err := e.Export(t.Context(), archive.Position{}, &whole); err != nil || at.Written != 20 {
+		t.Fatalf("exported %d: %v", at.Written, err)
+	}
+	for cut := range whole.Len() + 1 {
+		at, kept, err := e.Recover(bytes.NewReader(whole.Bytes()[:cut]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file := bytes.NewBuffer(slices.Clone(whole.Bytes()[:kept]))
+		if at, err = e.Export(t.Context(), at, file); err != nil || at.Written != 20 || file.String() != whole.String() {
+			t.Fatalf("cut at byte %d, it counts %d (%v) and holds\n%s", cut, at.Written, err, file)
+		}
+	}
+}
+
+func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
+	var file strings.Builder
+	const lines = 2500
+	for i := range lines {
+		size := 1
+		if i < 100 {
+			size = topology.MaxValue
+		}
+		fmt.Fprintf(&file, `{"slot": "%d", "value": "%s", "key": "k"}`+"\n", i, strings.Repeat("v", size))
+	}
+	var arrived []archive.Decision
+	var batches int
+	importer := archive.Importer{Progress: func(int, archive.Imported) {}}
+	importer.Send = func(_ context.Context, batch []byte) (archive.Imported, error) {
+		if batches++; batches == 3 {
+			return archive.Imported{}, errors.New("unavailable")
+		}
+		var decisions []archive.Decision
+		if err := json.Unmarshal(batch, &decisions); err != nil || len(batch) > archive.MaxBatchBytes || len(decisions) > archive.MaxBatchDecisions {
+			t.Fatalf("a batch of %d decisions and %d bytes: %v", len(decisions), len(batch), err)
+		}
+		arrived = append(arrived, decisions...)
+		return archive.Imported{}, nil
+	}
+
+	done, err := importer.Import(t.Context(), strings.NewReader(file.String()), 0)
+	if err == nil || done != len(arrived) {
+		t.Fatalf("%d arrived, and it says %d: %v", len(arrived), done, err)
+	}
+	if done, err = importer.Import(t.Context(), strings.NewReader(file.String()), done); err != nil || done != lines || len(arrived) != lines {
+		t.Fatalf("%d arrived, and it says %d: %v", len(arrived), done, err)
+	}
+	for i, d := range arrived {
+		if d.Slot != fmt.Sprint(i) {
+			t.Fatalf("line %d arrived as slot %s", i, d.Slot)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// Page is a node's answer to a request for a group's decisions.
+type Page struct {
+	Decisions []Decision `json:"decisions"`
+	Next      string     `json:"next,omitempty"` // empty on the last page
+}
+
+// Position is how far an export has come. Decisions are in order of group and
+// then of name, so the last one written is all that it takes to resume.
+type Position struct {
+	Group   uint32
+	After   string
+	Written int
+}
+
+// Exporter writes out the decisions of a cluster.
+type Exporter struct {
+	Map *topology.Map
+	// Fetch returns the page of a group that follows a slot.
+	Fetch    func(ctx context.Context, group uint32, after string) (Page, error)
+	Progress func(Position)
+}
+
+// Export writes the decisions from a position on, and returns where it stopped.
+// It stops at the first group that fails, for a gap would go unnoticed.
+func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Position, error) {
+	out := bufio.NewWriter(to)
+	lines := json.NewEncoder(out)
+	for int(at.Group) < len(e.Map.Groups) {
+		page, err := e.Fetch(ctx, at.Group, at.After)
+		if err != nil {
+			return at, err
+		}
+		for _, d := range page.Decisions {
+			if err := lines.Encode(d); err != nil {
+				return at, err
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return at, err
+		}
+		at.Written += len(page.Decisions)
+		if at.After = page.Next; page.Next == "" {
+			at.Group++
+		}
+		e.Progress(at)
+	}
+	return at, nil
+}
+
+// Recover reads what an interrupted export wrote. It returns the position after
+// the last good line, and the number of bytes up to there.
+func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
+	for in := bufio.NewReader(from); ; {
+		text, err := in.ReadBytes('\n')
+		if err != nil && err != io.EOF {
+			return at, size, err
+		}
+		var d Decision
+		if err == io.EOF || json.Unmarshal(text, &d) != nil {
+			return at, size, nil
+		}
+		at = Position{e.Map.Locate(d.Slot).Group, d.Slot, at.Written + 1}
+		size += int64(len(text))
+	}
+}

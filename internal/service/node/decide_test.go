@@ -1,0 +1,97 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+func TestEveryNodeGivesTheOneDecision(t *testing.T) {
+	c := startCluster(t, 7, 3) // so that each group has nodes outside it
+	for at := range c.members {
+		slot := fmt.Sprint("batch/", at)
+		c.expect(at, read(slot), node.Undecided, "")
+		c.expect(at, propose(slot, "key", "retry"), node.Won, "retry")
+		for other := range c.members {
+			c.expect(other, read(slot), node.Decided, "retry")
+			c.expect(other, propose(slot, "key", "retry"), node.Won, "retry")
+			c.expect(other, propose(slot, "key", "void"), node.Lost, "retry")
+			c.expect(other, propose(slot, "", "retry"), node.Lost, "retry")
+		}
+	}
+}
+
+func TestOneOfManyRivalsWins(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	for round := range 20 {
+		var next, winners atomic.Int64
+		each("rival-", 40, func(key string) {
+			at := int(next.Add(1)) % len(c.members)
+			req := propose(fmt.Sprint("contested/", round), key, "same")
+			req.Direct = round%2 == 1 // these meet nowhere, and duel
+			result := c.insist(at, req)
+			if result.Outcome == node.Won {
+				winners.Add(1)
+			}
+			if result.Value != "same" {
+				t.Errorf("%s got %+v", key, result)
+			}
+		})
+		if winners.Load() != 1 {
+			t.Fatalf("round %d had %d winners", round, winners.Load())
+		}
+	}
+}
+
+func TestAWaitingReadHearsOfTheDecisionAtEveryNode(t *testing.T) {
+	c := startCluster(t, 7, 1)
+	c.expect(0, node.Request{Slot: "late", Wait: 20 * time.Millisecond}, node.Undecided, "")
+	results := make(chan node.Result, len(c.members))
+	for _, m := range c.members {
+		m.Submit(node.Request{Slot: "late", Wait: time.Hour}, func(r node.Result) { results <- r })
+	}
+	c.expect(0, propose("late", "key", "value"), node.Won, "value")
+	for range c.members {
+		if r := <-results; r.Outcome != node.Decided || r.Value != "value" {
+			t.Errorf("got %+v", r)
+		}
+	}
+}
+
+func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(3, 4)
+	c.decide(0, "two-down/", 50)
+	c.stop(2)
+	c.refuses(0, propose("three-down", "key", "value"), "2 of 5 replicas")
+	c.start(4)
+	c.expect(4, propose("three-down", "key", "value"), node.Won, "value")
+	c.challenge(4, "two-down/", 50)
+}
+
+func TestAGroupFormsOnlyWithAllItsMembers(t *testing.T) {
+	c := newCluster(t, 5, 2)
+	c.start(0, 1, 2, 3)
+	c.refuses(0, propose("early", "key", "value"), "once all its nodes have started")
+	c.start(4)
+	c.expect(0, propose("early", "key", "value"), node.Won, "value")
+}
+
+// refuses requires Unavailable every time, and in the end for the given reason.
+func (c *cluster) refuses(at int, req node.Request, reason string) {
+	c.t.Helper()
+	c.eventually(func() error {
+		result := c.do(at, req)
+		if result.Outcome != node.Unavailable {
+			c.t.Fatalf("%+v at node %d: got %+v, want a refusal", req, at, result)
+		}
+		if !strings.Contains(result.Reason, reason) {
+			return fmt.Errorf("refused because %q, want %q", result.Reason, reason)
+		}
+		return nil
+	})
+}

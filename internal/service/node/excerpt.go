@@ -1,0 +1,74 @@
+package node
+
+import (
+	"errors"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+const (
+	topicExcerpt = "excerpt"
+	// An excerpt ends once it reaches either of these.
+	excerptEntries = 1000
+	excerptBytes   = 256 << 10
+)
+
+// Range names the slots of a group that have a prefix and sort after a slot.
+type Range struct {
+	Group         uint32
+	Prefix, After string
+}
+
+func (r Range) encode() []byte {
+	return wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(r.Group)), r.Prefix), r.After)
+}
+
+// excerpt is the first records in a Range, from one replica's disk.
+type excerpt struct {
+	witness replica.Witness
+	entries []replica.Entry
+	more    bool
+}
+
+func (n *Node) informExcerpt(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	g := n.group(asked.Group)
+	if !g.enter() {
+		return nil, errNoReplica
+	}
+	saved, _ := g.disk.Saved()
+	witness, ok := g.replica.Witness(saved)
+	g.mu.Unlock()
+	if !ok {
+		return nil, errors.New("its replica has not caught up")
+	}
+
+	var entries []byte
+	count, more := uint64(0), false
+	err := g.disk.Scan(asked.Prefix, asked.After, func(e replica.Entry) bool {
+		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
+			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
+			count++
+		}
+		return !more
+	})
+	return append(wire.AppendUint(wire.AppendBool(witness.Append(nil), more), count), entries...), err
+}
+
+func decodeExcerpt(b []byte) (excerpt, error) {
+	r := wire.NewReader(b)
+	e := excerpt{witness: replica.ReadWitness(&r), more: r.Bool()}
+	for range r.Count() {
+		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
+	}
+	if e.more && len(e.entries) == 0 {
+		r.Fail()
+	}
+	return e, r.Finish()
+}

@@ -1,0 +1,184 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store"
+)
+
+const (
+	// lazyDelay is how long writes that nothing waits for may wait for company.
+	// A node of one replica sees a vote every 70 ms or so, at the planned peak.
+	lazyDelay = 200 * time.Millisecond
+	// maxBacklog bounds the memory that piles up behind a stalled disk.
+	maxBacklog = 64 << 20
+	// writeOverhead is roughly the memory of a write, besides its name and value.
+	writeOverhead = 256
+	// promptFlush is a flush so short that messages may as well wait for its end.
+	promptFlush = time.Millisecond
+	// fullRetry is how often a full disk is asked whether it has room again.
+	fullRetry = 250 * time.Millisecond
+)
+
+// flusher is the node's one flush stream. A flush takes whatever all replicas
+// have waiting, be it one write or many thousands, and never waits to fill.
+type flusher struct {
+	host    *host
+	wakeUp  chan struct{}
+	backlog atomic.Int64 // bytes taken in since the last flush began
+	full    atomic.Bool
+	// began is when the flush in progress began, or 0, and took how long the last one took.
+	began, took atomic.Int64
+
+	flushing sync.Mutex // held throughout a flush
+
+	mu    sync.Mutex
+	queue []*group
+	lazy  *time.Timer // runs while the queue holds only what can wait
+}
+
+func newFlusher(h *host) *flusher {
+	f := &flusher{host: h, wakeUp: make(chan struct{}, 1)}
+	f.lazy = time.AfterFunc(lazyDelay, f.wake)
+	return f
+}
+
+// enqueue notes what a group has to write, and reports whether that calls for
+// a wake. The group must be entered.
+func (f *flusher) enqueue(g *group) bool {
+	urgency := g.replica.Urgency()
+	if urgency <= g.queued {
+		return false
+	}
+	if g.queued == replica.Clean {
+		f.mu.Lock()
+		if f.queue = append(f.queue, g); len(f.queue) == 1 && urgency == replica.Lazy {
+			f.lazy.Reset(lazyDelay)
+		}
+		f.mu.Unlock()
+	}
+	g.queued = urgency
+	return urgency == replica.Urgent
+}
+
+func (f *flusher) wake() {
+	select {
+	case f.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// prompt reports whether a flush begun now would probably end within promptFlush.
+func (f *flusher) prompt() bool { return f.began.Load() == 0 && f.took.Load() < int64(promptFlush) }
+
+// slowerThan reports whether the last flush, or the one in progress, took longer than limit.
+func (f *flusher) slowerThan(limit time.Duration) bool {
+	began := time.Duration(f.began.Load())
+	return f.took.Load() > int64(limit) || began != 0 && time.Since(processStart)-began > limit
+}
+
+// charge counts a message or request that may lead to a write.
+func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) }
+
+// stalled reports whether the replicas should take on no more writes.
+func (f *flusher) stalled() bool {
+	if f.backlog.Load() > maxBacklog {
+		f.wake() // what was charged may have led to no write, and so to no flush
+		return true
+	}
+	return f.full.Load()
+}
+
+func (f *flusher) run(ctx context.Context) {
+	for {
+		if err := f.flush(ctx); err != nil {
+			f.host.fail(err)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wakeUp:
+		}
+	}
+}
+
+// between calls change when no flush is in progress, and starts none meanwhile.
+func (f *flusher) between(change func()) {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
+	change()
+}
+
+func (f *flusher) flush(ctx context.Context) error {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
+	f.backlog.Store(0)
+	f.mu.Lock()
+	queue := f.queue
+	f.queue = nil
+	f.lazy.Stop()
+	f.mu.Unlock()
+
+	groups, updates, writes := queue[:0], make([]store.Update, 0, len(queue)), 0
+	for _, g := range queue {
+		if g.enter() {
+			g.queued = replica.Clean
+			batch := g.replica.BeginFlush()
+			g.mu.Unlock()
+			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
+			writes += len(batch.Writes)
+		}
+	}
+	if len(updates) == 0 {
+		return nil
+	}
+	start := time.Since(processStart)
+	f.began.Store(int64(start))
+	if err := f.commit(ctx, updates); err != nil {
+		return err
+	}
+	took := time.Since(processStart) - start
+	f.took.Store(int64(took))
+	f.began.Store(0)
+
+	n := f.host.node
+	t := n.begin()
+	t.flushed = true
+	for _, g := range groups {
+		if g.enter() {
+			g.replica.EndFlush()
+			g.leave(t)
+		}
+	}
+	t.end()
+	n.metrics.flushSeconds.Observe(took.Seconds())
+	n.metrics.flushWrites.Observe(float64(writes))
+	return nil
+}
+
+// commit waits for room on a full disk, where nothing was written. Any other
+// failure is final: after a failed sync the kernel may call lost pages clean.
+func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
+	log := f.host.node.log
+	for {
+		err := f.host.store.Commit(updates)
+		if !errors.Is(err, store.ErrFull) {
+			if err == nil && f.full.Swap(false) {
+				log.Info("the disk has room again; voting resumes")
+			}
+			return err
+		}
+		if !f.full.Swap(true) {
+			log.Error("the disk is full; this node does not vote until there is room", "error", err)
+		}
+		if !sleep(ctx, fullRetry) {
+			return ctx.Err()
+		}
+	}
+}

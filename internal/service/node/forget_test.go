@@ -1,0 +1,146 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		for _, mark := range []string{"kept", "lost"} {
+			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {
+				c := startCluster(t, 5, 4)
+				c.stop(1, 2)
+				returned := vfs.NewCrashableMem()
+				if disk == "old" {
+					returned = c.snapshot(0)
+				}
+				c.decide(0, "missed/", 1500)
+				c.stop(0, 3, 4)
+				c.setDisk(0, returned)
+				if mark == "lost" {
+					c.reboot(0)
+				}
+
+				// None of these three knows of the decisions.
+				c.start(0, 1, 2)
+				c.refuses(0, propose("missed/1", "rival", "other"), "2 of 5 replicas")
+				c.refuses(1, read("missed/1"), "2 of 5 replicas")
+
+				c.start(3)
+				c.ready(0)
+				c.stop(3)
+				c.challenge(0, "missed/", 1500)
+			})
+		}
+	}
+}
+
+func TestAllNodesRebootAndFourReturnUnaided(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 200)
+	c.stop(c.all()...)
+	c.reboot(c.all()...)
+	c.start(0, 1, 2)
+	c.refuses(0, read("slot/1"), "verdict node vouch")
+	c.start(3)
+	c.challenge(0, "slot/", 200)
+}
+
+func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 50)
+	c.stop(2, 3, 4)
+	c.reboot(2)
+	c.start(2)
+	c.refuses(0, read("fresh"), "verdict node vouch --endpoints "+c.layout.Nodes[2].Address)
+	if got := c.members[2].Vouch(); got != 4 {
+		t.Errorf("vouched for %d replicas, want 4", got)
+	}
+	c.decide(0, "fresh/", 50)
+	c.challenge(2, "slot/", 50)
+}
+
+func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 200)
+	c.holds(200, 0, 1)
+	for _, i := range []int{2, 3, 4} {
+		c.stop(i)
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(2, 3, 4)
+	c.refuses(0, propose("fresh", "key", "value"), "verdict node accept-loss")
+	c.members[2].AcceptLoss()
+	c.ready(c.all()...)
+	c.stop(0, 1)
+	c.challenge(4, "slot/", 200)
+	c.expect(4, propose("fresh", "key", "value"), node.Won, "value")
+}
+
+func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(0, 1)
+	c.decide(2, "slot/", 200)
+	c.stop(2, 3, 4)
+	for _, i := range []int{2, 3, 4} {
+		c.loseManifests(i)
+	}
+	c.start(c.all()...)
+	c.refuses(0, read("fresh"), "verdict node accept-loss")
+	c.members[2].AcceptLoss()
+	c.ready(c.all()...)
+	c.challenge(0, "slot/", 200)
+}
+
+// loseManifests damages a stopped node's store so that Pebble cannot open it.
+func (c *cluster) loseManifests(i int) {
+	disk := c.members[i].disk
+	dirs, _ := disk.List("/data")
+	for _, dir := range dirs {
+		files, _ := disk.List("/data/" + dir)
+		for _, file := range files {
+			if strings.HasPrefix(file, "MANIFEST") {
+				if err := disk.Remove("/data/" + dir + "/" + file); err != nil {
+					c.t.Fatal(err)
+				}
+			}
+		}
+	}
+}
+
+func TestRepairBringsBackFiveCopiesAtTheCostOfWhatWasMissed(t *testing.T) {
+	const stored, missed = 4000, 100
+	c := startCluster(t, 5, 4)
+	c.decide(0, "stored/", stored)
+	c.holds(stored, c.all()...)
+	c.stop(4)
+	c.decide(0, "missed/", missed)
+	c.start(4)
+	c.holds(stored+missed, 4)
+	if copied := c.members[4].Status().Copied; copied > stored/2 {
+		t.Errorf("copied %d records, having missed %d", copied, missed)
+	}
+}
+
+// holds waits until each of the nodes has stored the given number of records.
+func (c *cluster) holds(want uint64, nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.eventually(func() error {
+			var records uint64
+			for _, r := range c.members[i].Status().Replicas {
+				records += r.Records
+			}
+			if records != want {
+				return fmt.Errorf("node %d holds %d records, want %d", i, records, want)
+			}
+			return nil
+		})
+	}
+}

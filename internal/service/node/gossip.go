@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// How maps spread. A node tells another its version, and whichever of the two
+// has the newer map sends it. It does so when a neighbour comes up, when it is sent
+// something for a replica that it lacks, when it learns a map, and now and then.
+// Only decided maps exist (members.go), so the newer one is always right.
+
+const (
+	// gossipInterval is how often a node tells its version to one other at random.
+	gossipInterval = 5 * time.Second
+	// gossipFanOut is how many strangers hear of a new map from each node.
+	// Neighbours alone would not do: groups may form islands.
+	gossipFanOut = 3
+	// resendMapAfter keeps a burst of stale messages from costing a map each.
+	resendMapAfter = 500 * time.Millisecond
+)
+
+// gossip is what a node needs to spread its map. The map itself is Node.layout.
+type gossip struct {
+	// spread and seat signal a new map, to Node.keepMap and to host.followMap.
+	spread, seat chan struct{}
+
+	mu      sync.Mutex
+	message []byte               // the present map as it is sent; made on first use
+	sent    map[uint32]time.Time // to whom, and when
+}
+
+func (m *gossip) init() {
+	m.spread, m.seat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
+}
+
+// learn takes a cluster file as the node's map, if it is newer.
+func (n *Node) learn(file []byte) error {
+	layout, err := topology.Parse(file)
+	if err != nil {
+		return err
+	}
+	n.gossip.mu.Lock()
+	defer n.gossip.mu.Unlock()
+	if layout.Fingerprint() != n.Map().Fingerprint() || layout.Version <= n.Map().Version {
+		return nil
+	}
+	n.layout.Store(layout.WithAddressesOf(n.cfg.Map))
+	n.gossip.message = nil
+	clear(n.gossip.sent)
+	n.log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
+	if _, member := layout.Node(n.id); !member {
+		n.log.Warn("this node has been removed from the cluster, and only passes requests on; stop it for good")
+	}
+	for _, signal := range []chan struct{}{n.gossip.spread, n.gossip.seat} {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// keepMap spreads the map, and ends the changes in which this node takes seats.
+func (n *Node) keepMap(ctx context.Context) {
+	ticker := time.NewTicker(gossipInterval)
+	defer ticker.Stop()
+	for {
+		var poll <-chan time.Time
+		if layout := n.Map(); len(layout.Arrivals()[n.id]) > 0 {
+			n.trySettle(ctx, layout)
+			poll = time.After(settlePoll)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-poll:
+		case <-ticker.C:
+			if n.Map().Version > 0 {
+				n.announce(n.strangers(1)...)
+			}
+		case <-n.gossip.spread:
+			neighbours := n.Map().Neighbours(n.id)
+			n.peers.Keep(neighbours)
+			n.announce(slices.Concat(neighbours, n.strangers(gossipFanOut))...)
+		}
+	}
+}
+
+func (n *Node) strangers(count int) (ids []uint32) {
+	nodes := n.Map().Nodes
+	for range count {
+		ids = append(ids, nodes[rand.N(len(nodes))].ID)
+	}
+	return ids
+}
+
+// greet is for a node that is said to be up. That is also said of a dead stranger
+// once it is forgotten, and to greet it would start the dialling all over again.
+func (n *Node) greet(id uint32) {
+	if slices.Contains(n.Map().Neighbours(n.id), id) {
+		n.announce(id)
+	}
+}
+
+func (n *Node) announce(to ...uint32) {
+	t := n.begin()
+	defer t.end()
+	for _, id := range to {
+		if id != n.id {
+			t.sendVersion(id)
+		}
+	}
+}
+
+func (t *turn) sendVersion(to uint32) {
+	t.send(to, peer.Urgent, wire.AppendUint(append(t.scratch, tagVersion), uint64(t.node.Map().Version)))
+}
+
+// compareVersions answers a node that has told its version.
+func (n *Node) compareVersions(t *turn, from, theirs uint32) {
+	switch ours := n.Map().Version; {
+	case theirs > ours:
+		t.sendVersion(from)
+	case theirs < ours:
+		n.sendMap(t, from)
+	}
+}
+
+func (n *Node) sendMap(t *turn, to uint32) {
+	m := &n.gossip
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.sent[to]) < resendMapAfter {
+		return
+	}
+	if layout := n.Map(); m.message == nil {
+		m.message = wire.AppendString(wire.AppendUint([]byte{tagMap}, uint64(layout.Version)), string(layout.Marshal()))
+	}
+	m.sent[to] = time.Now()
+	t.send(to, peer.Bulk, append(t.scratch, m.message...))
+}
+
+// handleGossip acts on a version, or on a map.
+func (n *Node) handleGossip(t *turn, from uint32, tag byte, r *wire.Reader) error {
+	version := r.Uint32()
+	if tag == tagMap {
+		if file := r.Text(); r.Finish() == nil && version > n.Map().Version {
+			return n.learn([]byte(file))
+		}
+	} else if r.Finish() == nil {
+		n.compareVersions(t, from, version)
+	}
+	return r.Finish()
+}

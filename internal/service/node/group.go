@@ -1,0 +1,231 @@
+package node
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store"
+)
+
+// group is a replica with what it needs of the impure world: a lock, timers,
+// and a note of who waits for each answer.
+type group struct {
+	host *host
+	node *Node
+	id   uint32
+	disk *store.Group
+
+	refusal atomic.Pointer[refusal]
+
+	mu      sync.Mutex
+	replica *replica.Replica
+	closed  bool
+	queued  replica.Urgency // how it stands in the flusher's queue
+
+	lastRequest replica.RequestID
+	asks        map[replica.RequestID]ask
+	open        map[string]*openSlot
+
+	copying copying
+}
+
+// An asker waits for a replica's answer: a local call, or another node.
+type asker interface {
+	// answered is called with no lock held.
+	answered(t *turn, outcome replica.Outcome, value string)
+}
+
+type ask struct {
+	slot  string
+	asker asker
+	since time.Time
+}
+
+// openSlot is the retry timer of a slot that the replica has open.
+type openSlot struct {
+	timer *time.Timer
+	tries int
+	asks  []replica.RequestID
+}
+
+func newGroup(h *host, id uint32, disk *store.Group, r *replica.Replica) *group {
+	return &group{
+		host: h, node: h.node, id: id, disk: disk, replica: r,
+		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{},
+	}
+}
+
+// enter locks the group for an event, unless the group is nil or closed.
+func (g *group) enter() bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	if g.closed {
+		g.mu.Unlock()
+		return false
+	}
+	return true
+}
+
+// leave carries out the effects of the events since enter, and unlocks.
+func (g *group) leave(t *turn) {
+	g.apply(t)
+	g.mu.Unlock()
+}
+
+// apply carries out the replica's effects, and returns how many decisions it has
+// learned. What could block or come back to this group waits for the turn's end.
+func (g *group) apply(t *turn) (learned int) {
+	effects := g.replica.Effects()
+	for i := range effects.Messages {
+		t.sendReplica(g.id, &effects.Messages[i])
+	}
+	for _, slot := range effects.Timers {
+		g.arm(slot)
+	}
+	for _, answer := range effects.Answers {
+		g.answer(t, answer)
+	}
+	for _, entry := range effects.Learned {
+		g.node.watchers.wake(entry.Slot)
+	}
+	if effects.Ballots > 0 {
+		g.node.metrics.ballots.Add(float64(effects.Ballots))
+	}
+	if effects.Err != nil {
+		g.host.fail(effects.Err)
+	}
+	if g.host.flusher.enqueue(g) {
+		t.flusher = g.host.flusher
+	}
+	return len(effects.Learned)
+}
+
+// ask hands a request to the replica. The group must be entered.
+func (g *group) ask(req *Request, from asker) {
+	g.lastRequest++
+	id := g.lastRequest
+	g.asks[id] = ask{slot: req.Slot, asker: from, since: time.Now()}
+	if req.Propose {
+		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+		g.replica.Propose(id, req.Slot, req.Proposal)
+	} else {
+		g.replica.Read(id, req.Slot)
+	}
+	if g.replica.Open(req.Slot) {
+		s := g.openSlot(req.Slot)
+		s.asks = append(s.asks, id)
+	}
+}
+
+func (g *group) answer(t *turn, answer replica.Answer) {
+	a := g.asks[answer.Request]
+	delete(g.asks, answer.Request)
+	t.answers = append(t.answers, delivery{a.asker, answer.Outcome, answer.Decision.Value})
+	g.disarm(a.slot)
+}
+
+func (g *group) openSlot(slot string) *openSlot {
+	s := g.open[slot]
+	if s == nil {
+		s = &openSlot{}
+		g.open[slot] = s
+	}
+	return s
+}
+
+func (g *group) arm(slot string) {
+	if !g.replica.Open(slot) {
+		return
+	}
+	s := g.openSlot(slot)
+	delay := g.node.pace.retry(s.tries)
+	if s.timer == nil {
+		s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
+	} else {
+		s.timer.Reset(delay)
+	}
+}
+
+// disarm drops the slot's timer if nobody waits for the slot any more.
+func (g *group) disarm(slot string) {
+	if s := g.open[slot]; s != nil && !g.replica.Open(slot) {
+		if s.timer != nil {
+			s.timer.Stop()
+		}
+		delete(g.open, slot)
+	}
+}
+
+func (g *group) timeout(slot string, s *openSlot) {
+	t := g.node.begin()
+	defer t.end()
+	if !g.enter() {
+		return
+	}
+	defer g.leave(t)
+	if g.open[slot] != s {
+		return // the timer fired just as the slot was closed
+	}
+	g.expire(slot, s)
+	s.tries++
+	g.node.metrics.retries.Inc()
+	g.replica.Timeout(slot)
+	g.disarm(slot)
+}
+
+// expire cancels the requests whose callers were told Unavailable long ago. Until
+// then the round goes on, so that on very slow disks a retry finds it finished.
+func (g *group) expire(slot string, s *openSlot) {
+	live := s.asks[:0]
+	for _, id := range s.asks {
+		switch a, waiting := g.asks[id]; {
+		case !waiting:
+		case time.Since(a.since) < 2*deadline:
+			live = append(live, id)
+		default:
+			delete(g.asks, id)
+			g.replica.Cancel(id, slot)
+		}
+	}
+	s.asks = live
+}
+
+// canRunRound reports whether this replica's links and disk would let a round
+// finish. A slow disk holds up no round, except while the replica is gated.
+// The group must be entered.
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.slowerThan(g.node.pace.forbearance()) {
+		return false
+	}
+	header := g.replica.Header()
+	size, reached := header.Epoch.Size(), 0
+	for _, life := range header.Epoch[:size] {
+		if life.Holder == g.node.id || g.node.peers.Up(life.Holder) {
+			reached++
+		}
+	}
+	return reached >= paxos.Majority(size)
+}
+
+// close refuses all that waits, and every later event.
+func (g *group) close() {
+	t := g.node.begin()
+	defer t.end()
+	if !g.enter() {
+		return
+	}
+	defer g.mu.Unlock()
+	g.closed = true
+	for _, a := range g.asks {
+		t.answers = append(t.answers, delivery{asker: a.asker, outcome: replica.Refused})
+	}
+	for _, s := range g.open {
+		s.timer.Stop()
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+const (
+	// The first scrub comes soon, because it also makes look-ups of new slots cheap.
+	firstScrubPause     = 3 * time.Second
+	scrubPause          = time.Minute
+	scrubBytesPerSecond = 1 << 20
+)
+
+// host is one opening of the store, with the replicas that live on it. When the
+// store turns out damaged the node drops the host and opens another, which to
+// the protocol is a crash and a restart; the node goes on forwarding meanwhile.
+type host struct {
+	node    *Node
+	store   *store.Store
+	groups  []atomic.Pointer[group] // by group id
+	flusher *flusher
+	repair  *repair
+	// salvaged is set once nothing more is to be had from damaged files.
+	salvaged atomic.Bool
+	// fault takes the first error that this opening cannot survive.
+	fault chan error
+}
+
+func openHost(n *Node) (*host, error) {
+	s, err := store.Open(store.Options{
+		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
+		FS: n.cfg.FS, MarkDir: n.cfg.MarkDir, SyncMark: n.cfg.SyncMark, Logger: n.log,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if err := n.recallMap(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	layout := n.Map()
+	h := &host{node: n, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h.flusher, h.repair = newFlusher(h), newRepair(h)
+	for _, id := range layout.GroupsOf(n.id) {
+		h.startReplica(layout, id, true)
+	}
+	return h, nil
+}
+
+// startReplica starts the node's replica of a group. Resuming says that the store
+// has just been opened, rather than the map changed.
+func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
+	disk := h.store.Group(id)
+	cfg, _ := seating(layout, id, h.node.id)
+	cfg.Boot = rand.Uint64() | 1
+	saved, evidence := disk.Saved()
+	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
+		cfg.Term = seat.FromTerm // if it takes the seat back, reseat chooses the moment
+	}
+	r := replica.Start(cfg, disk, saved, evidence)
+	if h.node.cfg.TrustDisk {
+		r.Vouch()
+	}
+	g := newGroup(h, id, disk, r)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	h.flusher.enqueue(g)
+	h.groups[id].Store(g)
+}
+
+func (h *host) all() []*group {
+	var groups []*group
+	for i := range h.groups {
+		if g := h.groups[i].Load(); g != nil {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+func (h *host) fail(err error) {
+	select {
+	case h.fault <- err:
+	default:
+	}
+}
+
+// run keeps the replicas going until ctx ends or the store fails, and closes it.
+func (h *host) run(ctx context.Context) (err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	tasks.Go(func() { h.flusher.run(ctx) })
+	tasks.Go(func() { h.repair.run(ctx) })
+	tasks.Go(func() { h.scrub(ctx) })
+	tasks.Go(func() { h.salvageIfNeeded(ctx) })
+	tasks.Go(func() { h.followMap(ctx) })
+	select {
+	case <-ctx.Done():
+	case err = <-h.fault:
+	case err = <-h.store.Failed():
+	}
+	cancel()
+	for _, g := range h.all() {
+		g.close()
+	}
+	tasks.Wait()
+	if closeErr := h.store.Close(); closeErr != nil {
+		h.node.log.Warn("closing the store", "error", closeErr)
+	}
+	return err
+}
+
+// scrub reads the whole store over and over, slowly, to find rot while the other
+// replicas still have what it destroyed.
+func (h *host) scrub(ctx context.Context) {
+	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
+		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
+			h.fail(err)
+			return
+		}
+	}
+}
+
+// supervise runs one host after another, for as long as the only troubles are
+// damage and a disk too full to open. It begins with what openHost returned.
+func (n *Node) supervise(h *host, err error) {
+	for {
+		if err == nil {
+			n.host.Store(h)
+			err = h.run(n.ctx)
+			n.host.Store(nil)
+		}
+		switch {
+		case n.ctx.Err() != nil:
+			return
+		case errors.Is(err, store.ErrDamaged):
+			n.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
+		case errors.Is(err, store.ErrFull):
+			n.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
+			if !sleep(n.ctx, 4*fullRetry) {
+				return
+			}
+		default:
+			n.failed <- fmt.Errorf("the store failed: %w", err)
+			return
+		}
+		h, err = openHost(n)
+	}
+}
+
+// sleep reports whether ctx outlasted the delay.
+func sleep(ctx context.Context, delay time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(delay):
+		return true
+	}
+}

@@ -1,0 +1,109 @@
+package node
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+const (
+	// deadline is when a request is given up. Clients are promised 2 s, and a
+	// request may have queued in the kernel before it is seen here.
+	deadline = 1500 * time.Millisecond
+	// minorityDeadline replaces it where no majority is known to vote. That is so
+	// after an outage, when every client connects at once and the queue is longest.
+	minorityDeadline = time.Second
+)
+
+// Request is a proposal or a read.
+type Request struct {
+	Slot    string
+	Propose bool
+	// Proposal is what to propose. Without a Key it is given a random one.
+	Proposal paxos.Proposal
+	// Wait is how long a read waits for a decision before it says Undecided.
+	Wait time.Duration
+	// Direct says that the caller chose this node and will itself try others.
+	// A member of the slot's group then answers or refuses, and does not forward.
+	Direct bool
+}
+
+// Outcome is how a Request ended.
+type Outcome uint8
+
+// After Unavailable or Overloaded a proposal may still win.
+const (
+	Won       Outcome = iota + 1 // the slot decided this proposal
+	Lost                         // the slot decided another
+	Decided                      // a read found the decision
+	Undecided                    // nobody had been told a decision when the read began
+	Unavailable
+	Overloaded
+)
+
+func (o Outcome) String() string {
+	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded"}[o]
+}
+
+// Result is the answer to a Request.
+type Result struct {
+	Outcome Outcome
+	Value   string // the decision, for Won, Lost and Decided
+	Reason  string // for Unavailable: why, and what an operator can do
+}
+
+// Do answers a request, within 2 s plus its Wait.
+func (n *Node) Do(ctx context.Context, req Request) Result {
+	if !req.Propose && req.Wait > 0 {
+		return n.wait(ctx, req)
+	}
+	result := make(chan Result, 1)
+	n.Submit(req, func(r Result) { result <- r })
+	select {
+	case r := <-result:
+		return r
+	case <-ctx.Done():
+		return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+	case <-n.ctx.Done():
+		return stopping
+	}
+}
+
+var stopping = Result{Outcome: Unavailable, Reason: "the node is stopping; ask another"}
+
+// Submit is Do without a goroutine. It calls done once, perhaps before it
+// returns. done runs on a goroutine that others wait for, and must not block.
+func (n *Node) Submit(req Request, done func(Result)) {
+	t := n.begin()
+	n.submit(t, req, done)
+	t.end()
+}
+
+func (n *Node) submit(t *turn, req Request, done func(Result)) {
+	if !req.Propose && req.Wait > 0 {
+		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
+		return
+	}
+	now := time.Now()
+	if !n.admission.admit(len(req.Proposal.Value), now) {
+		done(Result{Outcome: Overloaded})
+		return
+	}
+	if req.Propose && req.Proposal.Key == "" {
+		req.Proposal.Key = randomKey()
+	}
+	c := &call{node: n, req: req, done: done, route: n.Map().Locate(req.Slot), began: now}
+	c.start(t)
+}
+
+// randomKey draws on a generator that the runtime seeds from the system.
+func randomKey() string {
+	var key [16]byte
+	binary.LittleEndian.PutUint64(key[:], rand.Uint64())
+	binary.LittleEndian.PutUint64(key[8:], rand.Uint64())
+	return base64.RawURLEncoding.EncodeToString(key[:])
+}

@@ -1,0 +1,149 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// A node runs a replica wherever its map names it, as a seat's holder or as the
+// one handing it over. To stop one is, to the protocol, a crash. Its records
+// stay on the disk.
+
+// storedMap is the key under which the store keeps the newest map.
+const storedMap = "map"
+
+// reseatRetry is how soon a host tries again to follow its map.
+const reseatRetry = 250 * time.Millisecond
+
+// recallMap learns the map that the store holds, which may be newer than the file.
+func (n *Node) recallMap(s *store.Store) error {
+	file, err := s.Meta(storedMap)
+	if err != nil || file == nil {
+		return err
+	}
+	return n.learn(file)
+}
+
+// seating returns the replica that the map gives a node in a group, if any.
+func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok bool) {
+	cfg.Self = node
+	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
+		return cfg, false
+	}
+	seats := layout.Groups[group]
+	if cfg.Term = seats[cfg.Seat].Term; seats[cfg.Seat].Node != node {
+		cfg.Term = seats[cfg.Seat].FromTerm
+	}
+	for i, seat := range seats {
+		// To name a new holder here would fence the old one before the copy.
+		cfg.Holders[i] = replica.Life{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
+	}
+	return cfg, true
+}
+
+// followMap stores each new map, and starts and stops replicas to match it.
+func (h *host) followMap(ctx context.Context) {
+	for stored := uint32(0); ; {
+		layout, err := h.node.Map(), error(nil)
+		if layout.Version > stored {
+			if err = h.store.SetMeta(storedMap, layout.Marshal()); err == nil {
+				stored = layout.Version
+			}
+		}
+		if err == nil {
+			err = h.reseat(ctx, layout)
+		}
+		var retry <-chan time.Time
+		if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
+			retry = time.After(reseatRetry)
+		} else if err != nil {
+			h.fail(err)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-retry:
+		case <-h.node.gossip.seat:
+		}
+	}
+}
+
+var errNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
+
+func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
+	// The links take a moment to show that a node has stopped, so it is asked.
+	answering := sync.OnceValue(func() map[uint32]report { return h.node.survey(ctx, layout.Neighbours(h.node.id)...) })
+	var missing []uint32
+	var surplus []*group
+	for id := range uint32(len(h.groups)) {
+		want, wanted := seating(layout, id, h.node.id)
+		g := h.groups[id].Load()
+		has, running := g.status()
+		switch {
+		case running && wanted && has.Term >= want.Term:
+			continue
+		case running && wanted && has.State == Voting && !g.dispensable(answering()):
+			// It takes back a seat that it was handing over. It could not catch
+			// up now, and the group would stop with it.
+			err = errNeeded
+			continue
+		case running:
+			surplus = append(surplus, g)
+		}
+		if wanted {
+			missing = append(missing, id)
+		}
+	}
+	// Or a flush could still change the disk under a replica's successor.
+	h.flusher.between(func() {
+		for _, g := range surplus {
+			h.stopReplica(g)
+		}
+	})
+	for _, id := range missing {
+		h.startReplica(layout, id, false)
+	}
+	h.flusher.wake()
+	h.repair.wake()
+	return err
+}
+
+// dispensable reports whether the other voters, of the given nodes, are a majority.
+func (g *group) dispensable(nodes map[uint32]report) bool {
+	if !g.enter() {
+		return true
+	}
+	defer g.mu.Unlock()
+	epoch, voters := g.replica.Header().Epoch, 0
+	for seat, life := range epoch[:epoch.Size()] {
+		if _, answers := nodes[life.Holder]; answers && life.Holder != g.node.id && g.copying.seats[seat].voting() {
+			voters++
+		}
+	}
+	return voters >= paxos.Majority(epoch.Size())
+}
+
+func (h *host) stopReplica(g *group) {
+	h.groups[g.id].Store(nil)
+	g.close()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.stopFetching()
+}
+
+// standsBy reports whether the replica is an addition to a node that has work
+// already. Such a node stays ready, or the removal of one node would take all
+// its heirs out of a load balancer at once.
+func (n *Node) standsBy(s ReplicaStatus) bool {
+	layout := n.Map()
+	seat := layout.Groups[s.Group][s.Seat]
+	return seat.Moving() && seat.Node == n.id && len(layout.GroupsOf(n.id)) > len(layout.Arrivals()[n.id])
+}

@@ -1,0 +1,64 @@
+package overview
+
+import (
+	"context"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+// Inspection is what a slot's replicas hold for it.
+type Inspection struct {
+	Slot  string `json:"slot"`
+	Group uint32 `json:"group"`
+	// Decision is nil if no replica that answered knows of one. The slot may be
+	// decided all the same; only a read can tell.
+	Decision *archive.Decision `json:"decision,omitempty"`
+	Replicas []Holding         `json:"replicas"`
+}
+
+// Holding is one replica's record of a slot. One that knows the decision has
+// dropped its ballots.
+type Holding struct {
+	Node     string            `json:"node"`
+	Seat     paxos.Seat        `json:"seat"`
+	Home     bool              `json:"home,omitempty"`
+	State    node.State        `json:"state,omitempty"`
+	Error    string            `json:"error,omitempty"` // why nothing more is known
+	Decided  bool              `json:"decided"`
+	Promised string            `json:"promised,omitempty"`
+	Voted    string            `json:"voted,omitempty"`
+	Proposal *archive.Decision `json:"proposal,omitempty"` // voted for, or decided
+}
+
+// Inspect asks a slot's replicas what they hold, and changes nothing.
+func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
+	route := n.Map().Locate(slot)
+	inspection := Inspection{Slot: slot, Group: route.Group}
+	for _, found := range n.Inspect(ctx, slot) {
+		record := found.Record
+		h := Holding{
+			Node: found.Node, Seat: found.Seat, Home: found.Seat == paxos.Seat(route.Order[0]), State: found.State,
+			Decided: record.Decided, Promised: ballot(record.Promised), Voted: ballot(record.Voted),
+		}
+		if found.Err != nil {
+			h.Error = found.Err.Error()
+		}
+		if record.Decided || record.HasVote() {
+			h.Proposal = &archive.Decision{Slot: slot, Proposal: record.Proposal}
+		}
+		if record.Decided {
+			inspection.Decision = h.Proposal
+		}
+		inspection.Replicas = append(inspection.Replicas, h)
+	}
+	return inspection
+}
+
+func ballot(b paxos.Ballot) string {
+	if b.IsZero() {
+		return ""
+	}
+	return b.String()
+}

@@ -1,0 +1,96 @@
+package peer
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+)
+
+// diallerName is sent where TLS would name a server. It is the one thing that a
+// proxy can read, and nothing is believed because of it.
+const diallerName = "from-%d.verdict"
+
+// handshakeRecord is the first byte of TLS.
+const handshakeRecord = 22
+
+var errMixed = &refusal{"tls", "one end uses TLS and the other does not; give --tls to every node or to none"}
+
+// secure puts TLS on a new connection, if the network has a Guard. It succeeds
+// only if the other end is a node of this cluster.
+func (n *Network) secure(c *conn, dialled bool) error {
+	if n.config.Guard == nil {
+		return nil
+	}
+	config, side := n.config.Guard.ForPeers(), tls.Server
+	if dialled {
+		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
+	}
+	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
+	stream := side(c.outlet, config)
+	err := stream.Handshake()
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		return errMixed
+	} else if _, broken := errors.AsType[net.Error](err); broken || errors.Is(err, io.EOF) {
+		return err
+	} else if err != nil {
+		return &refusal{"certificate", err.Error()}
+	}
+	c.stream, c.frames = stream, newFrameReader(stream)
+	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
+	return nil
+}
+
+// checkCertificate says why the other end of c may not speak as the given node.
+func (n *Network) checkCertificate(c *conn, node uint32) error {
+	if n.config.Guard == nil {
+		return nil
+	}
+	name, err := n.config.Guard.Peer(c.chain)
+	if err == nil {
+		err = n.config.CheckName(node, name)
+	}
+	if err != nil {
+		return &refusal{"certificate", err.Error()}
+	}
+	return nil
+}
+
+// lapsed reports whether the certificate behind c has since expired or been revoked.
+func (n *Network) lapsed(c *conn) bool {
+	if n.config.Guard == nil {
+		return false
+	}
+	_, err := n.config.Guard.Peer(c.chain)
+	return err != nil
+}
+
+// ReadDialler reads the start of an accepted connection and says which node
+// claims to have dialled it. It is for a proxy, which must pass on the bytes read.
+func ReadDialler(conn io.Reader) (node uint32, read []byte, err error) {
+	var seen bytes.Buffer
+	conn = io.TeeReader(conn, &seen)
+	h, err := readHello(conn)
+	if !errors.Is(err, errMixed) {
+		return h.From, seen.Bytes(), err
+	}
+	overheard := eavesdropper{in: io.MultiReader(bytes.NewReader(bytes.Clone(seen.Bytes())), conn)}
+	_ = tls.Server(overheard, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		_, err = fmt.Sscanf(hello.ServerName, diallerName, &node)
+		return nil, io.EOF // enough
+	}}).Handshake()
+	return node, seen.Bytes(), err
+}
+
+// eavesdropper is a connection that reads and never answers.
+type eavesdropper struct {
+	net.Conn
+	in io.Reader
+}
+
+func (e eavesdropper) Read(b []byte) (int, error)  { return e.in.Read(b) }
+func (e eavesdropper) Write(b []byte) (int, error) { return len(b), nil }

@@ -1,0 +1,87 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+const (
+	// maxImporting keeps an import from crowding out the clients.
+	maxImporting = 128
+	// importPause is how long an import stands back when the node sheds load.
+	importPause = 50 * time.Millisecond
+)
+
+func (s *Server) serveExport(w http.ResponseWriter, r *http.Request) {
+	query, groups := r.URL.Query(), len(s.node.Map().Groups)
+	group, err := strconv.Atoi(query.Get("group"))
+	if err != nil || group < 0 || group >= groups {
+		badRequest.because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		return
+	}
+	listing, err := s.node.List(r.Context(), node.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
+	if err != nil {
+		unavailable.because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	page := archive.Page{Decisions: make([]archive.Decision, len(listing.Decisions)), Next: listing.Next}
+	for i, entry := range listing.Decisions {
+		page.Decisions[i] = archive.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal}
+	}
+	writeJSON(w, page)
+}
+
+func (s *Server) serveImport(w http.ResponseWriter, r *http.Request) {
+	var decisions []archive.Decision
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, archive.MaxBatchBytes))
+	if err != nil || json.Unmarshal(body, &decisions) != nil || len(decisions) > archive.MaxBatchDecisions {
+		badRequest.because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+			archive.MaxBatchDecisions, archive.MaxBatchBytes).ServeHTTP(w, r)
+		return
+	}
+	won := make([]bool, len(decisions))
+	importing, ctx := errgroup.WithContext(r.Context())
+	importing.SetLimit(maxImporting)
+	for i, d := range decisions {
+		importing.Go(func() (err error) {
+			won[i], err = s.restore(ctx, d)
+			return err
+		})
+	}
+	if err := importing.Wait(); err != nil {
+		unavailable.because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		return
+	}
+	result := archive.Imported{Conflicts: []string{}}
+	for i, d := range decisions {
+		if !won[i] {
+			result.Conflicts = append(result.Conflicts, d.Slot)
+		}
+	}
+	writeJSON(w, result)
+}
+
+// restore proposes a decision as its winner once did.
+func (s *Server) restore(ctx context.Context, d archive.Decision) (won bool, err error) {
+	for ctx.Err() == nil {
+		switch result := s.node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
+		case node.Overloaded:
+			time.Sleep(importPause)
+		case node.Unavailable:
+			return false, errors.New(result.Reason)
+		default:
+			return result.Outcome == node.Won, nil
+		}
+	}
+	return false, ctx.Err()
+}

@@ -1,0 +1,208 @@
+package server_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// patience bounds what should be quick, on a machine that may be very busy.
+const patience = time.Minute
+
+// member is a real node inside the test's process, where the race detector sees it.
+type member struct {
+	t      testing.TB
+	addr   string
+	cfg    server.Config
+	stop   func()
+	client access.Client // how the test reaches it
+}
+
+// layOut returns three members that are not running.
+func layOut(t testing.TB) []*member {
+	ports, err := local.Reserve(6)
+	must(t, err)
+	t.Cleanup(ports.Release)
+	var nodes []topology.Node
+	for i, name := range []string{"a", "b", "c"} {
+		nodes = append(nodes, topology.Node{Name: name, Address: fmt.Sprintf("127.0.0.1:%d", ports.First+2*i)})
+	}
+	m, _, err := topology.New(nodes, 4)
+	must(t, err)
+	var members []*member
+	for _, n := range nodes {
+		log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
+		cfg := node.Config{Map: m, Name: n.Name, Dir: t.TempDir(), MarkDir: t.TempDir(), FS: vfs.Default, Logger: log}
+		members = append(members, &member{t: t, addr: n.Address, cfg: server.Config{Node: cfg}})
+	}
+	return members
+}
+
+// startCluster returns three members that are ready, and stop with the test.
+func startCluster(t testing.TB) (a, b, c *member) {
+	members := layOut(t)
+	for _, m := range members {
+		m.start()
+	}
+	for _, m := range members {
+		m.awaitReady(http.StatusOK)
+	}
+	return members[0], members[1], members[2]
+}
+
+// start returns once m listens.
+func (m *member) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	ended := make(chan error)
+	go func() { ended <- server.Run(ctx, m.cfg) }()
+	m.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-ended; err != nil {
+			m.t.Errorf("node %s: %v", m.cfg.Node.Name, err)
+		}
+	})
+	m.t.Cleanup(m.stop)
+	eventually(m.t, "the node listens", func() bool {
+		conn, err := net.Dial("tcp", m.addr)
+		return err == nil && conn.Close() == nil
+	})
+}
+
+func (m *member) awaitReady(status int) {
+	eventually(m.t, fmt.Sprint("/readyz says ", status), func() bool { return m.get("/readyz").StatusCode == status })
+}
+
+// conn is a client's connection. Requests are written out by hand, since a
+// library would clean up the very things that the tests send.
+type conn struct {
+	net.Conn
+	t       testing.TB
+	answers *bufio.Reader
+}
+
+func (m *member) dial() *conn {
+	c, err := m.client.Dial(m.t.Context(), m.addr)
+	must(m.t, err)
+	m.t.Cleanup(func() { c.Close() })
+	c.SetDeadline(time.Now().Add(patience))
+	return &conn{c, m.t, bufio.NewReader(c)}
+}
+
+func (c *conn) send(text string) *conn {
+	c.t.Helper()
+	_, err := io.WriteString(c, text)
+	must(c.t, err)
+	return c
+}
+
+func (c *conn) receive() answer {
+	c.t.Helper()
+	resp, err := http.ReadResponse(c.answers, nil)
+	must(c.t, err)
+	body, err := io.ReadAll(resp.Body)
+	must(c.t, err)
+	return answer{resp, c.t, string(body)}
+}
+
+// head returns a request without its body.
+func head(method, target string, headers ...string) string {
+	return strings.Join(append([]string{method + " " + target + " HTTP/1.1", "Host: verdict"}, headers...), "\r\n") + "\r\n\r\n"
+}
+
+func put(target, value string, headers ...string) string {
+	return head("PUT", target, append(headers, fmt.Sprint("Content-Length: ", len(value)))...) + value
+}
+
+// ask sends one request on a connection of its own.
+func (m *member) ask(request string) answer {
+	m.t.Helper()
+	c := m.dial()
+	defer c.Close()
+	return c.send(m.signed(request)).receive()
+}
+
+func (m *member) get(target string) answer {
+	m.t.Helper()
+	return m.ask(head("GET", target))
+}
+
+func (m *member) propose(name, value string, headers ...string) answer {
+	m.t.Helper()
+	return m.ask(put("/v1/slots/"+name, value, headers...))
+}
+
+func (m *member) read(name string) answer {
+	m.t.Helper()
+	return m.get("/v1/slots/" + name)
+}
+
+type answer struct {
+	*http.Response
+	t    testing.TB
+	body string
+}
+
+func (a answer) is(status int, body string) {
+	a.t.Helper()
+	if a.StatusCode != status || a.body != body {
+		a.t.Errorf("got %d %.200q, want %d %.200q", a.StatusCode, a.body, status, body)
+	}
+}
+
+func (a answer) says(text string) bool { return strings.Contains(a.body, text) }
+
+func (a answer) has(text string) {
+	a.t.Helper()
+	if !a.says(text) {
+		a.t.Errorf("got %d without %q:\n%s", a.StatusCode, text, a.body)
+	}
+}
+
+// isProblem checks all that is promised of every error.
+func (a answer) isProblem(status int, name string) {
+	a.t.Helper()
+	var p struct {
+		Type, Title, Detail string
+		Status              int
+	}
+	err := json.Unmarshal([]byte(a.body), &p)
+	if err != nil || a.StatusCode != status || p.Status != status || p.Type != "urn:verdict:problem:"+name || p.Title == "" || p.Detail == "" {
+		a.t.Errorf("got %d %.300q, want the problem %d %s", a.StatusCode, a.body, status, name)
+	}
+	if a.Header.Get("Content-Type") != "application/problem+json" || a.Header.Get("Cache-Control") != "no-store" {
+		a.t.Errorf("the problem %s has the headers %v", name, a.Header)
+	}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(patience); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

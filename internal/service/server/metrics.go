@@ -1,0 +1,99 @@
+package server
+
+import (
+	"math"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+// metrics counts requests by operation. A read that may wait is an operation of
+// its own, or its patience would pass for the cluster's slowness.
+type metrics struct {
+	propose, read, wait operationMetrics
+	denied              *prometheus.CounterVec
+}
+
+// operationMetrics has its labels resolved, so that a request pays only for atomic adds.
+type operationMetrics struct {
+	outcomes map[node.Outcome]prometheus.Counter
+	invalid  prometheus.Counter
+	duration prometheus.Observer
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	requests := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "verdict_requests_total",
+		Help: "Requests that clients sent to this node, by operation and outcome.",
+	}, []string{"operation", "outcome"})
+	durations := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "verdict_request_duration_seconds",
+		Help:    "How long clients waited for this node, by operation. Requests shed or rejected are left out.",
+		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+	}, []string{"operation"})
+
+	operation := func(name string, answers map[node.Outcome]string) operationMetrics {
+		m := operationMetrics{
+			outcomes: map[node.Outcome]prometheus.Counter{
+				node.Unavailable: requests.WithLabelValues(name, "unavailable"),
+				node.Overloaded:  requests.WithLabelValues(name, "overloaded"),
+			},
+			invalid:  requests.WithLabelValues(name, "invalid"),
+			duration: durations.WithLabelValues(name),
+		}
+		for outcome, label := range answers {
+			m.outcomes[outcome] = requests.WithLabelValues(name, label)
+		}
+		return m
+	}
+	readAnswers := map[node.Outcome]string{node.Decided: "decided", node.Undecided: "undecided"}
+	return &metrics{
+		propose: operation("propose", map[node.Outcome]string{node.Won: "won", node.Lost: "lost"}),
+		read:    operation("read", readAnswers),
+		wait:    operation("wait", readAnswers),
+		denied: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "verdict_denied_total",
+			Help: "Requests refused for want of a valid credential (unauthenticated) or of a right (forbidden).",
+		}, []string{"reason"}),
+	}
+}
+
+func (m *metrics) of(req node.Request) *operationMetrics {
+	switch {
+	case req.Propose:
+		return &m.propose
+	case req.Wait > 0:
+		return &m.wait
+	default:
+		return &m.read
+	}
+}
+
+func (m *operationMetrics) observe(outcome node.Outcome, took time.Duration) {
+	m.outcomes[outcome].Inc()
+	if outcome != node.Overloaded {
+		m.duration.Observe(took.Seconds())
+	}
+}
+
+func (p *port) gauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "verdict_client_connections",
+		Help: "Connections that clients have open to this node.",
+	}, func() float64 { return float64(len(p.tokens)) })
+}
+
+func (s *Server) expiryGauge() prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "verdict_certificate_remaining_seconds",
+		Help: "How long until this node's certificate expires, and the others refuse it. Infinite without TLS.",
+	}, func() float64 {
+		if s.guard == nil {
+			return math.Inf(1)
+		}
+		return time.Until(s.guard.Expires()).Seconds()
+	})
+}

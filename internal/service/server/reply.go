@@ -1,0 +1,69 @@
+package server
+
+import (
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+// reply is an HTTP answer about a slot, or any problem. It is the same whether
+// it leaves through net/http or on a plainConn.
+type reply struct {
+	status int
+	header []field
+	body   string
+}
+
+type field struct{ name, value string }
+
+var (
+	// A value is any bytes, and a browser must not take it for a page.
+	valueHeader = []field{{"Content-Type", "application/octet-stream"}}
+
+	errUndecided = undecided.because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
+)
+
+// replyTo words what Server.ask returned.
+func replyTo(result node.Result, p *problem) reply {
+	switch {
+	case p != nil:
+		return p.reply
+	case result.Outcome == node.Undecided:
+		return errUndecided.reply
+	case result.Outcome == node.Won:
+		return reply{http.StatusCreated, valueHeader, result.Value}
+	default:
+		return reply{http.StatusOK, valueHeader, result.Value}
+	}
+}
+
+// ServeHTTP answers with r.
+func (r reply) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	for _, f := range r.header {
+		w.Header().Set(f.name, f.value)
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(r.body)))
+	w.WriteHeader(r.status)
+	io.WriteString(w, r.body)
+}
+
+// append adds r to b as HTTP/1.1.
+func (r reply) append(b []byte) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(r.status), 10)
+	b = append(append(b, ' '), http.StatusText(r.status)...)
+	b = time.Now().UTC().AppendFormat(append(b, "\r\nDate: "...), http.TimeFormat)
+	for _, f := range r.header {
+		b = append(append(append(append(b, "\r\n"...), f.name...), ": "...), f.value...)
+	}
+	b = strconv.AppendInt(append(b, "\r\nContent-Length: "...), int64(len(r.body)), 10)
+	return append(append(b, "\r\n\r\n"...), r.body...)
+}
+
+// last returns r as the last answer on a connection.
+func (r reply) last() reply {
+	r.header = append([]field{{"Connection", "close"}}, r.header...)
+	return r
+}

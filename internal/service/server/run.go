@@ -1,0 +1,78 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node"
+)
+
+// Config describes a node's process.
+type Config struct {
+	Node node.Config // Run supplies its PeerListener, Guard and Metrics
+
+	// Listen and PeerListen replace the addresses in the cluster file, if set.
+	Listen, PeerListen string
+	TLSDir             string // holds the files of package access; empty for plain text
+	Insecure           bool   // allow plain text beyond loopback
+}
+
+// Run starts a node and serves its clients, until ctx ends or the node fails.
+func Run(ctx context.Context, cfg Config) error {
+	clientAddress, peerAddress, err := cfg.addresses(ctx)
+	if err != nil {
+		return err
+	}
+	if cfg.TLSDir != "" {
+		if cfg.Node.Guard, err = access.NewGuard(cfg.TLSDir, cfg.Node.Map.Cluster, cfg.Node.Name); err != nil {
+			return err
+		}
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go cfg.Node.Guard.Watch(watching, cfg.Node.Logger)
+	}
+	peers, err := listen(peerAddress)
+	if err != nil {
+		return fmt.Errorf("port for peers: %w", err)
+	}
+	defer peers.Close()
+
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	cfg.Node.PeerListener, cfg.Node.Metrics = peers, registry
+	n, err := node.Start(cfg.Node)
+	if err != nil {
+		return err
+	}
+	// Opening the store can take long. Until now a client was refused at once and
+	// went elsewhere; on an open port it would have waited unanswered.
+	clients, err := listen(clientAddress)
+	if err != nil {
+		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
+	}
+	log := cfg.Node.Logger
+	log.Info("serving", "clients", clients.Addr().String(), "peers", peers.Addr().String(), "cluster", cfg.Node.Map.Cluster.String(), "tls", cfg.TLSDir != "")
+	if cfg.Insecure {
+		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
+	}
+
+	serving, stop := context.WithCancel(ctx)
+	failure := make(chan error, 1)
+	go func() {
+		defer stop()
+		select {
+		case err := <-n.Failed():
+			failure <- err
+		case <-serving.Done():
+			failure <- nil
+		}
+	}()
+	New(n, cfg.Node.Guard, log, registry).Serve(serving, clients)
+	log.Info("stopping")
+	return errors.Join(<-failure, n.Close())
+}

@@ -1,0 +1,81 @@
+package server
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/socket"
+)
+
+// maxUnsent is the backlog at which a secureConn stops reading. TLS answers some
+// records by itself, and a client could send those for ever and take nothing.
+const maxUnsent = 256 << 10
+
+// secureConn is a client's connection with TLS. It lies on an outlet, so that a
+// plainConn can answer without blocking or waking a goroutine.
+type secureConn struct {
+	*tls.Conn
+	outlet *socket.Outlet
+	chain  *access.Chain // nil if the client showed no certificate
+}
+
+var errNeedsTLS = badRequest.because("this node speaks only TLS; use https://, or give a command --ca and --credential")
+
+// handshake makes conn a secureConn, unless the server has no TLS.
+func (s *Server) handshake(conn net.Conn) (net.Conn, error) {
+	if s.tls == nil {
+		return conn, nil
+	}
+	outlet := socket.NewOutlet(conn)
+	c := &secureConn{Conn: tls.Server(outlet, s.tls), outlet: outlet}
+	conn.SetDeadline(time.Now().Add(requestTimeout))
+	defer conn.SetDeadline(time.Time{})
+	err := c.Handshake()
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		conn.Write(errNeedsTLS.reply.last().append(nil))
+		_ = (&httpConn{Conn: conn}).CloseWrite()
+	}
+	c.chain = access.NewChain(c.ConnectionState().PeerCertificates)
+	return c, err
+}
+
+func (c *secureConn) Read(b []byte) (int, error) {
+	if c.outlet.Backlog() > maxUnsent {
+		c.outlet.Wait()
+	}
+	return c.Conn.Read(b)
+}
+
+// Write blocks as any connection's does. If it fails meanwhile, the next call says so.
+func (c *secureConn) Write(b []byte) (int, error) {
+	defer c.outlet.Wait()
+	return c.Conn.Write(b)
+}
+
+// tryWrite writes to a client without blocking. Unless it has finished, the
+// caller must Write the rest, even if that is empty. An error will come again then.
+func tryWrite(conn net.Conn, b []byte) (rest []byte, finished bool) {
+	switch conn := conn.(type) {
+	case *socket.Conn:
+		written, _ := conn.TryWrite(b)
+		return b[written:], written == len(b)
+	case *secureConn:
+		written, err := conn.Conn.Write(b)
+		return b[written:], err == nil && conn.outlet.Backlog() == 0
+	}
+	return b, false
+}
+
+// chainOf returns the certificates that the client at conn has shown, or nil.
+func chainOf(conn net.Conn) *access.Chain {
+	switch conn := conn.(type) {
+	case *secureConn:
+		return conn.chain
+	case *passedConn:
+		return chainOf(conn.Conn)
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Update is one group's share of a commit.
+type Update struct {
+	Group *Group
+	Batch replica.Batch
+}
+
+// Commit makes all the updates durable with one sync, or none of them. After
+// ErrFull it may be called again. After any other error it is unknown whether
+// they were written, and the store has failed for good.
+func (s *Store) Commit(updates []Update) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(sizeOf(updates)); err != nil {
+		return err
+	}
+	err := s.write(func(st *stager) {
+		for _, u := range updates {
+			st.stage(u.Group, u.Batch)
+		}
+		st.journalTails(updates)
+	})
+	if err != nil {
+		return err
+	}
+	for _, u := range updates {
+		u.Group.remember(u.Batch.Writes)
+	}
+	for _, u := range updates {
+		u.Group.publish()
+	}
+	return nil
+}
+
+// write is the only way to the disk: it syncs what fill adds, together with the
+// next position, and then moves the mark. The caller holds s.writing.
+func (s *Store) write(fill func(*stager)) error {
+	return s.use(func() error {
+		token := rand.Uint64()
+		s.position.flushes++
+		s.position.tally += token
+
+		st := &s.stager
+		st.store, st.batch = s, s.db.NewBatch()
+		defer st.batch.Close()
+		fill(st)
+		set(st.batch, positionKey, s.position.append(st.value[:0]))
+		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
+		s.hurry.Store(st.batch.Len() > hurryBytes)
+		if err := st.batch.Commit(pebble.Sync); err != nil {
+			return err
+		}
+		if s.mark != nil && s.fuse.err() == nil {
+			s.fuse.blow(s.mark.advance(s.position.stamp))
+		}
+		return nil
+	})
+}
+
+// stager turns updates into Pebble's writes.
+type stager struct {
+	store      *Store
+	batch      *pebble.Batch
+	key, value []byte // scratch
+}
+
+func (st *stager) stage(g *Group, batch replica.Batch) {
+	if batch.Header != nil {
+		g.staged.saved = &savedHeader{*batch.Header, st.store.position.flushes}
+		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
+	}
+	log := &g.staged.log
+	for i := range batch.Writes {
+		if w := &batch.Writes[i]; w.Was != w.Now {
+			log.add(st.stageRecord(g.id, w, log.head))
+			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
+				st.chunk(g)
+			}
+		}
+	}
+}
+
+// stageRecord writes a record, and returns the change that follows c.
+func (st *stager) stageRecord(group uint32, w *replica.Write, c change) change {
+	if w.Was == (paxos.Record{}) {
+		c.count++
+	} else {
+		st.value = w.Was.Append(st.value[:0])
+		c.digest = minus(c.digest, hashRecord(w.Slot, st.value))
+	}
+	st.store.filter.add(group, w.Slot)
+	st.key, st.value = recordKey(st.key[:0], group, w.Slot), w.Now.Append(st.value[:0])
+	set(st.batch, st.key, st.value)
+	c.seq, c.slot, c.digest = c.seq+1, w.Slot, plus(c.digest, hashRecord(w.Slot, st.value))
+	return c
+}
+
+// chunk moves a group's tail into a chunk, and prunes old ones.
+func (st *stager) chunk(g *Group) {
+	log := &g.staged.log
+	if len(log.tail) == 0 {
+		return
+	}
+	st.key = logKey(st.key[:0], g.id, log.head.seq)
+	set(st.batch, st.key, log.tail)
+	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
+	if seq := st.store.limits.pruneBefore(log.head, g.pruned); seq > 0 {
+		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
+		g.pruned = seq
+	}
+}

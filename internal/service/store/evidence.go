@@ -1,0 +1,94 @@
+package store
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// Why an old copy never comes out Current. Nothing is confirmed before the mark
+// names its commit, and no life confirms anything before it has moved the mark
+// to its own lineage. So a store that has the marked commit has all that was
+// confirmed, or else carries the doubt that an earlier Open wrote into it in
+// the same commit as its new lineage.
+
+// doubts holds the last flush at which Open found each kind of doubt, or 0.
+// A doubt applies to every group whose header is older.
+type doubts struct {
+	unknownAt, behindAt uint64
+}
+
+func (d doubts) about(headerFlush uint64) replica.Standing {
+	switch {
+	case d.behindAt > headerFlush:
+		return replica.Behind
+	case d.unknownAt > headerFlush:
+		return replica.Unknown
+	}
+	return replica.Current
+}
+
+// finding is what Open makes of a store and the mark that it found.
+type finding struct {
+	standing replica.Standing
+	reason   string
+}
+
+func judge(p position, blank bool, m *markFile) finding {
+	switch found := m.found; {
+	case p.lineage == 0 && p.doubts.behindAt > 0:
+		return finding{replica.Behind, "it replaces damaged files"}
+	case found == nil && blank:
+		return finding{replica.Current, "it is new"}
+	case found == nil:
+		return finding{replica.Unknown, "there is no mark to compare it with, as after a reboot"}
+	case p.judged == found.stamp, p.lineage == found.lineage && p.flushes >= found.flushes:
+		return finding{replica.Current, "it has reached its mark"}
+	case blank && found.dataDir != m.own.dataDir:
+		return finding{replica.Current, "it is new"}
+	case blank:
+		return finding{replica.Behind, "it is empty, and was not before"}
+	case p.lineage == found.lineage:
+		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.flushes, found.flushes)}
+	}
+	return finding{replica.Behind, "it is not the copy that this node last ran on"}
+}
+
+// inspect loads the database, checks that it is whole, and judges it.
+func (s *Store) inspect(mark *markFile) (finding, error) {
+	err := cmp.Or(s.use(s.loadPosition), s.use(s.loadGroups))
+	return judge(s.position, len(s.groups) == 0, mark), err
+}
+
+// beginLife makes the finding durable, and only then moves the mark.
+func (s *Store) beginLife(mark *markFile, f finding) error {
+	p := &s.position
+	p.lineage = rand.Uint64()
+	p.judged = stamp{}
+	if mark.found != nil {
+		p.judged = mark.found.stamp
+	}
+	switch f.standing {
+	case replica.Unknown:
+		p.doubts.unknownAt = p.flushes + 1
+	case replica.Behind:
+		p.doubts.behindAt = p.flushes + 1
+	}
+	err := s.write(func(st *stager) {
+		for _, g := range s.groups {
+			st.chunk(g) // so that the journal can start afresh
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if err := mark.begin(p.stamp); err != nil {
+		return err
+	}
+	p.judged = stamp{}
+	s.mark, s.doubts = mark, p.doubts
+	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
+	return nil
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"hash/maphash"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Record returns the slot's record, or the zero Record if there is none.
+func (g *Group) Record(slot string) (record paxos.Record, err error) {
+	err = g.store.use(func() (err error) {
+		record, err = g.lookUp(slot)
+		return err
+	})
+	return record, err
+}
+
+// lookUp serves the two cases on the path of a decision without reading a data
+// block: a slot that was written a moment ago, and one that never was.
+func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
+	filtered := g.filtered.Load()
+	if filtered && g.store.filter.lacks(g.id, slot) {
+		return paxos.Record{}, nil
+	}
+	g.mu.Lock()
+	cached := *g.written.place(slot)
+	g.mu.Unlock()
+	if cached.Slot == slot && slot != "" {
+		return cached.Record, nil
+	}
+	key := recordKey(make([]byte, 0, groupKeyLen+len(slot)), g.id, slot)
+	decode := func(value []byte) (err error) {
+		record, err = decodeRecord(value)
+		return err
+	}
+	if filtered {
+		err = g.store.get(key, decode)
+	} else {
+		err = g.store.getUnlikely(key, decode)
+	}
+	return record, err
+}
+
+func decodeRecord(b []byte) (paxos.Record, error) {
+	r := wire.NewReader(b)
+	record := paxos.ReadRecord(&r)
+	return record, r.Finish()
+}
+
+// writeCache holds a group's latest writes. A slot has one place in it, which
+// every write of the slot replaces and no read does, so it is never stale.
+type writeCache [128]replica.Entry
+
+// maxCachedBytes keeps the caches of 200 groups under 30 MiB.
+const maxCachedBytes = 1 << 10
+
+var slotSeed = maphash.MakeSeed()
+
+func (c *writeCache) place(slot string) *replica.Entry {
+	return &c[maphash.String(slotSeed, slot)%uint64(len(c))]
+}
+
+func (c *writeCache) put(w *replica.Write) {
+	entry := replica.Entry{Slot: w.Slot, Record: w.Now}
+	if sizeOfRecord(w.Slot, w.Now) > maxCachedBytes {
+		entry = replica.Entry{}
+	}
+	*c.place(w.Slot) = entry
+}

@@ -1,0 +1,198 @@
+package stream
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+const (
+	headerBytes = 4
+
+	maxCallBytes  = 128 << 10 // room for the largest name, key and value
+	maxReplyBytes = 16 << 20  // room for the largest cluster file
+
+	// maxBurst bounds the work that one Receive brings.
+	maxBurst = 128
+
+	// busyCalls in flight make it likely that one message has others behind it.
+	busyCalls = 8
+
+	// maxBacklogBytes is how much may wait to be written before AwaitRoom blocks.
+	maxBacklogBytes = 1 << 20
+	// keptBytes is the largest buffer kept for the next write: a node may hold
+	// ten thousand streams.
+	keptBytes = 32 << 10
+)
+
+type message interface{ append([]byte) []byte }
+
+// Conn is one end of a stream, which sends Outs and receives Ins.
+//
+// It batches by itself and never waits for a batch to fill: one write takes all
+// that has been sent since the last began, be that one message or a thousand.
+type Conn[Out, In message] struct {
+	socket   net.Conn
+	reader   *bufio.Reader
+	decode   func([]byte) (In, error)
+	maxBytes uint32 // of a frame received
+	received []In
+	// balance is messages sent less those received: the calls in flight, with a
+	// minus sign at the node's end.
+	balance atomic.Int64
+
+	mu      sync.Mutex
+	backlog []byte
+	closed  bool
+	filled  sync.Cond // the backlog has something in it
+	drained sync.Cond // the writer has taken the backlog
+}
+
+// The two ends of a stream.
+type (
+	ClientEnd = Conn[Call, Reply]
+	NodeEnd   = Conn[Reply, Call]
+)
+
+func newConn[Out, In message](socket net.Conn, reader *bufio.Reader, decode func([]byte) (In, error), maxBytes uint32) *Conn[Out, In] {
+	c := &Conn[Out, In]{socket: socket, reader: reader, decode: decode, maxBytes: maxBytes}
+	c.filled.L, c.drained.L = &c.mu, &c.mu
+	go c.write()
+	return c
+}
+
+// Send queues m and never blocks, so a frozen peer holds up no caller. If m
+// cannot be written, the stream closes and Receive fails.
+func (c *Conn[Out, In]) Send(m Out) {
+	c.balance.Add(1)
+	c.mu.Lock()
+	if !c.closed {
+		start := len(c.backlog)
+		c.backlog = m.append(append(c.backlog, make([]byte, headerBytes)...))
+		binary.BigEndian.PutUint32(c.backlog[start:], uint32(len(c.backlog)-start-headerBytes))
+	}
+	c.mu.Unlock()
+	c.filled.Signal()
+}
+
+// AwaitRoom blocks while much is waiting to be written. A node that calls it
+// before each Receive takes no more calls from a client that takes no replies.
+func (c *Conn[Out, In]) AwaitRoom() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.backlog) > maxBacklogBytes && !c.closed {
+		c.drained.Wait()
+	}
+}
+
+func (c *Conn[Out, In]) write() {
+	defer c.Close()
+	var batch []byte
+	for {
+		if cap(batch) > keptBytes {
+			batch = nil
+		}
+		if batch = c.take(batch[:0]); batch == nil {
+			return
+		}
+		if _, err := c.socket.Write(batch); err != nil {
+			return
+		}
+	}
+}
+
+// take waits for a backlog and swaps it for spare. It returns nil once closed.
+func (c *Conn[Out, In]) take(spare []byte) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.backlog) == 0 && !c.closed {
+		c.filled.Wait()
+	}
+	if n := c.balance.Load(); max(n, -n) > busyCalls {
+		// Go runs a woken goroutine next, so the writer would take each message
+		// alone. It lets those that are ready to run add theirs first.
+		c.mu.Unlock()
+		runtime.Gosched()
+		c.mu.Lock()
+	}
+	if c.closed {
+		return nil
+	}
+	batch := c.backlog
+	c.backlog = spare
+	c.drained.Broadcast()
+	return batch
+}
+
+// Receive waits for a message, and returns it with those that came along. They
+// are valid until the next call. Only one goroutine may call it.
+func (c *Conn[Out, In]) Receive() ([]In, error) {
+	clear(c.received)
+	c.received = c.received[:0]
+	for len(c.received) == 0 || len(c.received) < maxBurst && c.frameBuffered() {
+		m, err := c.receiveOne()
+		if err != nil {
+			return nil, err
+		}
+		c.received = append(c.received, m)
+	}
+	c.balance.Add(-int64(len(c.received)))
+	return c.received, nil
+}
+
+// SetReadDeadline says when Receive fails if it is still waiting.
+func (c *Conn[Out, In]) SetReadDeadline(t time.Time) { c.socket.SetReadDeadline(t) }
+
+// frameBuffered reports whether a message can be received without waiting.
+func (c *Conn[Out, In]) frameBuffered() bool {
+	b, _ := c.reader.Peek(c.reader.Buffered())
+	return len(b) >= headerBytes && binary.BigEndian.Uint32(b) <= uint32(len(b)-headerBytes)
+}
+
+func (c *Conn[Out, In]) receiveOne() (m In, err error) {
+	header, err := c.next(headerBytes)
+	if err != nil {
+		return m, err
+	}
+	size := binary.BigEndian.Uint32(header)
+	if size > c.maxBytes {
+		return m, wire.ErrMalformed
+	}
+	body, err := c.next(int(size))
+	if err != nil {
+		return m, err
+	}
+	return c.decode(body)
+}
+
+// next returns the next size bytes, which are valid until its next call.
+func (c *Conn[Out, In]) next(size int) (b []byte, err error) {
+	if size > c.reader.Size() {
+		b = make([]byte, size)
+		_, err = io.ReadFull(c.reader, b)
+	} else if b, err = c.reader.Peek(size); err == nil {
+		_, err = c.reader.Discard(size)
+	}
+	if errors.Is(err, io.EOF) {
+		err = errors.New("the connection was closed")
+	}
+	return b, err
+}
+
+// Close ends the stream at once, and drops what has not been written.
+func (c *Conn[Out, In]) Close() {
+	c.mu.Lock()
+	c.closed, c.backlog = true, nil
+	c.mu.Unlock()
+	c.filled.Signal()
+	c.drained.Broadcast()
+	c.socket.Close()
+}

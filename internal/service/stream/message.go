@@ -1,0 +1,107 @@
+// Package stream carries calls between the Go client and a node: any number at
+// once over one connection, answered in any order.
+//
+// A stream begins as an HTTP/1.1 request to switch protocols, so it shares the
+// node's port and passes through proxies as a WebSocket does. From then on each
+// side writes frames: a length, and one Call or Reply.
+package stream
+
+import (
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// MaxWait is the longest that a read may wait. Calls cannot be withdrawn, so it
+// bounds what a client that has gone leaves behind.
+const MaxWait = 10 * time.Second
+
+// Kind says what a call asks for.
+type Kind uint8
+
+// The kinds of call.
+const (
+	Propose Kind = iota
+	Read
+	GetMap // the reply's Value is the cluster file
+	Probe  // a Direct Read that needs no right, and says Undecided whatever it finds
+)
+
+// ProbePrefix begins the slot of every Probe.
+const ProbePrefix = "probe/"
+
+// Call is a client's request.
+type Call struct {
+	ID   uint64 // chosen by the client, and repeated in the reply
+	Kind Kind
+	// Direct says that the client has passed over the replicas before this one,
+	// so the call must not be forwarded to them.
+	Direct           bool
+	Slot, Key, Value string
+	Wait             time.Duration
+}
+
+// Outcome says how a call ended.
+type Outcome uint8
+
+// The outcomes. With the last four, a reply's Value says what is wrong.
+const (
+	Won     Outcome = iota
+	Decided         // for another proposal, if the call made one
+	Undecided
+	Unavailable
+	Overloaded
+	Invalid
+	Denied
+)
+
+// Reply is a node's answer to one call.
+type Reply struct {
+	ID      uint64
+	Outcome Outcome
+	Value   string
+	// MapVersion lets a client see that its map is stale, without polling.
+	MapVersion uint32
+}
+
+func (c Call) append(b []byte) []byte {
+	b = wire.AppendUint(b, c.ID)
+	b = wire.AppendUint(b, uint64(c.Kind))
+	b = wire.AppendBool(b, c.Direct)
+	b = wire.AppendString(b, c.Slot)
+	b = wire.AppendString(b, c.Key)
+	b = wire.AppendString(b, c.Value)
+	return wire.AppendUint(b, uint64(c.Wait))
+}
+
+func decodeCall(b []byte) (Call, error) {
+	r := wire.NewReader(b)
+	c := Call{
+		ID:     r.Uint(),
+		Kind:   Kind(r.UpTo(uint64(Probe))),
+		Direct: r.Bool(),
+		Slot:   r.Text(),
+		Key:    r.Text(),
+		Value:  r.Text(),
+		Wait:   time.Duration(r.UpTo(uint64(MaxWait))),
+	}
+	return c, r.Finish()
+}
+
+func (p Reply) append(b []byte) []byte {
+	b = wire.AppendUint(b, p.ID)
+	b = wire.AppendUint(b, uint64(p.Outcome))
+	b = wire.AppendString(b, p.Value)
+	return wire.AppendUint(b, uint64(p.MapVersion))
+}
+
+func decodeReply(b []byte) (Reply, error) {
+	r := wire.NewReader(b)
+	p := Reply{
+		ID:         r.Uint(),
+		Outcome:    Outcome(r.UpTo(uint64(Denied))),
+		Value:      r.Text(),
+		MapVersion: r.Uint32(),
+	}
+	return p, r.Finish()
+}

@@ -1,0 +1,95 @@
+package stream
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
+	"reflect"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// pipe joins two ends by a connection without a buffer, so that each write of
+// one end is one read of the other.
+func pipe(t *testing.T) (*ClientEnd, *NodeEnd) {
+	a, b := net.Pipe()
+	client := newConn[Call](a, bufio.NewReader(a), decodeReply, maxReplyBytes)
+	node := newConn[Reply](b, bufio.NewReader(b), decodeCall, maxCallBytes)
+	t.Cleanup(client.Close)
+	t.Cleanup(node.Close)
+	return client, node
+}
+
+func expect[Out, In message](t *testing.T, c *Conn[Out, In], want ...In) {
+	t.Helper()
+	if got, err := c.Receive(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Fatalf("received %.200v, error %v; want %.200v", got, err, want)
+	}
+}
+
+func TestALoneCallLeavesAtOnceAndThoseBehindItLeaveTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, node := pipe(t)
+		lone := Call{ID: 1, Kind: Propose, Direct: true, Slot: "s", Key: "k", Value: "v"}
+		client.Send(lone)
+		synctest.Wait() // no time passes, and the write has begun
+		others := []Call{{ID: 2, Kind: Read, Slot: "s", Wait: MaxWait}, {ID: 3, Kind: GetMap}}
+		for _, call := range others {
+			client.Send(call)
+		}
+		expect(t, node, lone)
+		expect(t, node, others...)
+	})
+}
+
+func TestANodeWaitsForAClientThatTakesNoReplies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client, node := pipe(t)
+		reply := Reply{ID: 1, Outcome: Decided, Value: strings.Repeat("v", maxBacklogBytes), MapVersion: 7}
+		for range 2 {
+			node.Send(reply)
+			synctest.Wait()
+		}
+		room := false
+		go func() { node.AwaitRoom(); room = true }()
+		if synctest.Wait(); room {
+			t.Fatal("there is room, although the client has read nothing")
+		}
+		expect(t, client, reply)
+		if synctest.Wait(); !room {
+			t.Fatal("there is no room, although the client has caught up")
+		}
+	})
+}
+
+func TestAHugeLengthIsRefusedBeforeAnythingIsAllocated(t *testing.T) {
+	client, node := pipe(t)
+	go client.socket.Write(binary.BigEndian.AppendUint32(nil, 1<<31))
+	if _, err := node.Receive(); !errors.Is(err, wire.ErrMalformed) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzMessages(f *testing.F) {
+	f.Add(Call{ID: 9, Kind: Read, Slot: "s", Wait: MaxWait}.append(nil))
+	f.Add(Reply{ID: 9, Outcome: Invalid, Value: "why", MapVersion: 3}.append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		roundTrip(t, b, decodeCall)
+		roundTrip(t, b, decodeReply)
+	})
+}
+
+func roundTrip[M message](t *testing.T, b []byte, decode func([]byte) (M, error)) {
+	m, err := decode(b)
+	if err != nil {
+		return
+	}
+	if again, err := decode(m.append(nil)); err != nil || !bytes.Equal(again.append(nil), m.append(nil)) {
+		t.Errorf("%+v came back as %+v, error %v", m, again, err)
+	}
+}

@@ -1,0 +1,110 @@
+package stream
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+
+	"github.com/verdict-project/verdict/internal/service/socket"
+)
+
+const (
+	// Path is where a node serves streams.
+	Path = "/v1/stream"
+	// Protocol names the frames' format, and its version.
+	Protocol = "verdict/1"
+
+	clusterHeader   = "Verdict-Cluster"
+	maxProblemBytes = 4 << 10
+)
+
+// ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
+var ErrDenied = errors.New("access is denied")
+
+// Dial opens a stream to the node at address, over TLS unless config is nil, and
+// with a bearer token unless that is empty. It also returns the id of the node's
+// cluster. The context limits only the opening.
+func Dial(ctx context.Context, address string, config *tls.Config, token string) (conn *ClientEnd, cluster string, err error) {
+	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, "", err
+	}
+	link := secure(socket.Wrap(tcp), address, config)
+	keep := context.AfterFunc(ctx, func() { tcp.Close() })
+	reader := bufio.NewReader(link)
+	cluster, err = upgrade(link, reader, address, token)
+	if !keep() {
+		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
+	}
+	if err != nil {
+		tcp.Close()
+		return nil, "", err
+	}
+	return newConn[Call](link, reader, decodeReply, maxReplyBytes), cluster, nil
+}
+
+// secure adds TLS, unless config is nil. The handshake comes with the first write.
+func secure(link net.Conn, address string, config *tls.Config) net.Conn {
+	if config == nil {
+		return link
+	}
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true // it would cut a batch into several writes
+	config.NextProtos = []string{"http/1.1"}
+	if config.ServerName == "" {
+		config.ServerName, _, _ = net.SplitHostPort(address)
+	}
+	return tls.Client(link, config)
+}
+
+func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluster string, err error) {
+	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
+	if err != nil {
+		return "", err
+	}
+	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	if err := request.Write(link); err != nil {
+		return "", err
+	}
+	response, err := http.ReadResponse(reader, request)
+	if err != nil {
+		return "", fmt.Errorf("%w; is this the port on which a node serves HTTP?", err)
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
+		problem := struct{ Detail string }{}
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
+		if response.StatusCode == http.StatusUnauthorized {
+			return "", fmt.Errorf("%w: %s", ErrDenied, cmp.Or(problem.Detail, response.Status))
+		}
+		return "", fmt.Errorf("%s: %s", response.Status, cmp.Or(problem.Detail, "is this a Verdict node, or a proxy that passes on Upgrade?"))
+	}
+	return response.Header.Get(clusterHeader), nil
+}
+
+// Requested reports whether r asks for a stream of this version.
+func Requested(r *http.Request) bool { return r.Header.Get("Upgrade") == Protocol }
+
+// Accept takes over the connection of a request for a stream, on behalf of a
+// node of the given cluster.
+func Accept(w http.ResponseWriter, cluster string) (*NodeEnd, error) {
+	link, buffers, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return nil, err
+	}
+	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", Protocol, clusterHeader, cluster)
+	if err != nil {
+		link.Close()
+		return nil, err
+	}
+	return newConn[Reply](link, buffers.Reader, decodeCall, maxCallBytes), nil
+}

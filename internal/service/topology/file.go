@@ -1,0 +1,200 @@
+package topology
+
+import (
+	"bytes"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// fileFormat is the version of the cluster file's syntax.
+const fileFormat = 1
+
+// file is the cluster file as YAML sees it. It has the placement written out,
+// so that a later release may place new clusters differently.
+type file struct {
+	Format      int
+	Cluster     string
+	Version     uint32
+	Fingerprint string
+	Nodes       []Node
+	Removed     []string
+	Groups      int
+	Placement   map[int][]string
+}
+
+// Marshal returns the cluster file. Equal maps give equal bytes.
+func (m *Map) Marshal() []byte {
+	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members.\n")
+	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", fileFormat, m.Cluster, m.Version)
+	if m.Version > 0 {
+		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
+	}
+	b = append(b, "nodes:\n"...)
+	for _, n := range m.Nodes {
+		b = fmt.Appendf(b, "  - {id: %d, name: %q, address: %q", n.ID, n.Name, n.Address)
+		if n.Zone != "" {
+			b = fmt.Appendf(b, ", zone: %q", n.Zone)
+		}
+		if n.Leaving {
+			b = append(b, ", leaving: true"...)
+		}
+		b = append(b, "}\n"...)
+	}
+	if len(m.Removed) > 0 {
+		b = fmt.Appendf(b, "removed: %s\n", list(m.Removed))
+	}
+	b = fmt.Appendf(b, "groups: %d\n", len(m.Groups))
+	b = append(b, "placement: # who holds each seat of each group; NAME/V was given it in version V, and A>B is a hand-over\n"...)
+	for group, seats := range m.Groups {
+		holders := make([]string, len(seats))
+		for i, seat := range seats {
+			holders[i] = m.seatText(seat)
+		}
+		b = fmt.Appendf(b, "  %d: %s\n", group, list(holders))
+	}
+	return b
+}
+
+// list quotes the items, or YAML would take a node named "null" for nothing.
+func list(items []string) string {
+	quoted := make([]string, len(items))
+	for i, item := range items {
+		quoted[i] = strconv.Quote(item)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}
+
+func (m *Map) seatText(seat Seat) string {
+	if seat.Moving() {
+		return m.seatText(seat.Incumbent()) + ">" + m.seatText(Seat{Node: seat.Node, Term: seat.Term})
+	}
+	n, _ := m.Node(seat.Node)
+	if seat.Term == 0 {
+		return n.Name
+	}
+	return fmt.Sprintf("%s/%d", n.Name, seat.Term)
+}
+
+// Load reads the cluster file at path.
+func Load(path string) (*Map, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the cluster file: %w; copy it from another node, or found a new cluster with `verdict init`", err)
+	}
+	m, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return m, nil
+}
+
+// Parse reads what Marshal wrote.
+func Parse(data []byte) (*Map, error) {
+	var head struct{ Format int }
+	if yaml.Unmarshal(data, &head) == nil && head.Format > fileFormat {
+		return nil, fmt.Errorf("the cluster file has format %d, and this release reads format %d; upgrade verdict", head.Format, fileFormat)
+	}
+	m, err := decode(data)
+	if err != nil {
+		return nil, fmt.Errorf("bad cluster file: %w (copy the file from another node; `verdict init` is only for a new cluster)", err)
+	}
+	return m, nil
+}
+
+func decode(data []byte) (*Map, error) {
+	var f file
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(&f); errors.Is(err, io.EOF) {
+		return nil, errors.New("it is empty")
+	} else if err != nil {
+		return nil, err
+	}
+	if f.Format != fileFormat {
+		return nil, fmt.Errorf("it lacks the line \"format: %d\"", fileFormat)
+	}
+	id, err := hex.DecodeString(f.Cluster)
+	if err != nil || len(id) != len(ClusterID{}) {
+		return nil, fmt.Errorf("the cluster id %q is not 32 hex digits", f.Cluster)
+	}
+	if err := checkNodes(f.Nodes); err != nil {
+		return nil, err
+	}
+	m := &Map{Cluster: ClusterID(id), Version: f.Version, Nodes: f.Nodes, Removed: f.Removed}
+	if last := f.Nodes[len(f.Nodes)-1]; last.ID >= m.nextID() {
+		return nil, fmt.Errorf("node %s has id %d, but fewer nodes than that are listed", last.Name, last.ID)
+	}
+	if m.Groups, err = f.seats(); err != nil {
+		return nil, err
+	}
+	if f.Version == 0 {
+		m.fingerprint = m.hashPlacement()
+	} else if m.fingerprint, err = strconv.ParseUint(f.Fingerprint, 16, 64); err != nil {
+		return nil, fmt.Errorf("the fingerprint %q is not 16 hex digits", f.Fingerprint)
+	}
+	return m, nil
+}
+
+func (f *file) seats() ([][]Seat, error) {
+	if f.Groups < 1 || f.Groups > MaxGroups || f.Groups != len(f.Placement) {
+		return nil, fmt.Errorf("it has %d groups but places %d; it may have been cut short", f.Groups, len(f.Placement))
+	}
+	ids := make(map[string]uint32, len(f.Nodes))
+	for _, n := range f.Nodes {
+		ids[n.Name] = n.ID
+	}
+	groups := make([][]Seat, f.Groups)
+	for group := range groups {
+		holders := f.Placement[group]
+		if size := len(holders); size != len(f.Placement[0]) || size != MinNodes && size != paxos.MaxSeats {
+			return nil, fmt.Errorf("group %d has %d seats, but all groups must have 5, or all 3", group, size)
+		}
+		for _, holder := range holders {
+			seat, err := f.seat(holder, ids)
+			if err != nil {
+				return nil, fmt.Errorf("group %d: %w", group, err)
+			}
+			if slices.ContainsFunc(groups[group], func(s Seat) bool { return s.names(seat.Node) || s.names(seat.Incumbent().Node) }) {
+				return nil, fmt.Errorf("group %d: %s holds two seats", group, holder)
+			}
+			groups[group] = append(groups[group], seat)
+		}
+	}
+	return groups, nil
+}
+
+func (f *file) seat(text string, ids map[string]uint32) (Seat, error) {
+	first, second, moving := strings.Cut(text, ">")
+	from, err := f.holder(first, ids)
+	if err != nil || !moving {
+		return from, err
+	}
+	to, err := f.holder(second, ids)
+	if err == nil && to.Term <= from.Term {
+		err = fmt.Errorf("%q hands the seat back in time", text)
+	}
+	to.From, to.FromTerm = from.Node, from.Term
+	return to, err
+}
+
+func (f *file) holder(holder string, ids map[string]uint32) (Seat, error) {
+	name, digits, moved := strings.Cut(holder, "/")
+	term, err := strconv.ParseUint(digits, 10, 32)
+	if moved && (err != nil || uint32(term) > f.Version) {
+		return Seat{}, fmt.Errorf("%q does not end in a version up to %d", holder, f.Version)
+	}
+	if ids[name] == 0 {
+		return Seat{}, fmt.Errorf("%q is not among the nodes", name)
+	}
+	return Seat{Node: ids[name], Term: uint32(term)}, nil
+}

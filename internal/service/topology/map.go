@@ -1,0 +1,178 @@
+// Package topology says where things live: which group a slot belongs to, and
+// which node sits in each seat of a group. It reads and writes the cluster file.
+//
+// A slot's group is fixed for ever. Who holds a seat changes with the Map's
+// version, and a stale Map only sends a request the long way round.
+package topology
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// The sizes that a cluster may have.
+const (
+	MinNodes      = 3
+	MaxNodes      = 1000
+	DefaultGroups = 200
+	MaxGroups     = 10000
+)
+
+// ClusterID tells one cluster from all others.
+type ClusterID [16]byte
+
+func (c ClusterID) String() string { return hex.EncodeToString(c[:]) }
+
+// Seat says who holds one seat of a group.
+type Seat struct {
+	Node uint32
+	// Term is the version of the map that gave Node the seat; 0 for founders.
+	Term uint32
+	// From and FromTerm name the previous holder while the seat is being handed
+	// over. That node goes on voting until Node has copied the group.
+	From, FromTerm uint32
+}
+
+// Moving reports whether the seat is being handed over.
+func (s Seat) Moving() bool { return s.From != 0 }
+
+// Incumbent returns the latest holder that is known to have sat in the seat.
+func (s Seat) Incumbent() Seat {
+	if s.Moving() {
+		return Seat{Node: s.From, Term: s.FromTerm}
+	}
+	return s
+}
+
+func (s Seat) names(node uint32) bool { return s.Node == node || s.From == node }
+
+// Map is one version of a cluster's layout. It is immutable once built.
+type Map struct {
+	Cluster ClusterID
+	Version uint32   // 0 at init
+	Nodes   []Node   // in order of ID
+	Groups  [][]Seat // all of one size
+	// Removed names the nodes that have left. A name is never used again, so a
+	// command that is repeated long after cannot hit another machine.
+	Removed []string
+
+	fingerprint uint64
+}
+
+// New founds a cluster: it numbers the nodes from 1 and places the groups on
+// them. The warnings say where the layout is weaker than it could be.
+func New(nodes []Node, groups int) (m *Map, warnings []string, err error) {
+	if groups < 1 || groups > MaxGroups {
+		return nil, nil, fmt.Errorf("a cluster has 1 to %d groups, not %d; %d suits most", MaxGroups, groups, DefaultGroups)
+	}
+	m = &Map{Nodes: slices.Clone(nodes)}
+	for i := range m.Nodes {
+		m.Nodes[i].ID = uint32(i + 1)
+	}
+	if err := checkNodes(m.Nodes); err != nil {
+		return nil, nil, err
+	}
+	rand.Read(m.Cluster[:])
+	m.Groups = place(m.Nodes, groups)
+	m.fingerprint = m.hashPlacement()
+	return m, m.Warnings(), nil
+}
+
+// Node returns the node with the given id.
+func (m *Map) Node(id uint32) (Node, bool) {
+	i, ok := slices.BinarySearchFunc(m.Nodes, id, func(n Node, id uint32) int { return cmp.Compare(n.ID, id) })
+	if !ok {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// NodeNamed returns the node with the given name.
+func (m *Map) NodeNamed(name string) (Node, bool) {
+	i := slices.IndexFunc(m.Nodes, func(n Node) bool { return n.Name == name })
+	if i < 0 {
+		return Node{}, false
+	}
+	return m.Nodes[i], true
+}
+
+// CheckClaim says why the node of the given name cannot be the one with the
+// given id. If the map knows neither, that node may have joined since, and be
+// the one that brings the news.
+func (m *Map) CheckClaim(id uint32, name string) error {
+	byID, knownID := m.Node(id)
+	_, knownName := m.NodeNamed(name)
+	switch {
+	case slices.Contains(m.Removed, name):
+		return fmt.Errorf("node %s has been removed from the cluster; stop it for good", name)
+	case byID.Name != name && (knownID || knownName):
+		return fmt.Errorf("node %s is not node %d, as it claims", name, id)
+	}
+	return nil
+}
+
+// SeatOf returns the node's seat in the group, if it holds one or is handing one over.
+func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) {
+	i := slices.IndexFunc(m.Groups[group], func(s Seat) bool { return s.names(node) })
+	return paxos.Seat(max(i, 0)), i >= 0
+}
+
+// GroupsOf returns the groups in which the node has a seat, in order.
+func (m *Map) GroupsOf(node uint32) []uint32 {
+	var groups []uint32
+	for group := range uint32(len(m.Groups)) {
+		if _, ok := m.SeatOf(group, node); ok {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// Neighbours returns the other nodes with which the node shares a group, in order.
+func (m *Map) Neighbours(node uint32) []uint32 {
+	var others []uint32
+	for _, group := range m.GroupsOf(node) {
+		for _, seat := range m.Groups[group] {
+			others = append(others, seat.Node, seat.Incumbent().Node)
+		}
+	}
+	slices.Sort(others)
+	return slices.DeleteFunc(slices.Compact(others), func(other uint32) bool { return other == node })
+}
+
+// WithAddressesOf returns m with the addresses that file gives to its nodes. A
+// node's own cluster file is where an operator says that a machine has moved.
+func (m *Map) WithAddressesOf(file *Map) *Map {
+	c := *m
+	c.Nodes = slices.Clone(m.Nodes)
+	for i, n := range c.Nodes {
+		if known, ok := file.Node(n.ID); ok {
+			c.Nodes[i].Address = known.Address
+		}
+	}
+	return &c
+}
+
+// Fingerprint identifies the cluster and its founding placement, and is the
+// same in every version. Nodes that differ in it could form two groups for one
+// slot, so they must not talk. Names, addresses and zones are not part of it.
+func (m *Map) Fingerprint() uint64 { return m.fingerprint }
+
+func (m *Map) hashPlacement() uint64 {
+	b := slices.Clone(m.Cluster[:])
+	for _, seats := range m.Groups {
+		b = wire.AppendUint(b, uint64(len(seats)))
+		for _, seat := range seats {
+			b = wire.AppendUint(b, uint64(seat.Node))
+		}
+	}
+	return xxhash.Sum64(b)
+}

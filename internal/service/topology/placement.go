@@ -1,0 +1,142 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// place lays out a new cluster's groups.
+//
+// It gives each node a share of all the seats, and lays the shares end to end,
+// zone by zone, along a tape. The tape is wound round the groups once for each
+// seat. A share is at most one turn long, so no node meets itself in a group; a
+// zone is at most zoneLimit turns long, so it has no more seats than that in
+// any group. And a share lies beside at most two others of its length in each
+// other turn, so a node has at most eight neighbours, however large the cluster.
+func place(nodes []Node, groups int) [][]Seat {
+	size := paxos.MaxSeats
+	if len(nodes) < size {
+		size = MinNodes
+	}
+	zones := byZone(nodes)
+	share := shares(zones, groups, size)
+	placement := make([][]Seat, groups)
+	at := 0
+	for _, node := range slices.Concat(zones...) {
+		for range share[node] {
+			placement[at%groups] = append(placement[at%groups], Seat{Node: node})
+			at++
+		}
+	}
+	return placement
+}
+
+// byZone returns the ids in each zone. A node that names none is alone in its own.
+func byZone(nodes []Node) [][]uint32 {
+	var zones [][]uint32
+	index := map[string]int{}
+	for _, n := range nodes {
+		if _, known := index[n.Zone]; !known || n.Zone == "" {
+			index[n.Zone] = len(zones)
+			zones = append(zones, nil)
+		}
+		zones[index[n.Zone]] = append(zones[index[n.Zone]], n.ID)
+	}
+	return zones
+}
+
+// zoneLimit returns how many seats of a group one zone may hold: a minority,
+// or else the fewest with which these zones can fill a group.
+func zoneLimit(zones [][]uint32, size int) int {
+	for limit := paxos.Majority(size) - 1; limit < size; limit++ {
+		room := 0
+		for _, zone := range zones {
+			room += min(len(zone), limit)
+		}
+		if room >= size {
+			return limit
+		}
+	}
+	return size
+}
+
+// shares deals out the seats like cards: each goes to the zone that has the
+// fewest for its size and is not full, and there to the next node in turn.
+func shares(zones [][]uint32, groups, size int) map[uint32]int {
+	limit := zoneLimit(zones, size)
+	share, dealt := map[uint32]int{}, make([]int, len(zones))
+	for range groups * size {
+		best := -1
+		for z, zone := range zones {
+			if dealt[z] == groups*min(len(zone), limit) {
+				continue
+			}
+			if best < 0 || dealt[z]*len(zones[best]) < dealt[best]*len(zone) {
+				best = z
+			}
+		}
+		share[zones[best][dealt[best]%len(zones[best])]]++
+		dealt[best]++
+	}
+	return share
+}
+
+// Warnings says where the layout is weaker than more or other nodes would allow.
+func (m *Map) Warnings() []string {
+	var warnings []string
+	size := len(m.Groups[0])
+	if size < paxos.MaxSeats {
+		warnings = append(warnings, fmt.Sprintf("groups have %d replicas and survive the loss of one node; a cluster founded with %d nodes survives two", size, paxos.MaxSeats))
+	}
+	if zone, groups := m.worstZone(); groups > 0 {
+		warnings = append(warnings, fmt.Sprintf("zone %s holds a majority of %d of the %d groups, which stop if it fails; spread the nodes over at least three zones", zone, groups, len(m.Groups)))
+	}
+	nodes, load, unzoned := staying(m.Nodes), m.load(), 0
+	least, most := len(m.Groups), 0
+	for _, n := range nodes {
+		least, most = min(least, load[n.ID]), max(most, load[n.ID])
+		if n.Zone == "" {
+			unzoned++
+		}
+	}
+	if unzoned > 0 && unzoned < len(nodes) {
+		warnings = append(warnings, fmt.Sprintf("%d nodes name no zone, so each counts as a zone of its own; write NAME=HOST:PORT@ZONE if that is wrong", unzoned))
+	}
+	if most-least > 1 {
+		warnings = append(warnings, fmt.Sprintf("to keep zones apart, nodes hold from %d to %d replicas; zones of equal size would even that out", least, most))
+	} else if least == 0 {
+		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", len(nodes)-len(load), (len(nodes)+size-1)/size))
+	}
+	return warnings
+}
+
+// load returns how many seats each node holds, leaving out those with none.
+func (m *Map) load() map[uint32]int {
+	load := map[uint32]int{}
+	for _, seats := range m.Groups {
+		for _, seat := range seats {
+			load[seat.Node]++
+		}
+	}
+	return load
+}
+
+// worstZone returns the zone that holds a majority of the most groups.
+func (m *Map) worstZone() (worst string, groups int) {
+	majorities := map[string]int{}
+	for _, seats := range m.Groups {
+		held := map[string]int{}
+		for _, seat := range seats {
+			n, _ := m.Node(seat.Node)
+			if held[n.Zone]++; n.Zone == "" || held[n.Zone] != paxos.Majority(len(seats)) {
+				continue
+			}
+			if majorities[n.Zone]++; majorities[n.Zone] > groups {
+				worst, groups = n.Zone, majorities[n.Zone]
+			}
+		}
+	}
+	return worst, groups
+}
