@@ -143,8 +143,10 @@ func outcome(a load.Answer) history.Outcome {
 		return history.NoAnswer
 	}
 	switch a.Status {
-	case http.StatusServiceUnavailable, http.StatusTooManyRequests, 0: // the Go client gives no status
+	case http.StatusServiceUnavailable, 0: // the Go client gives no status
 		return history.Refused
+	case http.StatusTooManyRequests:
+		return history.Shed
 	}
 	return history.Garbled
 }

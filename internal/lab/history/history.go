@@ -24,8 +24,10 @@ const (
 	// NoAnswer: the connection broke, or the caller gave up. A proposal that
 	// ends so stays open for ever: it may win at any later time.
 	NoAnswer Outcome = iota
-	// Refused: unavailable or overloaded. A proposal stays open here too.
+	// Refused: unavailable. A proposal stays open here too.
 	Refused
+	// Shed: overloaded. It is judged like any other refusal.
+	Shed
 	// Won: the proposal is the one decided.
 	Won
 	// Decided: the caller was told a value, and has not won.
@@ -37,7 +39,7 @@ const (
 )
 
 func (o Outcome) String() string {
-	return [...]string{"no answer", "refused", "won", "decided", "undecided", "garbled"}[o]
+	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled"}[o]
 }
 
 // Request is one request and its answer, as the caller saw them.

@@ -20,7 +20,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func record(t *testing.T, lines []string) *History {
 	t.Helper()
 	outcomes := map[string]Outcome{
-		"silence": NoAnswer, "503": Refused, "201": Won, "200": Decided, "404": Undecided, "500": Garbled,
+		"silence": NoAnswer, "503": Refused, "429": Shed, "201": Won, "200": Decided, "404": Undecided, "500": Garbled,
 	}
 	h := New(origin)
 	for _, line := range lines {
@@ -109,6 +109,7 @@ func TestTiming(t *testing.T) {
 		{"never answered, though the majority stayed long enough", Progress, []string{"1 45 -1 a=x silence -"}},
 		{"refused while the majority settles", "", []string{"14.9 16 1 a=x 503 -"}},
 		{"refused by a settled majority", Progress, []string{"15.1 15.2 1 a=x 503 -"}},
+		{"shed by a settled majority", Progress, []string{"15.1 15.2 1 a=x 429 -"}},
 		{"slow under a settled majority", Progress, []string{"20 22.1 -1 a=x 201 x"}},
 		{"overtaken by the next outage", "", []string{"29 35 -1 a=x 201 x", "29.5 31 1 a=x 503 -"}},
 		{"a read waits as long as it asked to", "", []string{"20 24.9 1 wait 404 -"}},
