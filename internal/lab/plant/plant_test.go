@@ -33,7 +33,7 @@ func TestTheCompilerSeesThePlantedLine(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	output, _ := exec.Command("go", "build", "-overlay", overlay, "../../paxos").CombinedOutput()
+	output, _ := exec.Command("go", "build", "-overlay", overlay, "../../core/paxos").CombinedOutput()
 	if !strings.Contains(string(output), "undefined: plantedTypo") {
 		t.Errorf("the build did not trip over the planted line: %s", output)
 	}
