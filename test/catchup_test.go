@@ -15,7 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
 var stored = flag.Int("stored", 5_000_000, "how many slots BenchmarkCatchUp begins with")
@@ -94,7 +94,7 @@ func copied(b *testing.B, address string) int64 {
 		b.Fatal(err)
 	}
 	defer response.Body.Close()
-	var status node.Status
+	var status host.Status
 	if err := json.NewDecoder(response.Body).Decode(&status); err != nil {
 		b.Fatal(err)
 	}

@@ -19,7 +19,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -101,7 +101,7 @@ func (e *endpoints) onlyNode(ctx context.Context) (address, name string, err err
 	if len(addresses) != 1 {
 		return "", "", usagef("this command is for one node; give its address as --endpoints HOST:PORT")
 	}
-	var status node.Status
+	var status host.Status
 	err = e.callJSON(ctx, http.MethodGet, addresses[0], "/v1/status", &status)
 	return addresses[0], status.Node, err
 }

@@ -6,6 +6,8 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -15,10 +17,11 @@ import (
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
-	node  *Node
-	req   Request
-	route topology.Route
-	began time.Time
+	node   *Node
+	req    host.Request
+	direct bool // as in Request
+	route  topology.Route
+	began  time.Time
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
@@ -30,25 +33,17 @@ type call struct {
 	forwards []uint64
 }
 
-func (c *call) start(t *turn) {
+func (c *call) start(t *turn.Turn) {
 	if c.req.Propose && c.req.Proposal.At == 0 {
 		c.req.Proposal.At = uint64(c.began.UnixMilli())
 	}
-	if g := c.node.group(c.route.Group); g.enter() {
-		known := g.replica.Knows(c.req.Slot)
-		if known {
-			g.ask(&c.req, c)
-		}
-		g.leave(t)
-		if known {
-			return
-		}
+	if !c.node.replicas.AskIfDecided(t, c.route.Group, &c.req, c) {
+		c.advance(t)
 	}
-	c.advance(t)
 }
 
 // advance asks the next replica, if any is left, and sets the timer.
-func (c *call) advance(t *turn) {
+func (c *call) advance(t *turn.Turn) {
 	n := c.node
 	c.mu.Lock()
 	if c.done == nil {
@@ -61,11 +56,11 @@ func (c *call) advance(t *turn) {
 	if ok && target != n.id {
 		id := n.forwards.add(c)
 		c.forwards = append(c.forwards, id)
-		t.sendForward(target, id, &c.req)
+		sendForward(t, target, id, &c.req)
 	}
 	c.mu.Unlock()
 	if ok && target == n.id {
-		n.serve(t, c.route.Group, &c.req, c)
+		n.replicas.Ask(t, c.route.Group, &c.req, c)
 	}
 }
 
@@ -100,13 +95,13 @@ const (
 func (c *call) rank(id uint32) int {
 	n := c.node
 	switch {
-	case id == n.id && (c.req.Direct || !c.req.Propose):
+	case id == n.id && (c.direct || !c.req.Propose):
 		return preferred // a read starts no round, so it need not go to the home
 	case id == n.id:
 		return healthy
 	case c.alone():
 		return unfit
-	case n.health.suspects(id):
+	case n.suspects(id):
 		return suspected
 	case n.peers.Up(id):
 		return healthy
@@ -115,7 +110,7 @@ func (c *call) rank(id uint32) int {
 }
 
 // alone reports whether this node's replica is the only one to be asked.
-func (c *call) alone() bool { return c.req.Direct && c.node.group(c.route.Group) != nil }
+func (c *call) alone() bool { return c.direct && c.node.replicas.Has(c.route.Group) }
 
 func (c *call) setTimer(now time.Time) {
 	delay := minorityDeadline - now.Sub(c.began)
@@ -123,7 +118,7 @@ func (c *call) setTimer(now time.Time) {
 		delay += deadline - minorityDeadline
 	}
 	if !c.alone() {
-		delay = min(delay, c.node.pace.hedge(c.expiries))
+		delay = min(delay, c.node.pace.Hedge(c.expiries))
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.expired)
@@ -139,7 +134,7 @@ func (c *call) expired() {
 		return
 	}
 	if c.hopeless(now) {
-		c.finish(n.unavailable(c.route.Group))
+		c.finish(c.unavailable())
 		return
 	}
 	c.mu.Lock()
@@ -148,11 +143,11 @@ func (c *call) expired() {
 	if !passOver {
 		return
 	}
-	t := n.begin()
-	defer t.end()
+	t := n.outbox.Begin()
+	defer t.End()
 	if target != 0 && target != n.id {
-		n.metrics.hedges.Inc()
-		n.health.suspect(t, target)
+		n.hedges.Inc()
+		n.suspect(t, target)
 	}
 	c.advance(t)
 }
@@ -163,7 +158,7 @@ func (c *call) hopeless(now time.Time) bool {
 	if age < minorityDeadline {
 		return false
 	}
-	status, member := c.node.group(c.route.Group).status()
+	status, member := c.node.replicas.StatusOf(c.route.Group)
 	if age < deadline && (!member || status.Voters >= paxos.Majority(int(c.route.Size))) {
 		return false
 	}
@@ -181,7 +176,7 @@ func (c *call) passOver(now time.Time) bool {
 		c.tried = 0 // all were tried; some may have recovered since
 		return true
 	}
-	if c.target != n.id && n.peers.Silence(c.target) >= n.pace.limit() || now.Sub(c.asked) >= n.pace.forbearance() {
+	if c.target != n.id && n.peers.Silence(c.target) >= n.pace.Limit() || now.Sub(c.asked) >= n.pace.Forbearance() {
 		return true
 	}
 	c.setTimer(now)
@@ -190,17 +185,22 @@ func (c *call) passOver(now time.Time) bool {
 
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}
 
-func (c *call) answered(t *turn, outcome replica.Outcome, value string) {
+// Answered implements turn.Asker.
+func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
 	switch {
 	case outcome != replica.Refused:
 		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && outcome == replica.Won && c.timer != nil {
-			c.node.pace.observe(time.Since(c.began))
+			c.node.pace.Observe(time.Since(c.began))
 		}
 	case c.alone():
-		c.finish(c.node.unavailable(c.route.Group))
+		c.finish(c.unavailable())
 	default:
 		c.advance(t)
 	}
+}
+
+func (c *call) unavailable() Result {
+	return Result{Outcome: Unavailable, Reason: c.node.replicas.WhyUnavailable(c.route.Group)}
 }
 
 // finish ends the call, and reports whether it was still open.
@@ -223,20 +223,4 @@ func (c *call) finish(result Result) bool {
 	c.node.admission.release(len(c.req.Proposal.Value), took)
 	done(result)
 	return true
-}
-
-// serve hands a request to this node's replica. One that could not finish a
-// round refuses, so that the caller loses no time on it.
-func (n *Node) serve(t *turn, group uint32, req *Request, from asker) {
-	if g := n.group(group); g.enter() {
-		able := g.canRunRound() || g.replica.Knows(req.Slot)
-		if able {
-			g.ask(req, from)
-		}
-		g.leave(t)
-		if able {
-			return
-		}
-	}
-	t.answers = append(t.answers, delivery{asker: from, outcome: replica.Refused})
 }

@@ -137,7 +137,7 @@ func (c *cluster) eventually(check func() error) {
 func (c *cluster) ready(nodes ...int) {
 	c.t.Helper()
 	for _, i := range nodes {
-		c.eventually(c.members[i].Ready)
+		c.eventually(c.members[i].Replicas().Ready)
 	}
 }
 

@@ -59,7 +59,7 @@ func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
 	c.reboot(2)
 	c.start(2)
 	c.refuses(0, read("fresh"), "verdict node vouch --endpoints "+c.layout.Nodes[2].Address)
-	if got := c.members[2].Vouch(); got != 4 {
+	if got := c.members[2].Replicas().Vouch(); got != 4 {
 		t.Errorf("vouched for %d replicas, want 4", got)
 	}
 	c.decide(0, "fresh/", 50)
@@ -76,7 +76,7 @@ func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 	}
 	c.start(2, 3, 4)
 	c.refuses(0, propose("fresh", "key", "value"), "verdict node accept-loss")
-	c.members[2].AcceptLoss()
+	c.members[2].Replicas().AcceptLoss()
 	c.ready(c.all()...)
 	c.stop(0, 1)
 	c.challenge(4, "slot/", 200)
@@ -93,7 +93,7 @@ func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
 	}
 	c.start(c.all()...)
 	c.refuses(0, read("fresh"), "verdict node accept-loss")
-	c.members[2].AcceptLoss()
+	c.members[2].Replicas().AcceptLoss()
 	c.ready(c.all()...)
 	c.challenge(0, "slot/", 200)
 }
@@ -123,7 +123,7 @@ func TestRepairBringsBackFiveCopiesAtTheCostOfWhatWasMissed(t *testing.T) {
 	c.decide(0, "missed/", missed)
 	c.start(4)
 	c.holds(stored+missed, 4)
-	if copied := c.members[4].Status().Copied; copied > stored/2 {
+	if copied := c.members[4].Replicas().Status().Copied; copied > stored/2 {
 		t.Errorf("copied %d records, having missed %d", copied, missed)
 	}
 }
@@ -134,7 +134,7 @@ func (c *cluster) holds(want uint64, nodes ...int) {
 	for _, i := range nodes {
 		c.eventually(func() error {
 			var records uint64
-			for _, r := range c.members[i].Status().Replicas {
+			for _, r := range c.members[i].Replicas().Status().Replicas {
 				records += r.Records
 			}
 			if records != want {

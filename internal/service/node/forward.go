@@ -4,7 +4,12 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
 // forwards remembers which call each request sent to another node belongs to.
@@ -37,13 +42,24 @@ func (f *forwards) remove(ids []uint64) {
 	}
 }
 
-func (f *forwards) answered(t *turn, id uint64, outcome replica.Outcome, value string) {
-	f.mu.Lock()
-	c := f.calls[id]
-	f.mu.Unlock()
-	if c != nil {
-		c.answered(t, outcome, value)
+func sendForward(t *turn.Turn, to uint32, id uint64, req *host.Request) {
+	b := wire.AppendString(wire.AppendWord(t.Message(turn.TagForward), id), req.Slot)
+	t.Send(to, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
+}
+
+// receiveForward never forwards again, so a request cannot go round in circles.
+func (n *Node) receiveForward(t *turn.Turn, from uint32, r *wire.Reader) error {
+	id := r.Word()
+	req := host.Request{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
+	if err := r.Finish(); err != nil {
+		return err
 	}
+	group := n.Map().Locate(req.Slot).Group
+	if !n.replicas.Has(group) {
+		n.sendVersion(t, from) // one of the two may have a stale map
+	}
+	n.replicas.Ask(t, group, &req, forwarder{from, id})
+	return nil
 }
 
 // forwarder is another node that waits for an answer.
@@ -52,15 +68,22 @@ type forwarder struct {
 	id   uint64
 }
 
-func (f forwarder) answered(t *turn, outcome replica.Outcome, value string) {
-	t.sendReply(f.node, f.id, outcome, value)
+// Answered implements turn.Asker.
+func (f forwarder) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
+	b := wire.AppendUint(wire.AppendWord(t.Message(turn.TagReply), f.id), uint64(outcome))
+	t.Send(f.node, peer.Urgent, wire.AppendString(b, value))
 }
 
-// serveForward never forwards again, so a request cannot go round in circles.
-func (n *Node) serveForward(t *turn, from forwarder, req *Request) {
-	group := n.Map().Locate(req.Slot).Group
-	if n.group(group) == nil {
-		t.sendVersion(from.node) // one of the two may have a stale map
+func (f *forwards) receiveReply(t *turn.Turn, r *wire.Reader) error {
+	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Refused))), r.Text()
+	if r.Finish() != nil || outcome == 0 {
+		return wire.ErrMalformed
 	}
-	n.serve(t, group, req, from)
+	f.mu.Lock()
+	c := f.calls[id]
+	f.mu.Unlock()
+	if c != nil {
+		c.Answered(t, outcome, value)
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
@@ -29,7 +30,7 @@ const (
 
 // gossip is what a node needs to spread its map. The map itself is Node.layout.
 type gossip struct {
-	// spread and seat signal a new map, to Node.keepMap and to host.followMap.
+	// spread and seat signal a new map, to Node.keepMap and to the replicas.
 	spread, seat chan struct{}
 
 	mu      sync.Mutex
@@ -111,30 +112,34 @@ func (n *Node) greet(id uint32) {
 }
 
 func (n *Node) announce(to ...uint32) {
-	t := n.begin()
-	defer t.end()
+	t := n.outbox.Begin()
+	defer t.End()
 	for _, id := range to {
 		if id != n.id {
-			t.sendVersion(id)
+			n.sendVersion(t, id)
 		}
 	}
 }
 
-func (t *turn) sendVersion(to uint32) {
-	t.send(to, peer.Urgent, wire.AppendUint(append(t.scratch, tagVersion), uint64(t.node.Map().Version)))
+func (n *Node) sendVersion(t *turn.Turn, to uint32) {
+	t.Send(to, peer.Urgent, wire.AppendUint(t.Message(turn.TagVersion), uint64(n.Map().Version)))
 }
 
-// compareVersions answers a node that has told its version.
-func (n *Node) compareVersions(t *turn, from, theirs uint32) {
-	switch ours := n.Map().Version; {
+// receiveVersion has whichever of the two nodes has the newer map send it.
+func (n *Node) receiveVersion(t *turn.Turn, from uint32, r *wire.Reader) error {
+	theirs, ours := r.Uint32(), n.Map().Version
+	switch err := r.Finish(); {
+	case err != nil:
+		return err
 	case theirs > ours:
-		t.sendVersion(from)
+		n.sendVersion(t, from)
 	case theirs < ours:
 		n.sendMap(t, from)
 	}
+	return nil
 }
 
-func (n *Node) sendMap(t *turn, to uint32) {
+func (n *Node) sendMap(t *turn.Turn, to uint32) {
 	m := &n.gossip
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -142,21 +147,16 @@ func (n *Node) sendMap(t *turn, to uint32) {
 		return
 	}
 	if layout := n.Map(); m.message == nil {
-		m.message = wire.AppendString(wire.AppendUint([]byte{tagMap}, uint64(layout.Version)), string(layout.Marshal()))
+		m.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
 	}
 	m.sent[to] = time.Now()
-	t.send(to, peer.Bulk, append(t.scratch, m.message...))
+	t.Send(to, peer.Bulk, append(t.Message(turn.TagMap), m.message...))
 }
 
-// handleGossip acts on a version, or on a map.
-func (n *Node) handleGossip(t *turn, from uint32, tag byte, r *wire.Reader) error {
-	version := r.Uint32()
-	if tag == tagMap {
-		if file := r.Text(); r.Finish() == nil && version > n.Map().Version {
-			return n.learn([]byte(file))
-		}
-	} else if r.Finish() == nil {
-		n.compareVersions(t, from, version)
+func (n *Node) receiveMap(r *wire.Reader) error {
+	version, file := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil || version <= n.Map().Version {
+		return err
 	}
-	return r.Finish()
+	return n.learn([]byte(file))
 }

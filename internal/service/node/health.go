@@ -1,50 +1,56 @@
 package node
 
 import (
-	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
+
+// A node that has let a call down is suspected, and later calls try it last. A frozen
+// node keeps its connections, and one that has just woken has a backlog to work
+// through, so it is trusted again only when it answers a ping promptly. No caller
+// waits for that to be found out.
 
 // pingInterval is how often a suspected node is given the chance to clear itself.
 const pingInterval = 100 * time.Millisecond
 
-// health remembers which nodes have let a call down. A frozen node keeps its
-// connections, and one that has just woken has a backlog to work through, so a
-// node is trusted again only when it answers a ping promptly. No caller waits
-// for that to be found out.
-type health struct {
-	suspected sync.Map // node id -> struct{}
-}
-
-var processStart = time.Now()
-
-func (h *health) suspects(id uint32) bool {
-	_, ok := h.suspected.Load(id)
+func (n *Node) suspects(id uint32) bool {
+	_, ok := n.suspected.Load(id)
 	return ok
 }
 
-func (h *health) suspect(t *turn, id uint32) {
-	if _, already := h.suspected.LoadOrStore(id, struct{}{}); !already {
-		h.ping(t, id)
+func (n *Node) suspect(t *turn.Turn, id uint32) {
+	if _, already := n.suspected.LoadOrStore(id, struct{}{}); !already {
+		n.pingUntilCleared(t, id)
 	}
 }
 
-func (h *health) ping(t *turn, id uint32) {
-	n := t.node
-	t.sendTime(id, tagPing, uint64(time.Since(processStart)))
+func (n *Node) pingUntilCleared(t *turn.Turn, id uint32) {
+	t.Send(id, peer.Urgent, wire.AppendWord(t.Message(turn.TagPing), uint64(pace.Now())))
 	time.AfterFunc(pingInterval, func() {
 		if _, member := n.Map().Node(id); !member || n.ctx.Err() != nil {
-			h.suspected.Delete(id)
-		} else if h.suspects(id) {
-			t := n.begin()
-			h.ping(t, id)
-			t.end()
+			n.suspected.Delete(id)
+		} else if n.suspects(id) {
+			t := n.outbox.Begin()
+			n.pingUntilCleared(t, id)
+			t.End()
 		}
 	})
 }
 
-func (h *health) pong(t *turn, from uint32, stamp uint64) {
-	if time.Since(processStart)-time.Duration(stamp) < t.node.pace.limit() {
-		h.suspected.Delete(from)
+// receivePing acts on a ping, or on the pong that brings its time back.
+func (n *Node) receivePing(t *turn.Turn, from uint32, tag byte, r *wire.Reader) error {
+	sent := r.Word()
+	if err := r.Finish(); err != nil {
+		return err
 	}
+	if tag == turn.TagPing {
+		t.Send(from, peer.Urgent, wire.AppendWord(t.Message(turn.TagPong), sent))
+	} else if pace.Now()-time.Duration(sent) < n.pace.Limit() {
+		n.suspected.Delete(from)
+	}
+	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/records"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -21,11 +22,11 @@ func (c *cluster) list(at int, prefix string) map[string]paxos.Proposal {
 	c.t.Helper()
 	found := map[string]paxos.Proposal{}
 	for group := range c.layout.Groups {
-		r := node.Range{Group: uint32(group), Prefix: prefix}
+		r := records.Range{Group: uint32(group), Prefix: prefix}
 		for more := true; more; more = r.After != "" {
-			var listing node.Listing
+			var listing records.Listing
 			c.eventually(func() (err error) {
-				listing, err = c.members[at].List(c.t.Context(), r)
+				listing, err = c.members[at].Records().List(c.t.Context(), r)
 				return err
 			})
 			for _, e := range listing.Decisions {
@@ -111,7 +112,7 @@ func TestAListingDoesNotCountADiskThatForgot(t *testing.T) {
 	c.setDisk(0, vfs.NewCrashableMem())
 	c.start(0, 1, 2)
 	c.eventually(func() error {
-		listing, err := c.members[1].List(t.Context(), node.Range{})
+		listing, err := c.members[1].Records().List(t.Context(), records.Range{})
 		if err == nil {
 			t.Fatalf("three disks that know nothing listed %v", listing)
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -55,13 +56,13 @@ func (c *cluster) follow(version uint32, nodes ...int) {
 	c.t.Helper()
 	for _, i := range nodes {
 		c.eventually(func() error {
-			layout, status := c.members[i].Map(), c.members[i].Status()
+			layout, status := c.members[i].Map(), c.members[i].Replicas().Status()
 			self, _ := layout.NodeNamed(status.Node)
 			var want []uint32
 			if self.ID != 0 {
 				want = layout.GroupsOf(self.ID)
 			}
-			votes := func(s node.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == node.Voting }
+			votes := func(s host.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == host.Voting }
 			if layout.Version != version || !slices.EqualFunc(status.Replicas, want, votes) {
 				return fmt.Errorf("at version %d of %d, with seats in %v: %+v", layout.Version, version, want, status)
 			}
@@ -128,7 +129,7 @@ func TestADeadNodeIsReplacedAndLearnsOfItWhenItReturns(t *testing.T) {
 	c.challenge(4, "before", 100)
 	c.challenge(4, "after", 100)
 	c.follow(2, 4)
-	if c.members[4].Ready() == nil {
+	if c.members[4].Replicas().Ready() == nil {
 		t.Error("a removed node says that it is ready")
 	}
 }

@@ -1,17 +1,16 @@
-// Package node runs the replicas of one machine against its store, its peers
-// and the clock, and takes a request for any slot to a replica that can answer.
+// Package node is one machine of a cluster. It takes a request for any slot to a
+// replica that can answer, here or on another node, and keeps the cluster's map.
+//
+// Start with request.go, then call.go, which chooses the replica, and forward.go.
+// Messages from other nodes arrive in inbox.go. The map is spread by gossip.go and
+// changed by members.go. The node's own replicas run in package host.
 //
 // Nothing here decides what is safe; package replica does. A mistake in routing
 // or timing costs time only.
-//
-// There is no central loop. Whichever goroutine has an event, be it a client's,
-// a peer's or a timer's, locks the group and runs the replica itself (group.go),
-// because each hand-over between goroutines would add to every caller's wait.
 package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -20,8 +19,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/inquiry"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/records"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -48,25 +53,26 @@ type Config struct {
 
 // Node is one running machine of a cluster.
 type Node struct {
-	cfg     Config
-	id      uint32
-	log     *slog.Logger
-	metrics *metrics
+	cfg Config
+	id  uint32
+	log *slog.Logger
 
-	layout atomic.Pointer[topology.Map]
-	peers  *peer.Network
-	outbox *outbox
-	// host is nil while a damaged store is being replaced.
-	host atomic.Pointer[host]
+	layout   atomic.Pointer[topology.Map]
+	gossip   gossip
+	peers    *peer.Network
+	outbox   *turn.Outbox
+	replicas *host.Replicas
 
-	pace      pace
-	health    health
+	admission *admission
+	pace      pace.Pace
 	forwards  forwards
 	watchers  watchers
-	gossip    gossip
-	admission *admission
+	suspected sync.Map // the ids of nodes that have let a call down; see health.go
 
-	inquiries inquiries
+	inquiries *inquiry.Desk
+	records   *records.Reader
+
+	hedges, malformed prometheus.Counter
 
 	// started is closed once peers is set; the network may call in before that.
 	started chan struct{}
@@ -78,6 +84,29 @@ type Node struct {
 
 // Start opens the store and joins the cluster. It does not wait for any peer.
 func Start(cfg Config) (*Node, error) {
+	n, err := newNode(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if n.replicas, err = n.openReplicas(); err != nil {
+		return nil, err
+	}
+	n.records = records.NewReader(records.Node{
+		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
+	})
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.connect()
+	n.tasks.Go(func() { n.keepMap(n.ctx) })
+	n.tasks.Go(func() {
+		if err := n.replicas.Run(n.ctx); err != nil {
+			n.failed <- err
+		}
+	})
+	return n, nil
+}
+
+// newNode returns a node with neither store nor network.
+func newNode(cfg Config) (*Node, error) {
 	self, ok := cfg.Map.NodeNamed(cfg.Name)
 	if !ok {
 		return nil, fmt.Errorf("the cluster file has no node named %q", cfg.Name)
@@ -90,38 +119,61 @@ func Start(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.layout.Store(cfg.Map)
-	n.admission = newAdmission()
-	n.forwards.init()
-	n.outbox = newOutbox(n)
 	n.gossip.init()
-	n.Inform(topicSeating, n.informSeating)
-	n.Inform(topicRecord, n.informRecord)
-	n.Inform(topicExcerpt, n.informExcerpt)
-	n.metrics = newMetrics(n, cfg.Metrics)
+	n.forwards.init()
+	n.admission = newAdmission()
+	n.outbox = turn.NewOutbox(n.admission.queueing)
+	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
+	n.inquiries.Inform(topicSeating, n.informSeating)
 
-	h, err := openHost(n)
-	if err != nil && !errors.Is(err, store.ErrFull) {
-		return nil, err
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.hedges = counter("verdict_hedges_total", "Requests sent to one more replica because another was slow.")
+	n.malformed = counter("verdict_malformed_messages_total", "Messages from peers that could not be decoded.")
+	return n, nil
+}
+
+func (n *Node) openReplicas() (*host.Replicas, error) {
+	cfg := n.cfg
+	return host.Open(host.Node{
+		ID: n.id,
+		Store: store.Options{
+			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: n.id, NodeName: cfg.Name,
+			FS: cfg.FS, MarkDir: cfg.MarkDir, SyncMark: cfg.SyncMark, Logger: n.log,
+		},
+		TrustDisk: cfg.TrustDisk,
+		Map:       n.Map,
+		LearnMap:  n.learn,
+		NewMap:    n.gossip.seat,
+		Outbox:    n.outbox,
+		Pace:      &n.pace,
+		Up:        n.up,
+		Answering: n.answering,
+		Busy:      n.admission.busy,
+		Decided:   n.watchers.wake,
+		Log:       n.log,
+		Metrics:   cfg.Metrics,
+	})
+}
+
+// connect begins to accept the other nodes, and dials those that share a group with this one.
+func (n *Node) connect() {
 	n.peers = peer.New(peer.Config{
-		Cluster:     cfg.Map.Cluster,
-		Fingerprint: cfg.Map.Fingerprint(),
+		Cluster:     n.cfg.Map.Cluster,
+		Fingerprint: n.cfg.Map.Fingerprint(),
 		Self:        n.id,
-		Listener:    cfg.PeerListener,
+		Listener:    n.cfg.PeerListener,
 		Address:     n.peerAddress,
-		Guard:       cfg.Guard,
+		Guard:       n.cfg.Guard,
 		CheckName:   func(id uint32, name string) error { return n.Map().CheckClaim(id, name) },
 		Handler:     inbox{n},
 		Logger:      n.log,
-		Metrics:     cfg.Metrics,
+		Metrics:     n.cfg.Metrics,
 	})
-	n.host.Store(h)
+	n.outbox.Connect(n.peers)
 	close(n.started)
 	n.peers.Keep(n.Map().Neighbours(n.id))
-	n.tasks.Go(func() { n.supervise(h, err) })
-	n.tasks.Go(func() { n.keepMap(n.ctx) })
-	return n, nil
 }
 
 // Close stops the node. Requests in flight end as Unavailable.
@@ -147,18 +199,13 @@ func (n *Node) peerAddress(id uint32) (string, bool) {
 	return other.PeerAddress(), true
 }
 
-// group returns this node's replica of a group, or nil.
-func (n *Node) group(id uint32) *group {
-	if h := n.host.Load(); h != nil && int(id) < len(h.groups) {
-		return h.groups[id].Load()
-	}
-	return nil
-}
+// Replicas returns the node's own replicas, for their status and an operator's commands.
+func (n *Node) Replicas() *host.Replicas { return n.replicas }
 
-// groups returns all of this node's replicas.
-func (n *Node) groups() []*group {
-	if h := n.host.Load(); h != nil {
-		return h.all()
-	}
-	return nil
-}
+// Records returns the node's way to the records of any group.
+func (n *Node) Records() *records.Reader { return n.records }
+
+// Inquiries returns the node's way to put questions to the others.
+func (n *Node) Inquiries() *inquiry.Desk { return n.inquiries }
+
+func (n *Node) up(id uint32) bool { return n.peers.Up(id) }

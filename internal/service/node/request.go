@@ -4,16 +4,18 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
 const (
-	// deadline is when a request is given up. Clients are promised 2 s, and a
-	// request may have queued in the kernel before it is seen here.
-	deadline = 1500 * time.Millisecond
+	deadline = pace.Deadline
 	// minorityDeadline replaces it where no majority is known to vote. That is so
 	// after an outage, when every client connects at once and the queue is longest.
 	minorityDeadline = time.Second
@@ -78,12 +80,29 @@ var stopping = Result{Outcome: Unavailable, Reason: "the node is stopping; ask a
 // Submit is Do without a goroutine. It calls done once, perhaps before it
 // returns. done runs on a goroutine that others wait for, and must not block.
 func (n *Node) Submit(req Request, done func(Result)) {
-	t := n.begin()
+	t := n.outbox.Begin()
 	n.submit(t, req, done)
-	t.end()
+	t.End()
 }
 
-func (n *Node) submit(t *turn, req Request, done func(Result)) {
+// Burst submits requests that arrived together, so that all of them cost one
+// write to each peer and one wake-up of the flusher. It is for one goroutine,
+// which must not block before End.
+type Burst struct {
+	node *Node
+	turn *turn.Turn
+}
+
+// Burst begins a burst.
+func (n *Node) Burst() Burst { return Burst{n, n.outbox.Begin()} }
+
+// Submit is like [Node.Submit], but the request may go no further until End.
+func (b Burst) Submit(req Request, done func(Result)) { b.node.submit(b.turn, req, done) }
+
+// End sends the burst's requests on their way.
+func (b Burst) End() { b.turn.End() }
+
+func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
@@ -96,7 +115,10 @@ func (n *Node) submit(t *turn, req Request, done func(Result)) {
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()
 	}
-	c := &call{node: n, req: req, done: done, route: n.Map().Locate(req.Slot), began: now}
+	c := &call{
+		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}, direct: req.Direct,
+		route: n.Map().Locate(req.Slot), began: now, done: done,
+	}
 	c.start(t)
 }
 
@@ -106,4 +128,13 @@ func randomKey() string {
 	binary.LittleEndian.PutUint64(key[:], rand.Uint64())
 	binary.LittleEndian.PutUint64(key[8:], rand.Uint64())
 	return base64.RawURLEncoding.EncodeToString(key[:])
+}
+
+// decided reads a slot, and reports whether it is decided.
+func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
+	result := n.Do(ctx, Request{Slot: slot})
+	if result.Outcome != Decided && result.Outcome != Undecided {
+		return false, fmt.Errorf("a read of %q is %s: %s", slot, result.Outcome, result.Reason)
+	}
+	return result.Outcome == Decided, nil
 }

@@ -2,8 +2,11 @@ package node
 
 import (
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
 const topicSeating = "seating"
@@ -19,9 +22,9 @@ func (n *Node) report() report {
 	layout := n.Map()
 	rep := report{version: layout.Version}
 	for _, id := range layout.Arrivals()[n.id] {
-		s, _ := n.group(id).status()
+		s, _ := n.replicas.StatusOf(id)
 		rep.records += s.Records
-		if s.State == Voting && s.Term == layout.Groups[id][s.Seat].Term {
+		if s.State == host.Voting && s.Term == layout.Groups[id][s.Seat].Term {
 			rep.seated++
 		}
 	}
@@ -37,11 +40,16 @@ func (n *Node) informSeating([]byte) ([]byte, error) {
 func (n *Node) survey(ctx context.Context, nodes ...uint32) map[uint32]report {
 	n.announce(nodes...) // a report by another version of the map is of no use
 	reports := map[uint32]report{}
-	for id, answer := range n.InquireAll(ctx, nodes, topicSeating) {
+	for id, answer := range n.inquiries.InquireAll(ctx, nodes, topicSeating) {
 		r := wire.NewReader(answer)
 		if rep := (report{r.Uint32(), int(r.Uint32()), r.Uint()}); r.Finish() == nil {
 			reports[id] = rep
 		}
 	}
 	return reports
+}
+
+// answering returns those of the nodes that answer.
+func (n *Node) answering(ctx context.Context, nodes []uint32) []uint32 {
+	return slices.Collect(maps.Keys(n.survey(ctx, nodes...)))
 }

@@ -5,6 +5,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
 // pollInterval is how often a waiting read asks again unprompted, in case the
@@ -52,20 +56,30 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 func (n *Node) watchElsewhere(slot string) {
 	c := call{node: n, route: n.Map().Locate(slot)}
 	if member, ok := c.choose(); ok && member != n.id {
-		t := n.begin()
-		t.sendSlot(member, tagWatch, slot)
-		t.end()
+		n.sendSlot(member, turn.TagWatch, slot)
 	}
 }
 
-// serveWatch tells another node if the slot is decided before its next poll.
-func (n *Node) serveWatch(from uint32, slot string) {
-	remove := n.watchers.add(slot, func() {
-		t := n.begin()
-		t.sendSlot(from, tagWake, slot)
-		t.end()
-	})
+func (n *Node) sendSlot(to uint32, tag byte, slot string) {
+	t := n.outbox.Begin()
+	defer t.End()
+	t.Send(to, peer.Urgent, wire.AppendString(t.Message(tag), slot))
+}
+
+// receiveWatch acts on another node's wish to be woken if a slot is decided before
+// its next poll, or on that wake-up.
+func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
+	slot := r.Text()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if tag == turn.TagWake {
+		n.watchers.wake(slot)
+		return nil
+	}
+	remove := n.watchers.add(slot, func() { n.sendSlot(from, turn.TagWake, slot) })
 	time.AfterFunc(2*pollInterval, remove)
+	return nil
 }
 
 // watchers holds what to call when a slot is decided.

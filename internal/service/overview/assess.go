@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -67,7 +67,7 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 	for i, seat := range seats {
 		for _, holder := range slices.Compact([]topology.Seat{seat.Incumbent(), {Node: seat.Node, Term: seat.Term}}) {
 			status := a.status(id, holder)
-			if status.State == node.Voting {
+			if status.State == host.Voting {
 				voting, inReach = voting.With(paxos.Seat(i)), max(inReach, status.Voters)
 			}
 			g.Trouble = cmp.Or(g.Trouble, status.Trouble)
@@ -87,14 +87,14 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 }
 
 // status returns what a seat's holder reports of its replica.
-func (a assessment) status(group uint32, holder topology.Seat) node.ReplicaStatus {
+func (a assessment) status(group uint32, holder topology.Seat) host.ReplicaStatus {
 	report, answered := a.reports[holder.Node]
-	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s node.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
+	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s host.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
 	switch {
 	case !answered:
-		return node.ReplicaStatus{State: Down}
+		return host.ReplicaStatus{State: Down}
 	case !found || report.Replicas[i].Term != holder.Term:
-		return node.ReplicaStatus{State: Absent}
+		return host.ReplicaStatus{State: Absent}
 	}
 	status := report.Replicas[i]
 	if report.DiskFull {
@@ -116,13 +116,13 @@ func (a assessment) health(voters int) Health {
 }
 
 func (a assessment) credit(n *Node, g *Group, r Replica) {
-	if r.State == node.Retired {
+	if r.State == host.Retired {
 		return
 	}
 	n.Replicas++
 	n.Records += r.Records
 	without := g.Voters
-	if r.State == node.Voting {
+	if r.State == host.Voting {
 		n.Voting++
 		without--
 	} else if n.State == Up || n.State == CatchingUp {

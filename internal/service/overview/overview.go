@@ -3,7 +3,7 @@ package overview
 import (
 	"slices"
 
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
 // Overview is a cluster at one moment, as one of its nodes found it.
@@ -37,9 +37,9 @@ var worstFirst = []Health{Stopped, Fragile, Short, Full}
 
 // The states that a replica has here, besides those that its node reports.
 const (
-	Down     node.State = "down"      // its node does not answer
-	DiskFull node.State = "disk-full" // it votes again once there is room
-	Absent   node.State = "absent"    // its node answers, but does not run it yet
+	Down     host.State = "down"      // its node does not answer
+	DiskFull host.State = "disk-full" // it votes again once there is room
+	Absent   host.State = "absent"    // its node answers, but does not run it yet
 )
 
 // Group is one group of replicas.
@@ -56,7 +56,7 @@ type Group struct {
 type Replica struct {
 	Node    string     `json:"node"`
 	Seat    int        `json:"seat"`
-	State   node.State `json:"state"`
+	State   host.State `json:"state"`
 	Records uint64     `json:"records"`
 }
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/overview"
 	"github.com/verdict-project/verdict/internal/service/overview/overviewtest"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -34,7 +34,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 	delete(c.Reports, 5)
 	expect(t, c, overview.Short, "")
 
-	c.Edit(4, func(s *node.ReplicaStatus) { s.State, s.Records = node.Behind, overviewtest.Records/4 })
+	c.Edit(4, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, overviewtest.Records/4 })
 	if text := expect(t, c, overview.Fragile, "n1 n2 n3").String(); !strings.Contains(text, "catching-up 25%") {
 		t.Errorf("no progress in\n%s", text)
 	}
@@ -48,7 +48,7 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
 	c := overviewtest.New(t, 5, 4)
 	for id := range c.Reports {
-		c.Edit(id, func(s *node.ReplicaStatus) { s.Voters = 3 })
+		c.Edit(id, func(s *host.ReplicaStatus) { s.Voters = 3 })
 	}
 	expect(t, c, overview.Fragile, "n1 n2 n3 n4 n5")
 }
@@ -64,8 +64,8 @@ func TestASeatThatIsBeingHandedOverHasOneVote(t *testing.T) {
 	}
 
 	// The old holder has not heard yet that the new one votes.
-	c.Reports[4] = overview.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
-		{Group: 0, Term: 1, State: node.Voting, Voters: 3}, {Group: 1, Term: 1, State: node.Voting, Voters: 3},
+	c.Reports[4] = overview.NodeReport{Status: host.Status{Replicas: []host.ReplicaStatus{
+		{Group: 0, Term: 1, State: host.Voting, Voters: 3}, {Group: 1, Term: 1, State: host.Voting, Voters: 3},
 	}}}
 	delete(c.Reports, 2)
 	expect(t, c, overview.Fragile, "n1 n3 n4")

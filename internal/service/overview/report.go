@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/release"
 )
 
@@ -23,7 +24,7 @@ const (
 
 // NodeReport is what a node says of itself.
 type NodeReport struct {
-	node.Status
+	host.Status
 	Release string  `json:"release"`
 	Uptime  float64 `json:"uptime_seconds"`
 	Rates   Tally   `json:"rates"`
@@ -34,8 +35,8 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	started, version := time.Now(), release.Version()
 	var rates atomic.Pointer[Tally]
 	rates.Store(&Tally{})
-	n.Inform(topicReport, func([]byte) ([]byte, error) {
-		return json.Marshal(NodeReport{n.Status(), version, time.Since(started).Seconds(), *rates.Load()})
+	n.Inquiries().Inform(topicReport, func([]byte) ([]byte, error) {
+		return json.Marshal(NodeReport{n.Replicas().Status(), version, time.Since(started).Seconds(), *rates.Load()})
 	})
 	for before, then := tally(), started; ; {
 		select {
@@ -58,11 +59,11 @@ func Survey(ctx context.Context, n *node.Node) Overview {
 		ids = append(ids, other.ID)
 	}
 	reports := map[uint32]NodeReport{}
-	for id, answer := range n.InquireAll(ctx, ids, topicReport) {
+	for id, answer := range n.Inquiries().InquireAll(ctx, ids, topicReport) {
 		var report NodeReport
 		if json.Unmarshal(answer, &report) == nil {
 			reports[id] = report
 		}
 	}
-	return Assess(layout, n.Status().Node, reports)
+	return Assess(layout, n.Replicas().Status().Node, reports)
 }

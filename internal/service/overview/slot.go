@@ -6,6 +6,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/archive"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
 // Inspection is what a slot's replicas hold for it.
@@ -24,7 +25,7 @@ type Holding struct {
 	Node     string            `json:"node"`
 	Seat     paxos.Seat        `json:"seat"`
 	Home     bool              `json:"home,omitempty"`
-	State    node.State        `json:"state,omitempty"`
+	State    host.State        `json:"state,omitempty"`
 	Error    string            `json:"error,omitempty"` // why nothing more is known
 	Decided  bool              `json:"decided"`
 	Promised string            `json:"promised,omitempty"`
@@ -36,7 +37,7 @@ type Holding struct {
 func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 	route := n.Map().Locate(slot)
 	inspection := Inspection{Slot: slot, Group: route.Group}
-	for _, found := range n.Inspect(ctx, slot) {
+	for _, found := range n.Records().Inspect(ctx, slot) {
 		record := found.Record
 		h := Holding{
 			Node: found.Node, Seat: found.Seat, Home: found.Seat == paxos.Seat(route.Order[0]), State: found.State,

@@ -12,7 +12,7 @@ type Overruled struct {
 // the command to another one.
 func (s *Server) overrule(command func() int) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if meant, own := r.PathValue("node"), s.node.Status().Node; meant != own {
+		if meant, own := r.PathValue("node"), s.node.Replicas().Status().Node; meant != own {
 			misdirected.because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
 			return
 		}

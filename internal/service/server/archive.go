@@ -13,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/archive"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/records"
 )
 
 const (
@@ -29,7 +30,7 @@ func (s *Server) serveExport(w http.ResponseWriter, r *http.Request) {
 		badRequest.because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
 		return
 	}
-	listing, err := s.node.List(r.Context(), node.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
+	listing, err := s.node.Records().List(r.Context(), records.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
 		unavailable.because("%v", err).ServeHTTP(w, r)
 		return

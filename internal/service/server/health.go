@@ -44,7 +44,7 @@ func (h *healthService) Check(ctx context.Context, in *grpc_health_v1.HealthChec
 
 func (h *healthService) refresh() {
 	status := grpc_health_v1.HealthCheckResponse_SERVING
-	if h.node.Ready() != nil {
+	if h.node.Replicas().Ready() != nil {
 		status = grpc_health_v1.HealthCheckResponse_NOT_SERVING
 	}
 	h.SetServingStatus("", status)

@@ -45,8 +45,8 @@ func (s *Server) routes() map[string]route {
 		"POST /v1/batch":     {identified, s.serveBatch},
 		"GET " + stream.Path: {identified, s.serveStream},
 
-		"POST /v1/nodes/{node}/vouch":       {admins, s.overrule(s.node.Vouch)},
-		"POST /v1/nodes/{node}/accept-loss": {admins, s.overrule(s.node.AcceptLoss)},
+		"POST /v1/nodes/{node}/vouch":       {admins, s.overrule(s.node.Replicas().Vouch)},
+		"POST /v1/nodes/{node}/accept-loss": {admins, s.overrule(s.node.Replicas().AcceptLoss)},
 	}
 }
 
@@ -110,7 +110,7 @@ func refuseMethod(w http.ResponseWriter, r *http.Request, allowed string) {
 }
 
 func (s *Server) serveReady(w http.ResponseWriter, r *http.Request) {
-	if err := s.node.Ready(); err != nil {
+	if err := s.node.Replicas().Ready(); err != nil {
 		notReady.because("%v", err).ServeHTTP(w, r)
 		return
 	}
@@ -123,7 +123,7 @@ func (s *Server) serveCluster(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (s *Server) serveStatus(w http.ResponseWriter, _ *http.Request) {
-	writeJSON(w, s.node.Status())
+	writeJSON(w, s.node.Replicas().Status())
 }
 
 func writeJSON(w http.ResponseWriter, body any) {

@@ -19,7 +19,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/overview/overviewtest"
 	"github.com/verdict-project/verdict/internal/service/server/statuspage"
 )
@@ -67,7 +67,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	for _, seat := range cluster.Map.Groups[130][:2] {
 		delete(cluster.Reports, seat.Node)
 	}
-	cluster.Edit(cluster.Map.Groups[17][3].Node, func(s *node.ReplicaStatus) { s.State, s.Records = node.Behind, overviewtest.Records/2 })
+	cluster.Edit(cluster.Map.Groups[17][3].Node, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, overviewtest.Records/2 })
 
 	page.do(chromedp.Navigate(serve(t, cluster, "")))
 	page.shows("#summary", "one more failure would stop 1 of 200 groups")

@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"context"
@@ -68,8 +68,8 @@ func (r *repair) run(ctx context.Context) {
 
 func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
-	t := r.host.node.begin()
-	defer t.end()
+	t := r.host.node.Outbox.Begin()
+	defer t.End()
 	for _, g := range r.host.all() {
 		if g.enter() {
 			next = min(next, g.tick(now))
@@ -95,7 +95,7 @@ func (r *repair) endFetch() {
 
 // charge counts records that were fetched only to be found here already.
 func (r *repair) charge(wasted int64, scanning bool) {
-	if scanning && !r.host.node.admission.busy() {
+	if scanning && !r.host.node.Busy() {
 		wasted /= scanSpeedUp
 	}
 	r.waste.Add(wasted)
@@ -105,7 +105,7 @@ func (r *repair) charge(wasted int64, scanning bool) {
 func (r *repair) mayFetch(urgent bool) bool {
 	flusher := r.host.flusher
 	if flusher.backlog.Load() > fetchBacklog || flusher.stalled() {
-		flusher.wake()
+		flusher.Wake()
 		return false
 	}
 	return urgent || r.waste.Load() < wastePerSecond

@@ -1,8 +1,6 @@
-package node
+package records
 
 import (
-	"errors"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -32,33 +30,26 @@ type excerpt struct {
 	more    bool
 }
 
-func (n *Node) informExcerpt(question []byte) ([]byte, error) {
+func (rd *Reader) informExcerpt(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	g := n.group(asked.Group)
-	if !g.enter() {
-		return nil, errNoReplica
-	}
-	saved, _ := g.disk.Saved()
-	witness, ok := g.replica.Witness(saved)
-	g.mu.Unlock()
-	if !ok {
-		return nil, errors.New("its replica has not caught up")
-	}
 
 	var entries []byte
 	count, more := uint64(0), false
-	err := g.disk.Scan(asked.Prefix, asked.After, func(e replica.Entry) bool {
+	witness, err := rd.node.Replicas.Scan(asked.Group, asked.Prefix, asked.After, func(e replica.Entry) bool {
 		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
 			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
 			count++
 		}
 		return !more
 	})
-	return append(wire.AppendUint(wire.AppendBool(witness.Append(nil), more), count), entries...), err
+	if err != nil {
+		return nil, err
+	}
+	return append(wire.AppendUint(wire.AppendBool(witness.Append(nil), more), count), entries...), nil
 }
 
 func decodeExcerpt(b []byte) (excerpt, error) {

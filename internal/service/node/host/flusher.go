@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -19,8 +21,6 @@ const (
 	maxBacklog = 64 << 20
 	// writeOverhead is roughly the memory of a write, besides its name and value.
 	writeOverhead = 256
-	// promptFlush is a flush so short that messages may as well wait for its end.
-	promptFlush = time.Millisecond
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
 )
@@ -44,7 +44,7 @@ type flusher struct {
 
 func newFlusher(h *host) *flusher {
 	f := &flusher{host: h, wakeUp: make(chan struct{}, 1)}
-	f.lazy = time.AfterFunc(lazyDelay, f.wake)
+	f.lazy = time.AfterFunc(lazyDelay, f.Wake)
 	return f
 }
 
@@ -66,20 +66,23 @@ func (f *flusher) enqueue(g *group) bool {
 	return urgency == replica.Urgent
 }
 
-func (f *flusher) wake() {
+// Wake starts a flush, or another after the one in progress.
+func (f *flusher) Wake() {
 	select {
 	case f.wakeUp <- struct{}{}:
 	default:
 	}
 }
 
-// prompt reports whether a flush begun now would probably end within promptFlush.
-func (f *flusher) prompt() bool { return f.began.Load() == 0 && f.took.Load() < int64(promptFlush) }
+// Prompt implements turn.Flusher.
+func (f *flusher) Prompt() bool {
+	return f.began.Load() == 0 && f.took.Load() < int64(turn.PromptFlush)
+}
 
 // slowerThan reports whether the last flush, or the one in progress, took longer than limit.
 func (f *flusher) slowerThan(limit time.Duration) bool {
 	began := time.Duration(f.began.Load())
-	return f.took.Load() > int64(limit) || began != 0 && time.Since(processStart)-began > limit
+	return f.took.Load() > int64(limit) || began != 0 && pace.Now()-began > limit
 }
 
 // charge counts a message or request that may lead to a write.
@@ -88,7 +91,7 @@ func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) 
 // stalled reports whether the replicas should take on no more writes.
 func (f *flusher) stalled() bool {
 	if f.backlog.Load() > maxBacklog {
-		f.wake() // what was charged may have led to no write, and so to no flush
+		f.Wake() // what was charged may have led to no write, and so to no flush
 		return true
 	}
 	return f.full.Load()
@@ -138,34 +141,33 @@ func (f *flusher) flush(ctx context.Context) error {
 	if len(updates) == 0 {
 		return nil
 	}
-	start := time.Since(processStart)
+	start := pace.Now()
 	f.began.Store(int64(start))
 	if err := f.commit(ctx, updates); err != nil {
 		return err
 	}
-	took := time.Since(processStart) - start
+	took := pace.Now() - start
 	f.took.Store(int64(took))
 	f.began.Store(0)
 
-	n := f.host.node
-	t := n.begin()
-	t.flushed = true
+	t := f.host.node.Outbox.Begin()
+	t.AfterFlush()
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.EndFlush()
 			g.leave(t)
 		}
 	}
-	t.end()
-	n.metrics.flushSeconds.Observe(took.Seconds())
-	n.metrics.flushWrites.Observe(float64(writes))
+	t.End()
+	f.host.metrics.flushSeconds.Observe(took.Seconds())
+	f.host.metrics.flushWrites.Observe(float64(writes))
 	return nil
 }
 
 // commit waits for room on a full disk, where nothing was written. Any other
 // failure is final: after a failed sync the kernel may call lost pages clean.
 func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
-	log := f.host.node.log
+	log := f.host.node.Log
 	for {
 		err := f.host.store.Commit(updates)
 		if !errors.Is(err, store.ErrFull) {

@@ -1,10 +1,13 @@
-package node
+package turn
 
 import (
 	"runtime"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
 const (
@@ -23,35 +26,44 @@ const (
 	maxHold = 4 * time.Millisecond
 )
 
-// outbox ends turns: it writes to their peers and wakes the flusher.
+// PromptFlush is a flush so short that messages may as well wait for its end.
+const PromptFlush = time.Millisecond
+
+// Outbox ends turns: it writes to their peers and wakes the flusher.
 //
 // As a rule it does so at once. But a packet costs a small machine far more than
 // the decision that it carries, and a node that answers each packet with others
 // spends its core on nothing else. So writes have a budget, and beyond it the
 // output of many turns leaves together. A machine with cores to spare never
 // reaches that point.
-type outbox struct {
-	node *Node
-	cost time.Duration // of one write, to the budget
+type Outbox struct {
+	network  *peer.Network
+	queueing func() time.Duration
+	cost     time.Duration // of one write, to the budget
 
-	mu      sync.Mutex
-	solvent time.Duration // when the budget allows a write again, on the process's clock
-	peers   []uint32
-	flusher *flusher
-	timer   *time.Timer
-	holding bool // the timer is set
+	mu        sync.Mutex
+	nextWrite time.Duration // when the budget allows a write again, by pace.Now
+	peers     []uint32
+	flusher   Flusher
+	timer     *time.Timer
+	holding   bool // the timer is set
 }
 
-func newOutbox(n *Node) *outbox {
+// NewOutbox returns an outbox that asks queueing how long calls have lately waited
+// for each other.
+func NewOutbox(queueing func() time.Duration) *Outbox {
 	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-	o := &outbox{node: n, cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
+	o := &Outbox{queueing: queueing, cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
 	o.timer = time.AfterFunc(maxHold, o.expired)
 	return o
 }
 
+// Connect gives the outbox its network. It must come before the first message.
+func (o *Outbox) Connect(network *peer.Network) { o.network = network }
+
 // release lets t's output go, with whatever was held, or else holds it too.
-func (o *outbox) release(t *turn) {
-	now := time.Since(processStart)
+func (o *Outbox) release(t *Turn) {
+	now := pace.Now()
 	o.mu.Lock()
 	for _, to := range t.peers {
 		if !slices.Contains(o.peers, to) {
@@ -64,15 +76,15 @@ func (o *outbox) release(t *turn) {
 	flusher := o.flusher
 	t.peers = t.peers[:0]
 	switch {
-	case now < o.solvent && !t.flushed:
+	case now < o.nextWrite && !t.flushed:
 		o.hold(now)
 		flusher = nil
-	case o.holding && !t.flushed && flusher != nil && flusher.prompt():
+	case o.holding && !t.flushed && flusher != nil && flusher.Prompt():
 		// The flush will have more for the same peers, and brings it all along.
 		o.flusher = nil
 		o.spend(now, syncWrites)
-		o.solvent = max(o.solvent, now+promptFlush)
-	case now < o.solvent:
+		o.nextWrite = max(o.nextWrite, now+PromptFlush)
+	case now < o.nextWrite:
 		// The next flush waits its turn; this one's replies have waited already.
 		t.peers, o.peers, flusher = o.peers, t.peers, nil
 		o.spend(now, len(t.peers))
@@ -89,34 +101,34 @@ func (o *outbox) release(t *turn) {
 	o.mu.Unlock()
 
 	for _, to := range t.peers {
-		o.node.peers.Flush(to)
+		o.network.Flush(to)
 	}
 	if flusher != nil {
-		flusher.wake()
+		flusher.Wake()
 	}
 }
 
-func (o *outbox) spend(now time.Duration, writes int) {
-	cost := max(o.cost, o.node.admission.queueing()/queueingPerWrite)
-	o.solvent = min(max(o.solvent, now-burstWrites*o.cost)+time.Duration(writes)*cost, now+maxHold)
+func (o *Outbox) spend(now time.Duration, writes int) {
+	cost := max(o.cost, o.queueing()/queueingPerWrite)
+	o.nextWrite = min(max(o.nextWrite, now-burstWrites*o.cost)+time.Duration(writes)*cost, now+maxHold)
 }
 
-func (o *outbox) hold(now time.Duration) {
+func (o *Outbox) hold(now time.Duration) {
 	if !o.holding {
 		o.holding = true
-		o.timer.Reset(o.solvent - now)
+		o.timer.Reset(o.nextWrite - now)
 	}
 }
 
-func (o *outbox) expired() {
-	t := o.node.begin()
+func (o *Outbox) expired() {
+	t := o.Begin()
 	o.release(t)
 	o.mu.Lock()
 	o.holding = false
 	if len(o.peers) > 0 || o.flusher != nil {
-		o.hold(time.Since(processStart))
+		o.hold(pace.Now())
 	}
 	o.mu.Unlock()
 	t.peers = t.peers[:0]
-	t.end()
+	t.End()
 }

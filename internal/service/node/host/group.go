@@ -1,12 +1,13 @@
-package node
+package host
 
 import (
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -32,15 +33,9 @@ type group struct {
 	copying copying
 }
 
-// An asker waits for a replica's answer: a local call, or another node.
-type asker interface {
-	// answered is called with no lock held.
-	answered(t *turn, outcome replica.Outcome, value string)
-}
-
 type ask struct {
 	slot  string
-	asker asker
+	asker turn.Asker
 	since time.Time
 }
 
@@ -72,17 +67,17 @@ func (g *group) enter() bool {
 }
 
 // leave carries out the effects of the events since enter, and unlocks.
-func (g *group) leave(t *turn) {
+func (g *group) leave(t *turn.Turn) {
 	g.apply(t)
 	g.mu.Unlock()
 }
 
 // apply carries out the replica's effects, and returns how many decisions it has
 // learned. What could block or come back to this group waits for the turn's end.
-func (g *group) apply(t *turn) (learned int) {
+func (g *group) apply(t *turn.Turn) (learned int) {
 	effects := g.replica.Effects()
 	for i := range effects.Messages {
-		t.sendReplica(g.id, &effects.Messages[i])
+		g.send(t, &effects.Messages[i])
 	}
 	for _, slot := range effects.Timers {
 		g.arm(slot)
@@ -91,22 +86,22 @@ func (g *group) apply(t *turn) (learned int) {
 		g.answer(t, answer)
 	}
 	for _, entry := range effects.Learned {
-		g.node.watchers.wake(entry.Slot)
+		g.node.Decided(entry.Slot)
 	}
 	if effects.Ballots > 0 {
-		g.node.metrics.ballots.Add(float64(effects.Ballots))
+		g.host.metrics.ballots.Add(float64(effects.Ballots))
 	}
 	if effects.Err != nil {
 		g.host.fail(effects.Err)
 	}
 	if g.host.flusher.enqueue(g) {
-		t.flusher = g.host.flusher
+		t.NeedFlush(g.host.flusher)
 	}
 	return len(effects.Learned)
 }
 
 // ask hands a request to the replica. The group must be entered.
-func (g *group) ask(req *Request, from asker) {
+func (g *group) ask(req *Request, from turn.Asker) {
 	g.lastRequest++
 	id := g.lastRequest
 	g.asks[id] = ask{slot: req.Slot, asker: from, since: time.Now()}
@@ -122,10 +117,10 @@ func (g *group) ask(req *Request, from asker) {
 	}
 }
 
-func (g *group) answer(t *turn, answer replica.Answer) {
+func (g *group) answer(t *turn.Turn, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
-	t.answers = append(t.answers, delivery{a.asker, answer.Outcome, answer.Decision.Value})
+	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
 	g.disarm(a.slot)
 }
 
@@ -143,7 +138,7 @@ func (g *group) arm(slot string) {
 		return
 	}
 	s := g.openSlot(slot)
-	delay := g.node.pace.retry(s.tries)
+	delay := g.node.Pace.Retry(s.tries)
 	if s.timer == nil {
 		s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
 	} else {
@@ -162,8 +157,8 @@ func (g *group) disarm(slot string) {
 }
 
 func (g *group) timeout(slot string, s *openSlot) {
-	t := g.node.begin()
-	defer t.end()
+	t := g.node.Outbox.Begin()
+	defer t.End()
 	if !g.enter() {
 		return
 	}
@@ -173,7 +168,7 @@ func (g *group) timeout(slot string, s *openSlot) {
 	}
 	g.expire(slot, s)
 	s.tries++
-	g.node.metrics.retries.Inc()
+	g.host.metrics.retries.Inc()
 	g.replica.Timeout(slot)
 	g.disarm(slot)
 }
@@ -185,7 +180,7 @@ func (g *group) expire(slot string, s *openSlot) {
 	for _, id := range s.asks {
 		switch a, waiting := g.asks[id]; {
 		case !waiting:
-		case time.Since(a.since) < 2*deadline:
+		case time.Since(a.since) < 2*pace.Deadline:
 			live = append(live, id)
 		default:
 			delete(g.asks, id)
@@ -195,35 +190,17 @@ func (g *group) expire(slot string, s *openSlot) {
 	s.asks = live
 }
 
-// canRunRound reports whether this replica's links and disk would let a round
-// finish. A slow disk holds up no round, except while the replica is gated.
-// The group must be entered.
-func (g *group) canRunRound() bool {
-	flusher := g.host.flusher
-	if flusher.stalled() || g.replica.Gated() && flusher.slowerThan(g.node.pace.forbearance()) {
-		return false
-	}
-	header := g.replica.Header()
-	size, reached := header.Epoch.Size(), 0
-	for _, life := range header.Epoch[:size] {
-		if life.Holder == g.node.id || g.node.peers.Up(life.Holder) {
-			reached++
-		}
-	}
-	return reached >= paxos.Majority(size)
-}
-
 // close refuses all that waits, and every later event.
 func (g *group) close() {
-	t := g.node.begin()
-	defer t.end()
+	t := g.node.Outbox.Begin()
+	defer t.End()
 	if !g.enter() {
 		return
 	}
 	defer g.mu.Unlock()
 	g.closed = true
 	for _, a := range g.asks {
-		t.answers = append(t.answers, delivery{asker: a.asker, outcome: replica.Refused})
+		t.Answer(a.asker, replica.Refused, "")
 	}
 	for _, s := range g.open {
 		s.timer.Stop()

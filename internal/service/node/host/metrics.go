@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"github.com/prometheus/client_golang/prometheus"
@@ -8,11 +8,11 @@ import (
 )
 
 type metrics struct {
-	ballots, retries, hedges, malformed prometheus.Counter
-	flushSeconds, flushWrites           prometheus.Histogram
+	ballots, retries          prometheus.Counter
+	flushSeconds, flushWrites prometheus.Histogram
 }
 
-func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
+func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 	factory := promauto.With(registry)
 	counter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -20,12 +20,10 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 	histogram := func(name, help string, buckets []float64) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: buckets})
 	}
-	registry.MustRegister(statusCollector{n})
+	registry.MustRegister(statusCollector{rs})
 	return &metrics{
-		ballots:   counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
-		retries:   counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
-		hedges:    counter("verdict_hedges_total", "Requests sent to one more replica because another was slow."),
-		malformed: counter("verdict_malformed_messages_total", "Messages from peers that could not be decoded."),
+		ballots: counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
+		retries: counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",
 			prometheus.ExponentialBuckets(50e-6, 2, 16)),
 		flushWrites: histogram("verdict_flush_writes", "Records in one batch.",
@@ -34,7 +32,7 @@ func newMetrics(n *Node, registry prometheus.Registerer) *metrics {
 }
 
 // statusCollector reports Status when it is scraped.
-type statusCollector struct{ node *Node }
+type statusCollector struct{ replicas *Replicas }
 
 var (
 	replicasDesc = prometheus.NewDesc("verdict_replicas", "This node's replicas, by state.", []string{"state"}, nil)
@@ -53,7 +51,7 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 }
 
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
-	status := c.node.Status()
+	status := c.replicas.Status()
 	states := map[State]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0}
 	var troubled, records float64
 	for _, s := range status.Replicas {
@@ -73,7 +71,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 func (c statusCollector) collectMargins(status Status, out chan<- prometheus.Metric) {
-	size := len(c.node.Map().Groups[0])
+	size := len(c.replicas.node.Map().Groups[0])
 	fewest, short, full := size, 0.0, 0.0
 	for _, s := range status.Replicas {
 		if s.State != Retired && s.Voters < size {

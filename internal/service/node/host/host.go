@@ -1,9 +1,8 @@
-package node
+package host
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -26,6 +25,7 @@ const (
 // the protocol is a crash and a restart; the node goes on forwarding meanwhile.
 type host struct {
 	node    *Node
+	metrics *metrics
 	store   *store.Store
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
@@ -36,11 +36,8 @@ type host struct {
 	fault chan error
 }
 
-func openHost(n *Node) (*host, error) {
-	s, err := store.Open(store.Options{
-		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
-		FS: n.cfg.FS, MarkDir: n.cfg.MarkDir, SyncMark: n.cfg.SyncMark, Logger: n.log,
-	})
+func openHost(n *Node, m *metrics) (*host, error) {
+	s, err := store.Open(n.Store)
 	if err != nil {
 		return nil, err
 	}
@@ -48,9 +45,9 @@ func openHost(n *Node) (*host, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	layout := n.Map()
-	h := &host{node: n, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h := &host{node: n, metrics: m, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
-	for _, id := range layout.GroupsOf(n.id) {
+	for _, id := range layout.GroupsOf(n.ID) {
 		h.startReplica(layout, id, true)
 	}
 	return h, nil
@@ -60,14 +57,14 @@ func openHost(n *Node) (*host, error) {
 // has just been opened, rather than the map changed.
 func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	disk := h.store.Group(id)
-	cfg, _ := seating(layout, id, h.node.id)
+	cfg, _ := seating(layout, id, h.node.ID)
 	cfg.Boot = rand.Uint64() | 1
 	saved, evidence := disk.Saved()
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
 		cfg.Term = seat.FromTerm // if it takes the seat back, reseat chooses the moment
 	}
 	r := replica.Start(cfg, disk, saved, evidence)
-	if h.node.cfg.TrustDisk {
+	if h.node.TrustDisk {
 		r.Vouch()
 	}
 	g := newGroup(h, id, disk, r)
@@ -77,7 +74,18 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	h.groups[id].Store(g)
 }
 
+// group returns the replica of a group, or nil. A nil host has none.
+func (h *host) group(id uint32) *group {
+	if h == nil || int(id) >= len(h.groups) {
+		return nil
+	}
+	return h.groups[id].Load()
+}
+
 func (h *host) all() []*group {
+	if h == nil {
+		return nil
+	}
 	var groups []*group
 	for i := range h.groups {
 		if g := h.groups[i].Load(); g != nil {
@@ -114,7 +122,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	}
 	tasks.Wait()
 	if closeErr := h.store.Close(); closeErr != nil {
-		h.node.log.Warn("closing the store", "error", closeErr)
+		h.node.Log.Warn("closing the store", "error", closeErr)
 	}
 	return err
 }
@@ -127,33 +135,6 @@ func (h *host) scrub(ctx context.Context) {
 			h.fail(err)
 			return
 		}
-	}
-}
-
-// supervise runs one host after another, for as long as the only troubles are
-// damage and a disk too full to open. It begins with what openHost returned.
-func (n *Node) supervise(h *host, err error) {
-	for {
-		if err == nil {
-			n.host.Store(h)
-			err = h.run(n.ctx)
-			n.host.Store(nil)
-		}
-		switch {
-		case n.ctx.Err() != nil:
-			return
-		case errors.Is(err, store.ErrDamaged):
-			n.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
-		case errors.Is(err, store.ErrFull):
-			n.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
-			if !sleep(n.ctx, 4*fullRetry) {
-				return
-			}
-		default:
-			n.failed <- fmt.Errorf("the store failed: %w", err)
-			return
-		}
-		h, err = openHost(n)
 	}
 }
 

@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"context"
@@ -25,9 +25,9 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 	err := h.store.Salvage(func(id uint32, entries []replica.Entry) error {
 		for !h.repair.mayFetch(true) && sleep(ctx, busyTick) {
 		}
-		t := h.node.begin()
-		defer t.end()
-		if g := h.node.group(id); g.enter() {
+		t := h.node.Outbox.Begin()
+		defer t.End()
+		if g := h.group(id); g.enter() {
 			g.replica.Salvage(entries)
 			g.leave(t)
 			h.flusher.backlog.Add(int64(len(entries)) * writeOverhead)
@@ -36,7 +36,7 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		return ctx.Err()
 	})
 	if records > 0 || err != nil {
-		h.node.log.Warn("salvaged records from damaged files", "records", records, "error", err)
+		h.node.Log.Warn("salvaged records from damaged files", "records", records, "error", err)
 	}
 	h.salvaged.Store(true)
 }

@@ -1,4 +1,4 @@
-package node
+package records
 
 import (
 	"cmp"
@@ -32,8 +32,8 @@ type Listing struct {
 
 // List returns the first decisions in a range. It leaves out none that a client
 // was told before the call (see replica.Witness), and fails rather than risk that.
-func (n *Node) List(ctx context.Context, r Range) (Listing, error) {
-	excerpts, err := n.gather(ctx, r)
+func (rd *Reader) List(ctx context.Context, r Range) (Listing, error) {
+	excerpts, err := rd.gather(ctx, r)
 	if err != nil {
 		return Listing{}, err
 	}
@@ -43,7 +43,7 @@ func (n *Node) List(ctx context.Context, r Range) (Listing, error) {
 	resolving.SetLimit(maxResolving)
 	for i := range entries {
 		if e := &entries[i]; !e.Record.Decided && e.Record.HasVote() {
-			resolving.Go(func() error { return n.resolve(ctx, e) })
+			resolving.Go(func() error { return rd.resolve(ctx, e) })
 		}
 	}
 	if err := resolving.Wait(); err != nil {
@@ -54,18 +54,18 @@ func (n *Node) List(ctx context.Context, r Range) (Listing, error) {
 
 // gather returns excerpts of the range from a majority of its group. It asks no
 // more replicas than that unless some fail or are slow.
-func (n *Node) gather(ctx context.Context, r Range) ([]excerpt, error) {
+func (rd *Reader) gather(ctx context.Context, r Range) ([]excerpt, error) {
 	type reply struct {
 		excerpt
 		from uint32
 		err  error
 	}
-	unasked := n.byNearness(n.holders(r.Group))
+	unasked := rd.byNearness(rd.holders(r.Group))
 	replies, pending := make(chan reply, len(unasked)), 0
 	ask := func(count int) {
 		for ; count > 0 && len(unasked) > 0; count-- {
 			go func(to uint32) {
-				answer, err := n.Inquire(ctx, to, topicExcerpt, r.encode())
+				answer, err := rd.node.Inquiries.Inquire(ctx, to, topicExcerpt, r.encode())
 				e, malformed := decodeExcerpt(answer)
 				replies <- reply{e, to, cmp.Or(err, malformed)}
 			}(unasked[0])
@@ -75,14 +75,14 @@ func (n *Node) gather(ctx context.Context, r Range) ([]excerpt, error) {
 	var excerpts []excerpt
 	var witnesses []replica.Witness
 	var failures strings.Builder
-	ask(paxos.Majority(len(n.Map().Groups[r.Group])))
+	ask(paxos.Majority(len(rd.node.Map().Groups[r.Group])))
 	for slow := time.After(spareAfter); pending > 0; {
 		select {
 		case <-slow:
 			ask(len(unasked))
 		case got := <-replies:
 			if pending--; got.err != nil {
-				fmt.Fprintf(&failures, "; node %s: %v", n.nameOf(got.from), got.err)
+				fmt.Fprintf(&failures, "; node %s: %v", rd.nameOf(got.from), got.err)
 			} else {
 				excerpts, witnesses = append(excerpts, got.excerpt), append(witnesses, got.witness)
 			}
@@ -95,22 +95,6 @@ func (n *Node) gather(ctx context.Context, r Range) ([]excerpt, error) {
 		}
 	}
 	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", r.Group, &failures)
-}
-
-// byNearness puts this node first, and those that are down last.
-func (n *Node) byNearness(ids []uint32) []uint32 {
-	var near, far []uint32
-	for _, id := range ids {
-		switch {
-		case id == n.id:
-			near = slices.Insert(near, 0, id)
-		case n.peers.Up(id):
-			near = append(near, id)
-		default:
-			far = append(far, id)
-		}
-	}
-	return append(near, far...)
 }
 
 // mergeExcerpts returns the clients' slots up to next, which is as far as every
@@ -137,19 +121,15 @@ func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
 
 // resolve finds out whether a slot with a vote is decided, and if so fills in the
 // decision. A read tells the first, and leaves a replica that knows the second.
-func (n *Node) resolve(ctx context.Context, e *replica.Entry) error {
+func (rd *Reader) resolve(ctx context.Context, e *replica.Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	result := n.Do(ctx, Request{Slot: e.Slot})
-	if result.Outcome == Undecided {
-		return nil
+	if decided, err := rd.node.Decided(ctx, e.Slot); !decided {
+		return err
 	}
-	if result.Outcome != Decided {
-		return fmt.Errorf("a read of %q is %s: %s", e.Slot, result.Outcome, result.Reason)
-	}
-	for _, id := range n.byNearness(n.holders(n.Map().Locate(e.Slot).Group)) {
-		if _, record, err := n.recordAt(ctx, id, e.Slot); err == nil && record.Decided {
+	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
+		if _, record, err := rd.recordAt(ctx, id, e.Slot); err == nil && record.Decided {
 			e.Record = record
 			return nil
 		}

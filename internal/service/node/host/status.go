@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"errors"
@@ -44,12 +44,13 @@ type ReplicaStatus struct {
 }
 
 // Status describes the node's replicas.
-func (n *Node) Status() Status {
-	status := Status{Node: n.cfg.Name}
-	if h := n.host.Load(); h != nil {
+func (rs *Replicas) Status() Status {
+	status := Status{Node: rs.node.Store.NodeName}
+	h := rs.host.Load()
+	if h != nil {
 		status.Copied, status.DiskFull = h.repair.copied.Load(), h.flusher.full.Load()
 	}
-	for _, g := range n.groups() {
+	for _, g := range h.all() {
 		if s, ok := g.status(); ok {
 			status.Replicas = append(status.Replicas, s)
 		}
@@ -57,17 +58,20 @@ func (n *Node) Status() Status {
 	return status
 }
 
+// StatusOf describes the replica of a group, if the node runs one.
+func (rs *Replicas) StatusOf(group uint32) (ReplicaStatus, bool) { return rs.group(group).status() }
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
-func (n *Node) Ready() error {
-	if n.host.Load() == nil {
+func (rs *Replicas) Ready() error {
+	if rs.host.Load() == nil {
 		return errors.New("the store is not open")
 	}
-	if _, member := n.Map().Node(n.id); !member {
+	if _, member := rs.node.Map().Node(rs.node.ID); !member {
 		return errors.New("this node has been removed from the cluster; stop it for good")
 	}
-	for _, s := range n.Status().Replicas {
-		if s.Trouble != "" && s.State != Retired && !n.standsBy(s) {
+	for _, s := range rs.Status().Replicas {
+		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
 			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
 		}
 	}
@@ -83,11 +87,12 @@ type refusal struct {
 
 const refusalLasts = 100 * time.Millisecond
 
-func (n *Node) unavailable(group uint32) Result {
-	g := n.group(group)
+// WhyUnavailable says why a request to a group went unanswered, and what an operator can do.
+func (rs *Replicas) WhyUnavailable(group uint32) string {
+	g := rs.group(group)
 	if g != nil {
 		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
-			return Result{Outcome: Unavailable, Reason: last.reason}
+			return last.reason
 		}
 	}
 	trouble := "no majority of its voting replicas answered in time"
@@ -98,7 +103,7 @@ func (n *Node) unavailable(group uint32) Result {
 	if g != nil {
 		g.refusal.Store(&refusal{reason, time.Now()})
 	}
-	return Result{Outcome: Unavailable, Reason: reason}
+	return reason
 }
 
 func (g *group) status() (ReplicaStatus, bool) {
@@ -151,7 +156,7 @@ func (g *group) census() census {
 		holder, _ := g.node.Map().Node(life.Holder)
 		if s := &g.copying.seats[seat]; paxos.Seat(seat) == header.Seat {
 			reach[g.state()] = append(reach[g.state()], holder.Address)
-		} else if !s.heard.IsZero() && g.node.peers.Up(life.Holder) {
+		} else if !s.heard.IsZero() && g.node.Up(life.Holder) {
 			state := stateOf(s.joined, s.standing)
 			reach[state] = append(reach[state], holder.Address)
 		}
@@ -191,7 +196,7 @@ func (r *reporter) update(now time.Time) {
 	if now.Sub(r.last) < reportInterval {
 		return
 	}
-	first, log := r.last.IsZero(), r.host.node.log
+	first, log := r.last.IsZero(), r.host.node.Log
 	r.last = now
 	groups, waiting := r.host.all(), []*group(nil)
 	for _, g := range groups {

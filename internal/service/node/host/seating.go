@@ -1,8 +1,9 @@
-package node
+package host
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,7 +29,7 @@ func (n *Node) recallMap(s *store.Store) error {
 	if err != nil || file == nil {
 		return err
 	}
-	return n.learn(file)
+	return n.LearnMap(file)
 }
 
 // seating returns the replica that the map gives a node in a group, if any.
@@ -71,7 +72,7 @@ func (h *host) followMap(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-retry:
-		case <-h.node.gossip.seat:
+		case <-h.node.NewMap:
 		}
 	}
 }
@@ -80,11 +81,11 @@ var errNeeded = errors.New("a replica that should start afresh is needed for its
 
 func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	// The links take a moment to show that a node has stopped, so it is asked.
-	answering := sync.OnceValue(func() map[uint32]report { return h.node.survey(ctx, layout.Neighbours(h.node.id)...) })
+	answering := sync.OnceValue(func() []uint32 { return h.node.Answering(ctx, layout.Neighbours(h.node.ID)) })
 	var missing []uint32
 	var surplus []*group
 	for id := range uint32(len(h.groups)) {
-		want, wanted := seating(layout, id, h.node.id)
+		want, wanted := seating(layout, id, h.node.ID)
 		g := h.groups[id].Load()
 		has, running := g.status()
 		switch {
@@ -111,20 +112,20 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	for _, id := range missing {
 		h.startReplica(layout, id, false)
 	}
-	h.flusher.wake()
+	h.flusher.Wake()
 	h.repair.wake()
 	return err
 }
 
 // dispensable reports whether the other voters, of the given nodes, are a majority.
-func (g *group) dispensable(nodes map[uint32]report) bool {
+func (g *group) dispensable(nodes []uint32) bool {
 	if !g.enter() {
 		return true
 	}
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0
 	for seat, life := range epoch[:epoch.Size()] {
-		if _, answers := nodes[life.Holder]; answers && life.Holder != g.node.id && g.copying.seats[seat].voting() {
+		if slices.Contains(nodes, life.Holder) && life.Holder != g.node.ID && g.copying.seats[seat].voting() {
 			voters++
 		}
 	}
@@ -145,5 +146,5 @@ func (h *host) stopReplica(g *group) {
 func (n *Node) standsBy(s ReplicaStatus) bool {
 	layout := n.Map()
 	seat := layout.Groups[s.Group][s.Seat]
-	return seat.Moving() && seat.Node == n.id && len(layout.GroupsOf(n.id)) > len(layout.Arrivals()[n.id])
+	return seat.Moving() && seat.Node == n.ID && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
 }

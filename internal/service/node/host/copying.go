@@ -1,4 +1,4 @@
-package node
+package host
 
 import (
 	"math/rand/v2"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -72,7 +73,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		if g.needs(seat) && min(now.Sub(s.heard), now.Sub(c.since)) < sourcePatience {
 			awaited = true
 		}
-		if g.node.peers.Up(header.Epoch[seat].Holder) {
+		if g.node.Up(header.Epoch[seat].Holder) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
@@ -146,7 +147,7 @@ func (g *group) stopFetching() {
 }
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
-func (g *group) takePage(t *turn, m *replica.Message) {
+func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 	c, repair, now := &g.copying, g.host.repair, time.Now()
 	g.replica.Receive(m)
 	learned := g.apply(t)

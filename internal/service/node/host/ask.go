@@ -1,0 +1,62 @@
+package host
+
+import (
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+)
+
+// Request is a proposal, or else a read.
+type Request struct {
+	Slot     string
+	Propose  bool
+	Proposal paxos.Proposal
+}
+
+// Ask hands a request to the group's replica. If there is none, or it could not
+// finish a round, the answer is a refusal at once, so that the asker loses no time.
+func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Asker) {
+	g := rs.group(group)
+	if !g.enter() {
+		t.Answer(from, replica.Refused, "")
+		return
+	}
+	defer g.leave(t)
+	if g.canRunRound() || g.replica.Knows(req.Slot) {
+		g.ask(req, from)
+	} else {
+		t.Answer(from, replica.Refused, "")
+	}
+}
+
+// AskIfDecided is Ask if the replica knows the slot's decision, and otherwise returns false.
+func (rs *Replicas) AskIfDecided(t *turn.Turn, group uint32, req *Request, from turn.Asker) bool {
+	g := rs.group(group)
+	if !g.enter() {
+		return false
+	}
+	defer g.leave(t)
+	known := g.replica.Knows(req.Slot)
+	if known {
+		g.ask(req, from)
+	}
+	return known
+}
+
+// canRunRound reports whether this replica's links and disk would let a round
+// finish. A slow disk holds up no round, except while the replica is gated.
+// The group must be entered.
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.slowerThan(g.node.Pace.Forbearance()) {
+		return false
+	}
+	header := g.replica.Header()
+	size, reached := header.Epoch.Size(), 0
+	for _, life := range header.Epoch[:size] {
+		if life.Holder == g.node.ID || g.node.Up(life.Holder) {
+			reached++
+		}
+	}
+	return reached >= paxos.Majority(size)
+}

@@ -1,0 +1,116 @@
+// Package host runs a node's replicas against its store, its peers and the clock.
+// It carries out what package replica decides, and decides nothing about safety itself.
+//
+// Start with [Replicas], the front door. A request goes through ask.go to its
+// group (group.go), whose writes the one flusher makes durable (flusher.go); messages
+// come and go through message.go. In the background, replicas copy what they have
+// missed (copying.go, repair.go, salvage.go) and follow the map (seating.go).
+//
+// There is no central loop. Whichever goroutine has an event, be it a client's, a
+// peer's or a timer's, locks the group and runs the replica itself, because each
+// hand-over between goroutines would add to every caller's wait.
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// Node is what replicas need of the node that they run in.
+type Node struct {
+	ID    uint32
+	Store store.Options
+	// TrustDisk vouches at every start for a disk of unknown standing.
+	TrustDisk bool
+
+	Map func() *topology.Map
+	// LearnMap is given the cluster file that the store holds, and NewMap signals a change of Map.
+	LearnMap func(file []byte) error
+	NewMap   <-chan struct{}
+
+	Outbox *turn.Outbox
+	Pace   *pace.Pace
+	// Up reports whether the link to a node is up, and Answering asks nodes whether they are.
+	Up        func(node uint32) bool
+	Answering func(ctx context.Context, nodes []uint32) []uint32
+	// Busy reports whether many calls are in flight.
+	Busy func() bool
+	// Decided is told of each decision that a replica learns. It must not block or call back.
+	Decided func(slot string)
+
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Replicas are all the replicas of one node.
+type Replicas struct {
+	node    *Node
+	metrics *metrics
+	// host is nil while the store is closed, because it is damaged or its disk full.
+	host    atomic.Pointer[host]
+	openErr error // of the first opening
+}
+
+// Open opens the store and starts the replicas, which send nothing until Run or an
+// event. A full disk is no error: Run waits for room.
+func Open(node Node) (*Replicas, error) {
+	rs := &Replicas{node: &node}
+	rs.metrics = newMetrics(rs, node.Metrics)
+	if rs.openErr = rs.open(); rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) {
+		return nil, rs.openErr
+	}
+	return rs, nil
+}
+
+func (rs *Replicas) open() error {
+	h, err := openHost(rs.node, rs.metrics)
+	rs.host.Store(h)
+	return err
+}
+
+// Run keeps the replicas going until ctx ends, and then closes the store. It opens the
+// store again after damage or a full disk, and returns any other failure.
+func (rs *Replicas) Run(ctx context.Context) error {
+	for err := rs.openErr; ; err = rs.open() {
+		if err == nil {
+			err = rs.host.Load().run(ctx)
+			rs.host.Store(nil)
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, store.ErrDamaged):
+			rs.node.Log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
+		case errors.Is(err, store.ErrFull):
+			rs.node.Log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
+			if !sleep(ctx, 4*fullRetry) {
+				return nil
+			}
+		default:
+			return fmt.Errorf("the store failed: %w", err)
+		}
+	}
+}
+
+// Has reports whether the node runs a replica of the group.
+func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
+
+// PeerUp says that a node has come into reach, so there may be something to copy.
+func (rs *Replicas) PeerUp() {
+	if h := rs.host.Load(); h != nil {
+		h.repair.wake()
+	}
+}
+
+// group returns the replica of a group, or nil.
+func (rs *Replicas) group(id uint32) *group { return rs.host.Load().group(id) }

@@ -1,0 +1,66 @@
+// Package records gathers what a group's replicas hold, for operators: every decision
+// in a range of slots (listing.go), or each replica's record of one (inspect.go).
+package records
+
+import (
+	"context"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/inquiry"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// Node is what a Reader needs of the node that it runs in.
+type Node struct {
+	ID        uint32
+	Map       func() *topology.Map
+	Up        func(node uint32) bool
+	Replicas  *host.Replicas
+	Inquiries *inquiry.Desk
+	// Decided reads a slot as a client would, which finishes a round whose proposer has gone.
+	Decided func(ctx context.Context, slot string) (bool, error)
+}
+
+// Reader asks the replicas of any group for their records.
+type Reader struct{ node Node }
+
+// NewReader returns a node's Reader, and has the node answer those of the others.
+func NewReader(node Node) *Reader {
+	rd := &Reader{node}
+	node.Inquiries.Inform(topicRecord, rd.informRecord)
+	node.Inquiries.Inform(topicExcerpt, rd.informExcerpt)
+	return rd
+}
+
+// holders returns the nodes that hold a group's seats or are handing one over.
+func (rd *Reader) holders(group uint32) (ids []uint32) {
+	for _, seat := range rd.node.Map().Groups[group] {
+		ids = append(ids, seat.Node)
+		if seat.Moving() {
+			ids = append(ids, seat.From)
+		}
+	}
+	return ids
+}
+
+func (rd *Reader) nameOf(id uint32) string {
+	other, _ := rd.node.Map().Node(id)
+	return other.Name
+}
+
+// byNearness puts this node first, and those that are down last.
+func (rd *Reader) byNearness(ids []uint32) []uint32 {
+	var near, far []uint32
+	for _, id := range ids {
+		switch {
+		case id == rd.node.ID:
+			near = slices.Insert(near, 0, id)
+		case rd.node.Up(id):
+			near = append(near, id)
+		default:
+			far = append(far, id)
+		}
+	}
+	return append(near, far...)
+}
