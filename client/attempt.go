@@ -19,10 +19,12 @@ type attempt struct {
 	scout    bool      // an earlier attempt of the call is late
 
 	// These are under the link's lock until it has sent the last event.
-	events chan<- event // nil once nobody waits
-	sentAt time.Time    // zero until written
-	reply  stream.Reply
-	err    error
+	events   chan<- event // nil once nobody waits
+	sentAt   time.Time    // zero until written
+	among    int          // how many were in the window then, itself included
+	reported bool         // as late
+	reply    stream.Reply
+	err      error
 
 	ended bool // the call has seen the last event
 }

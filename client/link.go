@@ -100,7 +100,7 @@ func (l *link) connect() (*stream.ClientEnd, error) {
 func (l *link) opened(conn *stream.ClientEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conn, l.pending = conn, map[uint64]*attempt{}
+	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: maxWindow}
 	l.startWatch()
 	l.fault.Store(nil)
 	l.open.Store(true)
@@ -160,6 +160,7 @@ func (l *link) write(a *attempt) {
 	l.pending[l.lastID] = a
 	if a.prompt {
 		l.window.used++
+		a.among = l.window.used
 	}
 	l.watchAttempt(a)
 	l.conn.Send(a.request)
@@ -179,21 +180,24 @@ func (l *link) exchange(request stream.Call) (stream.Reply, error) {
 func (l *link) deliver(replies []stream.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	now := time.Now()
+	var again []*attempt
 	for _, reply := range replies {
 		a := l.pending[reply.ID]
 		if a == nil {
 			continue // the link has just closed
 		}
 		delete(l.pending, reply.ID)
-		if a.prompt {
-			l.window.used--
-		}
 		err := refusal(reply)
 		l.throttle.record(err)
-		a.end(reply, err)
+		if a.prompt && l.release(a, reply.Outcome == stream.Overloaded, now) {
+			again = append(again, a)
+		} else {
+			a.end(reply, err)
+		}
 	}
 	l.watch.heard = true
-	l.refill()
+	l.refill(again)
 }
 
 // abandon fails every attempt, so that its call moves on.

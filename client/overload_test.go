@@ -16,6 +16,11 @@ import (
 // standIn starts a node that decides nothing, and gives every proposal the outcome
 // that the function returns. No real node sheds load on cue, or costs nothing.
 func standIn(t testing.TB, outcome func(slot string) stream.Outcome) (endpoints []string) {
+	return slowStandIn(t, func(slot string, reply func(stream.Outcome)) { reply(outcome(slot)) })
+}
+
+// slowStandIn is a standIn that may reply later.
+func slowStandIn(t testing.TB, serve func(slot string, reply func(stream.Outcome))) (endpoints []string) {
 	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		conn, err := stream.Accept(w, "cluster")
 		for err == nil {
@@ -23,7 +28,7 @@ func standIn(t testing.TB, outcome func(slot string) stream.Outcome) (endpoints 
 			calls, err = conn.Receive()
 			for _, call := range calls {
 				if call.Kind == stream.Propose {
-					conn.Send(stream.Reply{ID: call.ID, Outcome: outcome(call.Slot), Value: call.Value})
+					serve(call.Slot, func(o stream.Outcome) { conn.Send(stream.Reply{ID: call.ID, Outcome: o, Value: call.Value}) })
 				}
 			}
 		}
@@ -60,6 +65,39 @@ func TestCallsThatAreShedRetryInATrickleUntilTheNodeRecovers(t *testing.T) {
 
 	recovered.Store(true)
 	callers.Wait()
+}
+
+func TestACrowdOfCallersKeepsANodeFullAndIsSeldomShed(t *testing.T) {
+	t.Parallel()
+	const room, crowd, each = 100, 1000, 10
+	var busy, shed atomic.Int32
+	c := connect(t, slowStandIn(t, func(_ string, reply func(stream.Outcome)) {
+		if busy.Load() == room {
+			shed.Add(1)
+			reply(stream.Overloaded)
+			return
+		}
+		busy.Add(1)
+		time.AfterFunc(10*time.Millisecond, func() {
+			busy.Add(-1)
+			reply(stream.Won)
+		})
+	}))
+	mustWin(t, c, freshSlot())
+
+	var callers sync.WaitGroup
+	for range crowd {
+		callers.Go(func() {
+			for range each {
+				mustWin(t, c, freshSlot())
+			}
+		})
+	}
+	callers.Wait()
+	// The first rush is shed before the client can know better.
+	if got := shed.Load(); got > crowd+crowd*each/20 {
+		t.Errorf("%d of %d calls were shed", got, crowd*each)
+	}
 }
 
 func TestCallsQueueInTheClientAndThoseGivenUpThereAreNeverSent(t *testing.T) {

@@ -102,6 +102,7 @@ func (l *link) reportLate(now time.Time, all bool) time.Duration {
 		if age := now.Sub(a.sentAt); age < delay {
 			return delay - age
 		}
+		a.reported = true
 		a.events <- event{attempt: a, late: true}
 		if !all {
 			w.cursor++

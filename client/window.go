@@ -1,40 +1,78 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// windowSize is how many attempts may be on their way to one node. It is enough
-// for 17,000 a second over a round trip of 60 ms.
-const windowSize = 1024
+const (
+	// maxWindow is how many attempts may be on their way to one node. It is enough
+	// for 17,000 a second over a round trip of 60 ms.
+	maxWindow = 1024
+	// minWindow is the fewest. If a node sheds even those, the cause lies elsewhere.
+	minWindow = 16
+	// windowGrowth is by how much the window opens in one round trip.
+	windowGrowth = 4
+)
 
 // window keeps an overload in the client. What is written cannot be withdrawn,
 // so a node behind a long queue would spend itself on calls whose callers have
 // given up. Here those cost nothing.
 //
+// It narrows when the node sheds and opens while it answers, as TCP's does. So
+// any number of callers keep a node just full, and are served in their order.
+//
 // Only attempts that are to be answered promptly count: a read that waits may
 // stay for seconds, and a probe must reach a node whose window is stuck.
 type window struct {
+	size  float64
 	used  int
 	queue []*attempt
+	// narrowedAt is the last id written before the window last narrowed. What was
+	// then in flight says nothing about the new size.
+	narrowedAt uint64
+	servedAt   time.Time // when the node last did not shed
 }
+
+func (w *window) full() bool { return w.used >= int(w.size) }
 
 // enqueue writes the attempt, or keeps it until there is room. A scout does not
 // queue, or a node that froze during an overload would never be overtaken.
 func (l *link) enqueue(a *attempt) {
-	if a.prompt && !a.scout && l.window.used >= windowSize {
+	if a.prompt && !a.scout && l.window.full() {
 		l.window.queue = append(l.window.queue, a)
 	} else {
 		l.write(a)
 	}
 }
 
-// refill writes queued attempts, oldest first, while there is room. It turns away
-// those with too little time left, which in a lasting overload the oldest have.
-func (l *link) refill() {
-	for w := &l.window; w.used < windowSize && len(w.queue) > 0; {
+// release makes room for another attempt, and reports whether this one is to be
+// sent again. It is if a working node shed it for this client's own crowding. It
+// then does best to wait here, since any replica but a slot's home needs a round more.
+func (l *link) release(a *attempt, shed bool, now time.Time) (again bool) {
+	w := &l.window
+	w.used--
+	if !shed {
+		w.size, w.servedAt = min(w.size+windowGrowth/w.size, maxWindow), now
+		return false
+	}
+	if a.request.ID > w.narrowedAt {
+		w.size, w.narrowedAt = max(float64(a.among)*3/4, minWindow), l.lastID
+	}
+	crowded := a.among > minWindow && now.Sub(w.servedAt) < quietLimit
+	return crowded && a.events != nil && !a.reported
+}
+
+// refill writes the attempts that are to go again and then those queued, while there
+// is room. It turns away any with too little time left, as the oldest have in a lasting overload.
+func (l *link) refill(again []*attempt) {
+	w := &l.window
+	if len(again) > 0 {
+		w.queue = slices.Concat(again, w.queue)
+	}
+	for !w.full() && len(w.queue) > 0 {
 		a := w.queue[0]
 		w.queue[0], w.queue = nil, w.queue[1:]
 		switch {
