@@ -63,7 +63,7 @@ func Measure(ctx context.Context, binary, dir string, nodes int, log io.Writer) 
 	fmt.Fprintf(log, "%d nodes formed in %.1f s\n", nodes, time.Since(began).Seconds())
 
 	c := Cost{nodes: nodes}
-	if c.fresh, err = readAfter(ctx, 0, cluster); err != nil {
+	if c.fresh, err = readAfter(ctx, idleTime, cluster); err != nil {
 		return c, err
 	}
 	for _, goClient := range []bool{true, false} {

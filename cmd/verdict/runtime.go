@@ -1,8 +1,12 @@
 package main
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 )
 
 const (
@@ -16,6 +20,10 @@ const (
 	// enough to show in the 99th percentile. A higher GOGC would do the same, but
 	// would also multiply the heap when it is large.
 	garbageRoom = 64 << 20
+
+	// A node that allocates less than littleGarbage in restPeriod is at rest.
+	littleGarbage = 1 << 20
+	restPeriod    = 5 * time.Second
 )
 
 // tuneRuntime sets Go's runtime up for a node, unless the environment does.
@@ -31,4 +39,27 @@ func tuneRuntime() (ballast []byte) {
 		ballast = make([]byte, garbageRoom)
 	}
 	return ballast
+}
+
+// shrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
+// With so much room for garbage, a quiet node would otherwise keep all that its
+// start and its last busy spell had left, and that grows with the cluster.
+func shrinkAtRest(ctx context.Context) {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	var before, shrunk uint64 // all that had been allocated a period ago, and at the last shrinking
+	for ticks := time.Tick(restPeriod); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		metrics.Read(sample)
+		now := sample[0].Value.Uint64()
+		if now-before < littleGarbage && now-shrunk >= littleGarbage {
+			runtime.GC() // pools take two collections to empty
+			debug.FreeOSMemory()
+			shrunk = now
+		}
+		before = now
+	}
 }

@@ -44,6 +44,7 @@ A group first forms once all its members have started.`,
 			}
 			cfg.Node.Logger = log.With("node", cfg.Node.Name)
 			defer runtime.KeepAlive(tuneRuntime())
+			go shrinkAtRest(cmd.Context())
 			return server.Run(cmd.Context(), cfg)
 		},
 	}

@@ -100,15 +100,15 @@ func Load(path string) (*Map, error) {
 
 // Parse reads what Marshal wrote.
 func Parse(data []byte) (*Map, error) {
+	m, err := decode(data)
+	if err == nil {
+		return m, nil
+	}
 	var head struct{ Format int }
 	if yaml.Unmarshal(data, &head) == nil && head.Format > fileFormat {
 		return nil, fmt.Errorf("the cluster file has format %d, and this release reads format %d; upgrade verdict", head.Format, fileFormat)
 	}
-	m, err := decode(data)
-	if err != nil {
-		return nil, fmt.Errorf("bad cluster file: %w (copy the file from another node; `verdict init` is only for a new cluster)", err)
-	}
-	return m, nil
+	return nil, fmt.Errorf("bad cluster file: %w (copy the file from another node; `verdict init` is only for a new cluster)", err)
 }
 
 func decode(data []byte) (*Map, error) {
