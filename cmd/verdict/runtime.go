@@ -30,7 +30,8 @@ const (
 // journal/runtime-settings.md has the measurements.
 //
 // The caller keeps the ballast alive. It counts as live heap, but is never
-// touched and so takes no memory.
+// touched and so takes no memory. That holds only before the first collection,
+// which reading a large cluster file brings on: Go then clears what it reuses.
 func tuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)

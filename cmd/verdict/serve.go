@@ -39,11 +39,11 @@ A group first forms once all its members have started.`,
 			if err != nil {
 				return err
 			}
+			defer runtime.KeepAlive(tuneRuntime())
 			if cfg.Node.Map, err = topology.Load(clusterFile); err != nil {
 				return err
 			}
 			cfg.Node.Logger = log.With("node", cfg.Node.Name)
-			defer runtime.KeepAlive(tuneRuntime())
 			go shrinkAtRest(cmd.Context())
 			return server.Run(cmd.Context(), cfg)
 		},
