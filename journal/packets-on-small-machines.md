@@ -38,7 +38,7 @@ Proposal p99 in ms at peak through the Go client, 6 to 8 s a run, builds in turn
 
 The rows from the third on also hedge only against a node that has gone silent, or after seven usual waits (`f84d059`).
 
-- **The budget** (`internal/service/node/outbox.go`) is not a timer that waits to fill. Output leaves at once until the node has written more than
+- **The budget** (`internal/service/node/turn/outbox.go`) is not a timer that waits to fill. Output leaves at once until the node has written more than
   its cores can afford; only then do turns share their packets and their flush.
 - **Raw socket calls** (`internal/service/socket`) took the process from 31% of the core to 25%, by leaving the runtime's monitor thread asleep.
   They did not move the tail by themselves.

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -31,16 +31,16 @@ Run this first, and then on the new machine:
 func init() {
 	nodeCommand.AddCommand(
 		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes,
-			func(args []string) server.MemberChange { return server.MemberChange{Add: args[0]} }),
+			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Add: args[0]} }),
 		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
-			func(args []string) server.MemberChange { return server.MemberChange{Remove: args[0]} }),
+			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0]} }),
 		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
-			func(args []string) server.MemberChange { return server.MemberChange{Remove: args[0], Add: args[1]} }),
+			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0], Add: args[1]} }),
 		newMapCommand(),
 	)
 }
 
-func newChangeCommand(use, short, more string, parse func(args []string) server.MemberChange) *cobra.Command {
+func newChangeCommand(use, short, more string, parse func(args []string) httpapi.MemberChange) *cobra.Command {
 	var cluster endpoints
 	var detach bool
 	cmd := &cobra.Command{
@@ -66,7 +66,7 @@ func newChangeCommand(use, short, more string, parse func(args []string) server.
 }
 
 // changeMembers repeats the request until the change is done.
-func changeMembers(cmd *cobra.Command, cluster *endpoints, change server.MemberChange, detach bool) error {
+func changeMembers(cmd *cobra.Command, cluster *endpoints, change httpapi.MemberChange, detach bool) error {
 	request, _ := json.Marshal(change) // strings always encode
 	view := changeView{meter: newMeter(cmd)}
 	for {
@@ -117,7 +117,7 @@ If it will not come, remove or replace it.
 	return hint
 }
 
-func (v *changeView) finish(p node.Progress, change server.MemberChange) {
+func (v *changeView) finish(p node.Progress, change httpapi.MemberChange) {
 	v.clear()
 	out := v.cmd.OutOrStdout()
 	if !p.Done {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 )
 
 func init() {
@@ -49,7 +49,7 @@ func newOverruleCommand(verb, short, warning string) *cobra.Command {
 					return err
 				}
 			}
-			var done server.Overruled
+			var done httpapi.Overruled
 			if err := cluster.callJSON(cmd.Context(), http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, &done); err != nil {
 				return err
 			}

@@ -19,8 +19,7 @@ func (m *member) startWithRoomFor(conns int) {
 	must(m.t, err)
 	n, err := node.Start(m.cfg.Node)
 	must(m.t, err)
-	s := server.New(n, nil, m.cfg.Node.Logger, prometheus.NewRegistry())
-	s.LimitConns(conns)
+	s := server.Server{Node: n, Registry: prometheus.NewRegistry(), Log: m.cfg.Node.Logger, MaxConns: conns}
 	ctx, stop := context.WithCancel(context.Background())
 	stopped := make(chan error)
 	go func() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/port"
 )
 
 // Config describes a node's process.
@@ -72,7 +73,7 @@ func Run(ctx context.Context, cfg Config) error {
 			failure <- nil
 		}
 	}()
-	New(n, cfg.Node.Guard, log, registry).Serve(serving, clients)
+	Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns()}.Serve(serving, clients)
 	log.Info("stopping")
 	return errors.Join(<-failure, n.Close())
 }

@@ -1,11 +1,22 @@
-// Package server is a node's face to its clients: HTTP and gRPC on one port. It
-// checks requests, hands them to the node and words the results. It decides nothing.
+// Package server is a node's face to its clients: HTTP and gRPC on one port. It checks
+// requests, hands them to the node and words the results. It decides nothing.
+//
+// This package starts a node's process (run.go) and puts these parts together:
+//
+//	port        accepts connections, does TLS, and sorts them among
+//	  httpslots   PUT and GET of a slot,
+//	  httpapi     the other routes and the Go client's stream, and
+//	  grpcapi     gRPC, each of which turns bytes into requests for
+//	gate        which checks rights and limits, and asks the node
+//	reply       words the answer
+//
+// The tests here are those of all the parts, through the port of a running node.
 package server
 
 import (
 	"context"
-	"crypto/tls"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -17,68 +28,73 @@ import (
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/overview"
+	"github.com/verdict-project/verdict/internal/service/server/gate"
+	"github.com/verdict-project/verdict/internal/service/server/grpcapi"
+	"github.com/verdict-project/verdict/internal/service/server/httpapi"
+	"github.com/verdict-project/verdict/internal/service/server/httpslots"
+	"github.com/verdict-project/verdict/internal/service/server/port"
 )
-
-// How long a client may dawdle before its connection is closed.
-const (
-	idleTimeout    = 5 * time.Minute  // between requests
-	requestTimeout = 10 * time.Second // to send one request
-	writeTimeout   = 30 * time.Second // to take one answer
-)
-
-// stopGrace is how long requests may take to end once the server is stopping.
-// The node answers any of them within 2 s.
-const stopGrace = 2500 * time.Millisecond
 
 // Server serves one node's clients.
 type Server struct {
-	node     *node.Node
-	log      *slog.Logger
-	registry *prometheus.Registry
-	metrics  *metrics
-	maxConns int
-
-	// Both are nil on a server that speaks plain text, and asks for no credentials.
-	guard *access.Guard
-	tls   *tls.Config
-
-	// stopping ends when the server begins to stop.
-	stopping context.Context
-	stop     context.CancelFunc
-}
-
-// New returns a server for n. It adds its metrics to registry, and publishes
-// all that is there. The guard may be nil.
-func New(n *node.Node, guard *access.Guard, log *slog.Logger, registry *prometheus.Registry) *Server {
-	s := &Server{node: n, log: log, registry: registry, metrics: newMetrics(registry), maxConns: maxConns()}
-	if guard != nil {
-		s.guard, s.tls = guard, guard.ForClients()
-	}
-	s.stopping, s.stop = context.WithCancel(context.Background())
-	return s
+	Node  *node.Node
+	Guard *access.Guard // nil for plain text and no credentials
+	// Registry takes the server's metrics, and all that it holds is published.
+	Registry *prometheus.Registry
+	Log      *slog.Logger
+	MaxConns int
 }
 
 // Serve answers the clients that connect to listener until ctx ends. It then
 // closes listener, and returns once the requests under way have been answered.
-func (s *Server) Serve(ctx context.Context, listener net.Listener) {
-	port := newPort(s, listener, s.maxConns)
-	s.registry.MustRegister(port.gauge(), s.expiryGauge())
-	web, rpc := s.newHTTPServer(), s.newGRPCServer()
+func (s Server) Serve(ctx context.Context, listener net.Listener) {
+	g := gate.New(ctx, s.Node, s.Guard, s.Registry)
+	service := &grpcapi.Service{Node: s.Node, Gate: g}
+	api := &httpapi.API{Node: s.Node, Gate: g, RPC: service, Metrics: s.Registry, Log: s.Log, Stopping: ctx}
+	clients, web, rpc := s.newPort(ctx, listener, g), api.NewServer(), grpcapi.NewServer(ctx, service)
+	s.registerGauges(clients)
+
 	var serving sync.WaitGroup
-	serving.Go(func() { overview.Report(s.stopping, s.node, s.metrics.tally) })
-	serving.Go(port.accept)
+	serving.Go(func() { overview.Report(ctx, s.Node, g.Tally) })
+	serving.Go(func() { clients.Accept(ctx) })
 	// These two return an error only to say that their listener has closed.
-	serving.Go(func() { _ = web.Serve(httpListener{port.http1}) })
-	serving.Go(func() { _ = rpc.Serve(port.http2) })
+	serving.Go(func() { _ = web.Serve(httpapi.Listener{Listener: clients.HTTP1()}) })
+	serving.Go(func() { _ = rpc.Serve(clients.HTTP2()) })
 
 	<-ctx.Done()
-	s.stop()
 	listener.Close()
-	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	grace, cancel := context.WithTimeout(context.Background(), port.StopGrace)
 	defer cancel()
 	serving.Go(func() { stopHTTP(grace, web) })
 	serving.Go(func() { stopGRPC(grace, rpc) })
 	serving.Wait()
+}
+
+func (s Server) newPort(stopping context.Context, listener net.Listener, g *gate.Gate) *port.Port {
+	cfg := port.Config{
+		Listener: listener, MaxConns: s.MaxConns, Log: s.Log,
+		FastPath: func(conn net.Conn, head []byte) []byte { return httpslots.ServePlain(stopping, g, conn, head) },
+	}
+	if s.Guard != nil {
+		cfg.TLS = s.Guard.ForClients()
+	}
+	return port.New(cfg)
+}
+
+func (s Server) registerGauges(clients *port.Port) {
+	gauge := func(name, help string, read func() float64) {
+		s.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
+	}
+	gauge("verdict_client_connections", "Connections that clients have open to this node.",
+		func() float64 { return float64(clients.Conns()) })
+	gauge("verdict_certificate_remaining_seconds",
+		"How long until this node's certificate expires, and the others refuse it. Infinite without TLS.",
+		func() float64 {
+			if s.Guard == nil {
+				return math.Inf(1)
+			}
+			return time.Until(s.Guard.Expires()).Seconds()
+		})
 }
 
 func stopHTTP(grace context.Context, web *http.Server) {

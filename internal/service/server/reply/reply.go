@@ -1,4 +1,6 @@
-package server
+// Package reply words what clients are told: every kind of error, for HTTP and gRPC
+// alike (problem.go), and the HTTP answer about a slot.
+package reply
 
 import (
 	"io"
@@ -9,9 +11,9 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node"
 )
 
-// reply is an HTTP answer about a slot, or any problem. It is the same whether
-// it leaves through net/http or on a plainConn.
-type reply struct {
+// HTTP is an HTTP answer about a slot, or any problem. It is the same whether
+// it leaves through net/http or is written to the socket.
+type HTTP struct {
 	status int
 	header []field
 	body   string
@@ -23,25 +25,25 @@ var (
 	// A value is any bytes, and a browser must not take it for a page.
 	valueHeader = []field{{"Content-Type", "application/octet-stream"}}
 
-	errUndecided = undecided.because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
+	errUndecided = Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
 )
 
-// replyTo words what Server.ask returned.
-func replyTo(result node.Result, p *problem) reply {
+// To words how a request about a slot has ended.
+func To(result node.Result, p *Problem) HTTP {
 	switch {
 	case p != nil:
-		return p.reply
+		return p.HTTP
 	case result.Outcome == node.Undecided:
-		return errUndecided.reply
+		return errUndecided.HTTP
 	case result.Outcome == node.Won:
-		return reply{http.StatusCreated, valueHeader, result.Value}
+		return HTTP{http.StatusCreated, valueHeader, result.Value}
 	default:
-		return reply{http.StatusOK, valueHeader, result.Value}
+		return HTTP{http.StatusOK, valueHeader, result.Value}
 	}
 }
 
 // ServeHTTP answers with r.
-func (r reply) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+func (r HTTP) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	for _, f := range r.header {
 		w.Header().Set(f.name, f.value)
 	}
@@ -50,8 +52,8 @@ func (r reply) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	io.WriteString(w, r.body)
 }
 
-// append adds r to b as HTTP/1.1.
-func (r reply) append(b []byte) []byte {
+// Append adds r to b as HTTP/1.1.
+func (r HTTP) Append(b []byte) []byte {
 	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(r.status), 10)
 	b = append(append(b, ' '), http.StatusText(r.status)...)
 	b = time.Now().UTC().AppendFormat(append(b, "\r\nDate: "...), http.TimeFormat)
@@ -62,8 +64,8 @@ func (r reply) append(b []byte) []byte {
 	return append(append(b, "\r\n\r\n"...), r.body...)
 }
 
-// last returns r as the last answer on a connection.
-func (r reply) last() reply {
+// Last returns r in HTTP/1.1, as the last answer on a connection.
+func (r HTTP) Last() []byte {
 	r.header = append([]field{{"Connection", "close"}}, r.header...)
-	return r
+	return r.Append(nil)
 }

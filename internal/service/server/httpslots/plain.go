@@ -1,4 +1,4 @@
-package server
+package httpslots
 
 import (
 	"context"
@@ -10,17 +10,20 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/gate"
+	"github.com/verdict-project/verdict/internal/service/server/port"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
 )
 
 // plainBuffer is what a connection keeps for each direction between requests.
-const plainBuffer = 1 << 10
+const plainBuffer = port.BufferBytes
 
 // plainConn serves the requests that nearly all are (see parsePlain) at the cost
 // of one wake-up each. Its goroutine submits a request and goes back to reading;
 // whichever goroutine learns the result writes the answer. There may be TLS below it.
 type plainConn struct {
-	server *Server
-	conn   net.Conn
+	gate *gate.Gate
+	conn net.Conn
 
 	in       []byte // read, and not yet served
 	deadline time.Time
@@ -31,14 +34,15 @@ type plainConn struct {
 	out        []byte
 }
 
-// servePlain serves conn, from which head has been read, until it ends or brings
+// ServePlain serves conn, from which head has been read, until it ends or brings
 // a request that is not plain. In that case it returns the bytes not yet served.
-func (s *Server) servePlain(conn net.Conn, head []byte) (rest []byte) {
-	c := &plainConn{server: s, conn: conn, in: head}
+// When stopping ends, it closes conn after the answer that is due.
+func ServePlain(stopping context.Context, g *gate.Gate, conn net.Conn, head []byte) (rest []byte) {
+	c := &plainConn{gate: g, conn: conn, in: head}
 	// Waiting reads end when the client has gone, as well as when the server stops.
-	present, leave := context.WithCancel(s.stopping)
+	present, leave := context.WithCancel(stopping)
 	defer leave()
-	defer context.AfterFunc(s.stopping, c.stop)()
+	defer context.AfterFunc(stopping, c.stop)()
 
 	for {
 		req, size, err := c.next()
@@ -60,7 +64,7 @@ func (s *Server) servePlain(conn net.Conn, head []byte) (rest []byte) {
 
 // stop closes the connection once it has its answer, or has had time to take it.
 func (c *plainConn) stop() {
-	defer time.AfterFunc(stopGrace, func() { c.conn.Close() }).Stop()
+	defer time.AfterFunc(port.StopGrace, func() { c.conn.Close() }).Stop()
 	c.afterAnswer(c.conn.Close)
 }
 
@@ -86,7 +90,7 @@ func (c *plainConn) next() (req plainRequest, size int, err error) {
 		} else if size <= len(c.in) {
 			return req, size, nil
 		} else if !partial {
-			c.setDeadline(requestTimeout)
+			c.setDeadline(port.RequestTimeout)
 		}
 		for len(c.in) < size {
 			if err := c.read(size); err != nil {
@@ -103,8 +107,8 @@ func (c *plainConn) awaitRequest() error {
 	}
 	for {
 		// Moving the deadline for every request would cost more than parsing it.
-		if time.Until(c.deadline) < idleTimeout/2 {
-			c.setDeadline(idleTimeout)
+		if time.Until(c.deadline) < port.IdleTimeout/2 {
+			c.setDeadline(port.IdleTimeout)
 		}
 		err := c.read(plainBuffer)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -131,21 +135,21 @@ func (c *plainConn) read(size int) error {
 }
 
 func (c *plainConn) submit(present context.Context, req plainRequest) {
-	from := caller{req.authorization, chainOf(c.conn)}
+	from := gate.Caller{Authorization: req.authorization, Chain: port.ChainOf(c.conn)}
 	c.unanswered.Lock()
 	if req.Wait > 0 {
-		go func() { c.answer(c.server.ask(present, from, req.Request)) }()
+		go func() { c.answer(c.gate.Ask(present, from, req.Request)) }()
 		return
 	}
-	burst := c.server.node.Burst()
+	burst := c.gate.Burst()
 	defer burst.End()
-	c.server.submit(burst, from, req.Request, c.answer)
+	burst.Submit(from, req.Request, c.answer)
 }
 
 // answer must not block, for other requests wait for the goroutine that calls it.
-func (c *plainConn) answer(result node.Result, p *problem) {
-	c.out = replyTo(result, p).append(c.out[:0])
-	if rest, finished := tryWrite(c.conn, c.out); !finished {
+func (c *plainConn) answer(result node.Result, p *reply.Problem) {
+	c.out = reply.To(result, p).Append(c.out[:0])
+	if rest, finished := port.TryWrite(c.conn, c.out); !finished {
 		go c.finishAnswer(rest)
 		return
 	}
@@ -154,7 +158,7 @@ func (c *plainConn) answer(result node.Result, p *problem) {
 
 func (c *plainConn) finishAnswer(rest []byte) {
 	defer c.answered()
-	c.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+	c.conn.SetWriteDeadline(time.Now().Add(port.WriteTimeout))
 	defer c.conn.SetWriteDeadline(time.Time{})
 	if _, err := c.conn.Write(rest); err != nil {
 		c.conn.Close()

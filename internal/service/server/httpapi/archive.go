@@ -1,4 +1,4 @@
-package server
+package httpapi
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/archive"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/node/records"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
 )
 
 const (
@@ -23,16 +24,16 @@ const (
 	importPause = 50 * time.Millisecond
 )
 
-func (s *Server) serveExport(w http.ResponseWriter, r *http.Request) {
-	query, groups := r.URL.Query(), len(s.node.Map().Groups)
+func (a *API) serveExport(w http.ResponseWriter, r *http.Request) {
+	query, groups := r.URL.Query(), len(a.Node.Map().Groups)
 	group, err := strconv.Atoi(query.Get("group"))
 	if err != nil || group < 0 || group >= groups {
-		badRequest.because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		reply.BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
 		return
 	}
-	listing, err := s.node.Records().List(r.Context(), records.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
+	listing, err := a.Node.Records().List(r.Context(), records.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
-		unavailable.because("%v", err).ServeHTTP(w, r)
+		reply.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
 	page := archive.Page{Decisions: make([]archive.Decision, len(listing.Decisions)), Next: listing.Next}
@@ -42,11 +43,11 @@ func (s *Server) serveExport(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, page)
 }
 
-func (s *Server) serveImport(w http.ResponseWriter, r *http.Request) {
+func (a *API) serveImport(w http.ResponseWriter, r *http.Request) {
 	var decisions []archive.Decision
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, archive.MaxBatchBytes))
 	if err != nil || json.Unmarshal(body, &decisions) != nil || len(decisions) > archive.MaxBatchDecisions {
-		badRequest.because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+		reply.BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
 			archive.MaxBatchDecisions, archive.MaxBatchBytes).ServeHTTP(w, r)
 		return
 	}
@@ -55,12 +56,12 @@ func (s *Server) serveImport(w http.ResponseWriter, r *http.Request) {
 	importing.SetLimit(maxImporting)
 	for i, d := range decisions {
 		importing.Go(func() (err error) {
-			won[i], err = s.restore(ctx, d)
+			won[i], err = a.restore(ctx, d)
 			return err
 		})
 	}
 	if err := importing.Wait(); err != nil {
-		unavailable.because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		reply.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
 		return
 	}
 	result := archive.Imported{Conflicts: []string{}}
@@ -73,9 +74,9 @@ func (s *Server) serveImport(w http.ResponseWriter, r *http.Request) {
 }
 
 // restore proposes a decision as its winner once did.
-func (s *Server) restore(ctx context.Context, d archive.Decision) (won bool, err error) {
+func (a *API) restore(ctx context.Context, d archive.Decision) (won bool, err error) {
 	for ctx.Err() == nil {
-		switch result := s.node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
+		switch result := a.Node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
 		case node.Overloaded:
 			time.Sleep(importPause)
 		case node.Unavailable:

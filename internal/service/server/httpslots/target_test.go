@@ -1,4 +1,4 @@
-package server
+package httpslots
 
 import (
 	"net/url"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/gate"
 )
 
 // However a client spells a name, it must reach that slot and no other.
@@ -33,7 +34,7 @@ func FuzzATargetMeansWhatAURLMeans(f *testing.F) {
 	f.Fuzz(func(t *testing.T, target string) {
 		var req node.Request
 		name, query, ok := cutSlotTarget(target)
-		if !ok || decodeTarget(&req, name, query) != nil || check(req) != nil {
+		if !ok || decodeTarget(&req, name, query) != nil || gate.Check(req) != nil {
 			return
 		}
 		if u, err := url.ParseRequestURI(target); err == nil && u.Path != "/v1/slots/"+req.Slot {

@@ -1,4 +1,4 @@
-package server
+package gate
 
 import (
 	"net/http"
@@ -9,19 +9,20 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
 )
 
-// When a node sheds depends on its speed, so package node tests that on a
+// When a node sheds depends on its speed, so the node tests that on a
 // simulated clock. This is what the client is then told.
 func TestAShedRequestIsToldWhenToComeBack(t *testing.T) {
 	shed := node.Result{Outcome: node.Overloaded}
-	p := new(Server).refusal(node.Request{}, shed)
+	p := new(Gate).refusal(node.Request{}, shed)
 	got := httptest.NewRecorder()
-	replyTo(shed, p).ServeHTTP(got, nil)
+	reply.To(shed, p).ServeHTTP(got, nil)
 	if got.Code != http.StatusTooManyRequests || got.Header().Get("Retry-After") != "1" {
 		t.Errorf("HTTP says %d with %v", got.Code, got.Header())
 	}
-	if code := status.Code(p.grpc()); code != codes.ResourceExhausted {
+	if code := status.Code(p.GRPC()); code != codes.ResourceExhausted {
 		t.Errorf("gRPC says %v", code)
 	}
 }

@@ -1,13 +1,14 @@
-package server
+package gate
 
 import (
-	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/overview"
 )
 
 // metrics counts requests by operation. A read that may wait is an operation of
@@ -79,21 +80,25 @@ func (m *operationMetrics) observe(outcome node.Outcome, took time.Duration) {
 	}
 }
 
-func (p *port) gauge() prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "verdict_client_connections",
-		Help: "Connections that clients have open to this node.",
-	}, func() float64 { return float64(len(p.tokens)) })
-}
-
-func (s *Server) expiryGauge() prometheus.Collector {
-	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "verdict_certificate_remaining_seconds",
-		Help: "How long until this node's certificate expires, and the others refuse it. Infinite without TLS.",
-	}, func() float64 {
-		if s.guard == nil {
-			return math.Inf(1)
+// Tally reads back what the requests have counted anyway.
+func (g *Gate) Tally() overview.Tally {
+	m := g.metrics
+	read := func(metric prometheus.Metric) *dto.Metric {
+		var out dto.Metric
+		metric.Write(&out) // counters and histograms never fail
+		return &out
+	}
+	tally := overview.Tally{Decisions: read(m.propose.outcomes[node.Won]).GetCounter().GetValue()}
+	for _, operation := range []*operationMetrics{&m.propose, &m.read, &m.wait} {
+		for outcome, counter := range operation.outcomes {
+			count := read(counter).GetCounter().GetValue()
+			if tally.Requests += count; outcome == node.Unavailable || outcome == node.Overloaded {
+				tally.Refusals += count
+			}
 		}
-		return time.Until(s.guard.Expires()).Seconds()
-	})
+	}
+	for _, b := range read(m.propose.duration.(prometheus.Metric)).GetHistogram().GetBucket() {
+		tally.Waits = append(tally.Waits, overview.Bucket{Within: b.GetUpperBound(), Count: float64(b.GetCumulativeCount())})
+	}
+	return tally
 }

@@ -21,7 +21,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/overview/overviewtest"
-	"github.com/verdict-project/verdict/internal/service/server/statuspage"
+	"github.com/verdict-project/verdict/internal/service/server/httpapi/statuspage"
 )
 
 func TestMain(m *testing.M) { localtest.Main(m) }

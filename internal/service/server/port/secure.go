@@ -1,4 +1,4 @@
-package server
+package port
 
 import (
 	"crypto/tls"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
 	"github.com/verdict-project/verdict/internal/service/socket"
 )
 
@@ -14,29 +15,29 @@ import (
 // records by itself, and a client could send those for ever and take nothing.
 const maxUnsent = 256 << 10
 
-// secureConn is a client's connection with TLS. It lies on an outlet, so that a
-// plainConn can answer without blocking or waking a goroutine.
+// secureConn is a client's connection with TLS. It lies on an outlet, so that the
+// fast path can answer without blocking or waking a goroutine.
 type secureConn struct {
 	*tls.Conn
 	outlet *socket.Outlet
 	chain  *access.Chain // nil if the client showed no certificate
 }
 
-var errNeedsTLS = badRequest.because("this node speaks only TLS; use https://, or give a command --ca and --credential")
+var errNeedsTLS = reply.BadRequest.Because("this node speaks only TLS; use https://, or give a command --ca and --credential")
 
-// handshake makes conn a secureConn, unless the server has no TLS.
-func (s *Server) handshake(conn net.Conn) (net.Conn, error) {
-	if s.tls == nil {
+// handshake makes conn a secureConn, unless the port has no TLS.
+func (p *Port) handshake(conn net.Conn) (net.Conn, error) {
+	if p.cfg.TLS == nil {
 		return conn, nil
 	}
 	outlet := socket.NewOutlet(conn)
-	c := &secureConn{Conn: tls.Server(outlet, s.tls), outlet: outlet}
-	conn.SetDeadline(time.Now().Add(requestTimeout))
+	c := &secureConn{Conn: tls.Server(outlet, p.cfg.TLS), outlet: outlet}
+	conn.SetDeadline(time.Now().Add(RequestTimeout))
 	defer conn.SetDeadline(time.Time{})
 	err := c.Handshake()
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		conn.Write(errNeedsTLS.reply.last().append(nil))
-		_ = (&httpConn{Conn: conn}).CloseWrite()
+		conn.Write(errNeedsTLS.HTTP.Last())
+		_ = Linger(conn)
 	}
 	c.chain = access.NewChain(c.ConnectionState().PeerCertificates)
 	return c, err
@@ -55,9 +56,9 @@ func (c *secureConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// tryWrite writes to a client without blocking. Unless it has finished, the
+// TryWrite writes to a client without blocking. Unless it has finished, the
 // caller must Write the rest, even if that is empty. An error will come again then.
-func tryWrite(conn net.Conn, b []byte) (rest []byte, finished bool) {
+func TryWrite(conn net.Conn, b []byte) (rest []byte, finished bool) {
 	switch conn := conn.(type) {
 	case *socket.Conn:
 		written, _ := conn.TryWrite(b)
@@ -69,13 +70,13 @@ func tryWrite(conn net.Conn, b []byte) (rest []byte, finished bool) {
 	return b, false
 }
 
-// chainOf returns the certificates that the client at conn has shown, or nil.
-func chainOf(conn net.Conn) *access.Chain {
+// ChainOf returns the certificates that the client at conn has shown, or nil.
+func ChainOf(conn net.Conn) *access.Chain {
 	switch conn := conn.(type) {
 	case *secureConn:
 		return conn.chain
 	case *passedConn:
-		return chainOf(conn.Conn)
+		return ChainOf(conn.Conn)
 	}
 	return nil
 }

@@ -1,16 +1,15 @@
-package server
+package httpapi
 
 import (
 	"context"
-	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
-)
 
-// lingerTimeout is how long the rest of a refused request may take to arrive.
-const lingerTimeout = 2 * time.Second
+	"github.com/verdict-project/verdict/internal/service/server/port"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
+)
 
 // httpConn mends what net/http does on its own. A request that it cannot parse,
 // such as one for the slot "100%", reaches no handler and is refused in plain
@@ -20,9 +19,11 @@ type httpConn struct {
 	answering atomic.Bool // what is written now comes from a handler
 }
 
-type httpListener struct{ net.Listener }
+// Listener wraps the listener of the server that [API.NewServer] returns.
+type Listener struct{ net.Listener }
 
-func (l httpListener) Accept() (net.Conn, error) {
+// Accept implements net.Listener.
+func (l Listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -48,21 +49,15 @@ func endAnswer(conn net.Conn, state http.ConnState) {
 
 func (c *httpConn) Write(b []byte) (int, error) {
 	// Server.WriteTimeout would count from the request, and cut a waiting read off.
-	c.SetWriteDeadline(time.Now().Add(writeTimeout))
+	c.SetWriteDeadline(time.Now().Add(port.WriteTimeout))
 	if c.answering.Load() {
 		return c.Conn.Write(b)
 	}
-	p := badRequest.because("send HTTP/1.1 or gRPC, over TLS only if the node has it, with at most %d bytes of headers; "+
-		"in a slot's name, write a space as %%20 and a %% as %%25", maxHeaderBytes)
-	_, err := c.Conn.Write(p.reply.last().append(nil))
+	p := reply.BadRequest.Because("send HTTP/1.1 or gRPC, over TLS only if the node has it, with at most %d bytes of headers; "+
+		"in a slot's name, write a space as %%20 and a %% as %%25", port.MaxHeaderBytes)
+	_, err := c.Conn.Write(p.HTTP.Last())
 	return len(b), err
 }
 
-// CloseWrite is called when a request is refused before all of it has been
-// read. Closing with bytes unread would reset the connection, and a client that
-// is still sending would never see why.
-func (c *httpConn) CloseWrite() error {
-	c.SetReadDeadline(time.Now().Add(lingerTimeout))
-	_, err := io.Copy(io.Discard, c.Conn)
-	return err
-}
+// CloseWrite is what net/http calls when it refuses a request before reading all of it.
+func (c *httpConn) CloseWrite() error { return port.Linger(c.Conn) }

@@ -1,4 +1,4 @@
-package server
+package httpslots
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/gate"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -106,7 +107,7 @@ func (h *plainHead) finish(b []byte, start int) (req plainRequest, size int, pla
 	if size = start + h.length; size <= len(b) {
 		h.Proposal.Value = string(b[start:size])
 	}
-	return h.plainRequest, size, h.hasHost && check(h.Request) == nil
+	return h.plainRequest, size, h.hasHost && gate.Check(h.Request) == nil
 }
 
 // once reports whether a header is seen for the first time.

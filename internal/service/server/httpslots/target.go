@@ -1,4 +1,4 @@
-package server
+package httpslots
 
 import (
 	"net/url"
@@ -6,9 +6,11 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
 )
 
-const slotsPath = "/v1/slots"
+// Path is what a slot's name follows, after a slash.
+const Path = "/v1/slots"
 
 // cutSlotTarget reports whether a request line's target is about a slot, and
 // returns the name and the query as they were sent.
@@ -21,15 +23,15 @@ func cutSlotTarget(target string) (name, query string, ok bool) {
 		_, rest, _ = strings.Cut(rest, "/")
 		path = "/" + rest
 	}
-	if path == slotsPath {
+	if path == Path {
 		return "", query, true
 	}
-	name, ok = strings.CutPrefix(path, slotsPath+"/")
+	name, ok = strings.CutPrefix(path, Path+"/")
 	return name, query, ok
 }
 
 // decodeTarget fills req in from what cutSlotTarget returned.
-func decodeTarget(req *node.Request, name, query string) *problem {
+func decodeTarget(req *node.Request, name, query string) *reply.Problem {
 	var err error
 	if req.Slot, err = url.PathUnescape(name); err != nil {
 		return errBadEscape
@@ -39,14 +41,14 @@ func decodeTarget(req *node.Request, name, query string) *problem {
 	}
 	values, err := url.ParseQuery(query)
 	if err != nil || len(values["wait"]) > 1 {
-		return badWait.because("the query cannot be read; write ?wait=5s, and a ? in a name as %%3F")
+		return reply.BadWait.Because("the query cannot be read; write ?wait=5s, and a ? in a name as %%3F")
 	}
 	if values.Has("wait") {
 		if req.Wait, err = time.ParseDuration(values.Get("wait")); err != nil {
-			return badWait.because("wait is not a duration; write a number and its unit, such as 500ms, 5s or 2m")
+			return reply.BadWait.Because("wait is not a duration; write a number and its unit, such as 500ms, 5s or 2m")
 		}
 	}
 	return nil
 }
 
-var errBadEscape = badName.because("the slot's name has a %% without two hex digits after it; write a %% as %%25")
+var errBadEscape = reply.BadName.Because("the slot's name has a %% without two hex digits after it; write a %% as %%25")

@@ -1,4 +1,4 @@
-package server
+package grpcapi
 
 import (
 	"context"
@@ -20,16 +20,16 @@ type healthService struct {
 	node *node.Node
 }
 
-// watchHealth returns a health service that is kept current until s stops.
-func (s *Server) watchHealth() *healthService {
-	h := &healthService{health.NewServer(), s.node}
+// watchHealth returns a health service that is kept current until stopping ends.
+func watchHealth(stopping context.Context, n *node.Node) *healthService {
+	h := &healthService{health.NewServer(), n}
 	h.refresh()
 	go func() {
 		defer h.Shutdown()
 		for tick := time.Tick(healthPeriod); ; h.refresh() {
 			select {
 			case <-tick:
-			case <-s.stopping.Done():
+			case <-stopping.Done():
 				return
 			}
 		}

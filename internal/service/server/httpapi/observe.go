@@ -1,0 +1,54 @@
+package httpapi
+
+import (
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/verdict-project/verdict/internal/service/overview"
+	"github.com/verdict-project/verdict/internal/service/server/reply"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+func (a *API) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := a.Node.Replicas().Ready(); err != nil {
+		reply.NotReady.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+func (a *API) serveCluster(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(a.Node.Map().Marshal())
+}
+
+func (a *API) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, a.Node.Replicas().Status())
+}
+
+func (a *API) serveOverview(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, overview.Survey(r.Context(), a.Node))
+}
+
+func (a *API) serveInspect(w http.ResponseWriter, r *http.Request) {
+	slot := r.URL.Query().Get("slot")
+	if err := topology.CheckName(slot); err != nil {
+		reply.BadName.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, overview.Inspect(r.Context(), a.Node, slot))
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	switch name := r.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	case "heap", "allocs", "goroutine":
+		pprof.Handler(name).ServeHTTP(w, r)
+	default:
+		reply.BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
+	}
+}

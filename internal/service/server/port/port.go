@@ -1,0 +1,157 @@
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go),
+// and sorts their connections by the first bytes.
+//
+// That lets gRPC use its own transport, and not its slower adapter for net/http. Any
+// other connection goes to a fast path until it asks for more than that can do, and
+// from then on belongs to net/http.
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/server/reply"
+	"github.com/verdict-project/verdict/internal/service/socket"
+)
+
+// How long a client may dawdle before its connection is closed.
+const (
+	IdleTimeout    = 5 * time.Minute  // between requests
+	RequestTimeout = 10 * time.Second // to send one request
+	WriteTimeout   = 30 * time.Second // to take one answer
+)
+
+const (
+	// StopGrace is how long requests may take to end once the server is stopping.
+	// The node answers any of them within 2 s.
+	StopGrace = 2500 * time.Millisecond
+	// MaxHeaderBytes has room for the longest name with every byte escaped, and for
+	// what proxies add.
+	MaxHeaderBytes = 16 << 10
+	// BufferBytes is the most that is read of a connection to sort it.
+	BufferBytes = 1 << 10
+	// lingerTimeout is how long the rest of a refused request may take to arrive.
+	lingerTimeout = 2 * time.Second
+)
+
+// http2Preface begins every gRPC connection, and no HTTP/1 request.
+const http2Preface = "PRI "
+
+// Config describes a port.
+type Config struct {
+	Listener net.Listener
+	TLS      *tls.Config // nil for plain text
+	MaxConns int
+	// FastPath serves an HTTP/1 connection, from which head has been read. It returns
+	// nil once it has closed the connection, or else the bytes that it leaves to HTTP1.
+	FastPath func(conn net.Conn, head []byte) (rest []byte)
+	Log      *slog.Logger
+}
+
+// Port is the one port on which a node serves all its clients.
+type Port struct {
+	cfg          Config
+	http1, http2 *inbox
+	tokens       chan struct{} // holds one for each open connection
+}
+
+// New returns a port, which takes no connection before Accept.
+func New(cfg Config) *Port {
+	addr := cfg.Listener.Addr()
+	return &Port{cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns)}
+}
+
+// HTTP1 returns the listener for the connections that the fast path has given up.
+func (p *Port) HTTP1() net.Listener { return p.http1 }
+
+// HTTP2 returns the listener for gRPC's connections.
+func (p *Port) HTTP2() net.Listener { return p.http2 }
+
+// Conns returns how many connections are open.
+func (p *Port) Conns() int { return len(p.tokens) }
+
+// MaxConns leaves descriptors for the store and the peers, since a store that
+// cannot open a file stops the node.
+func MaxConns() int {
+	room := socket.MakeRoom()
+	return room - min(room/2, 4096)
+}
+
+var errTooManyConns = reply.Overloaded.Because("this node has as many connections as it can hold; reuse them, or raise its limit on open files")
+
+// Accept runs until the listener is closed, and every connection has ended or been
+// passed on. Those not yet sorted are closed when stopping ends.
+func (p *Port) Accept(stopping context.Context) {
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	for {
+		conn, err := p.cfg.Listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			p.cfg.Log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		select {
+		case p.tokens <- struct{}{}:
+			conns.Go(func() { p.sort(stopping, socket.Wrap(conn)) })
+		default:
+			if p.cfg.TLS == nil { // a handshake is too dear to spend on a refusal
+				conn.Write(errTooManyConns.HTTP.Last()) // a new socket has room for it
+			}
+			conn.Close()
+		}
+	}
+}
+
+func (p *Port) sort(stopping context.Context, tcp net.Conn) {
+	release := sync.OnceFunc(func() { <-p.tokens })
+	keep := context.AfterFunc(stopping, func() { tcp.Close() })
+	var head []byte
+	conn, err := p.handshake(tcp)
+	if err == nil {
+		head, err = readHead(conn)
+	}
+	if !keep() || err != nil {
+		conn.Close()
+		release()
+	} else if strings.HasPrefix(string(head), http2Preface) {
+		p.http2.deliver(&passedConn{conn, head, release})
+	} else if rest := p.cfg.FastPath(conn, head); rest != nil {
+		p.http1.deliver(&passedConn{conn, rest, release})
+	} else {
+		release()
+	}
+}
+
+// readHead reads enough to tell whether conn begins with the preface.
+func readHead(conn net.Conn) ([]byte, error) {
+	defer conn.SetReadDeadline(time.Time{})
+	head, size := make([]byte, BufferBytes), 0
+	// Pools open connections ahead of need, so silence is only idleness.
+	for patience := IdleTimeout; size < len(http2Preface) && strings.HasPrefix(http2Preface, string(head[:size])); patience = RequestTimeout {
+		conn.SetReadDeadline(time.Now().Add(patience))
+		n, err := conn.Read(head[size:])
+		if size += n; err != nil {
+			return nil, err
+		}
+	}
+	return head[:size], nil
+}
+
+// Linger reads what is left of a refused request. Closing with bytes unread would
+// reset the connection, and a client that is still sending would never see why.
+func Linger(conn net.Conn) error {
+	conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, err := io.Copy(io.Discard, conn)
+	return err
+}
