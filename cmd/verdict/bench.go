@@ -19,8 +19,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-func init() { register(groupTest, newBenchCommand()) }
-
 type benchCommand struct {
 	*cobra.Command
 	endpoints endpoints
@@ -150,19 +148,19 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 }
 
 func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
-	layout, err := b.endpoints.clusterMap(ctx)
+	cluster, err := b.endpoints.admin()
 	if err != nil {
 		return nil, err
 	}
-	addresses, err := b.endpoints.addresses()
+	layout, err := cluster.Map(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if faults := len(b.config.Workload.Faults); faults > 0 {
 		b.PrintErrf("The workload's %d faults are yours to apply; bench only watches for their effects.\n", faults)
 	}
-	b.config.Client, _ = b.endpoints.reach() // addresses has reported the error
-	return bench.Run(ctx, layout, addresses, b.config)
+	b.config.Client = cluster.Access
+	return bench.Run(ctx, layout, cluster.Addresses, b.config)
 }
 
 // showProgress draws a bar on a terminal, and elsewhere prints an occasional line.

@@ -15,8 +15,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-func init() { register(groupOperate, newCertsCommand()) }
-
 type certsCommand struct {
 	*cobra.Command
 	clusterFile, dir, client string

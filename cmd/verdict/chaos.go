@@ -17,8 +17,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-func init() { register(groupTest, newChaosCommand()) }
-
 type chaosOptions struct {
 	seed           uint64
 	runs, parallel int

@@ -17,8 +17,6 @@ import (
 	"github.com/verdict-project/verdict/internal/model"
 )
 
-func init() { register(groupTest, newCheckCommand()) }
-
 // checker holds the flags of "verdict check".
 type checker struct {
 	scenario    model.Scenario

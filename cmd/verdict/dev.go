@@ -20,8 +20,6 @@ import (
 // devPort is the first node's port, where the other commands look by default.
 const devPort = 7400
 
-func init() { register(groupOperate, newDevCommand()) }
-
 func newDevCommand() *cobra.Command {
 	var cfg local.Config
 	cmd := &cobra.Command{

@@ -5,6 +5,8 @@ import (
 	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/service/admin"
 )
 
 // Exit codes mean the same in every subcommand. A RunE that returns a plain
@@ -48,13 +50,18 @@ func assignExitCodes(cmd *cobra.Command) {
 	if run == nil {
 		return
 	}
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		err := run(cmd, args)
-		if _, named := errors.AsType[*exitStatus](err); err == nil || named {
-			return err
-		}
-		return exit(exitError, err)
+	cmd.RunE = func(cmd *cobra.Command, args []string) error { return withExitCode(run(cmd, args)) }
+}
+
+// withExitCode gives a command's error the exit code that it has not named itself.
+func withExitCode(err error) error {
+	if _, named := errors.AsType[*exitStatus](err); err == nil || named {
+		return err
 	}
+	if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
+		return exit(exitUnknown, err)
+	}
+	return exit(exitError, err)
 }
 
 // explain gives the exit code for how cmd ended, and what to print about it.

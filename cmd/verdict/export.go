@@ -1,21 +1,13 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"hash/crc32"
-	"net/http"
-	"net/url"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/service/archive"
 )
-
-func init() { register(groupOperate, newExportCommand()) }
 
 type exportOptions struct {
 	endpoints
@@ -56,20 +48,24 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	if o.resume && o.output == "" {
 		return usagef("--resume needs the --output of the interrupted export")
 	}
-	o.preferReady(cmd.Context())
-	layout, err := o.clusterMap(cmd.Context())
+	cluster, err := o.admin()
+	if err != nil {
+		return err
+	}
+	cluster.PreferReady(cmd.Context())
+	layout, err := cluster.Map(cmd.Context())
 	if err != nil {
 		return err
 	}
 	groups, meter := len(layout.Groups), newMeter(cmd)
-	exporter := archive.Exporter{Map: layout, Fetch: o.fetch, Progress: func(at archive.Position) {
+	exporter := archive.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Progress: func(at archive.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
 	}}
 	var at archive.Position
 	if o.output == "" {
 		at, err = exporter.Export(cmd.Context(), at, cmd.OutOrStdout())
 	} else {
-		at, err = o.toFile(cmd, exporter)
+		at, err = exporter.ToFile(cmd.Context(), o.output, o.resume)
 	}
 	meter.clear()
 	if err != nil {
@@ -81,35 +77,4 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	}
 	cmd.PrintErrf("Exported %d decisions.\n", at.Written)
 	return nil
-}
-
-func (o *exportOptions) fetch(ctx context.Context, group uint32, after string) (page archive.Page, err error) {
-	query := url.Values{"group": {fmt.Sprint(group)}, "prefix": {o.prefix}, "after": {after}}
-	err = o.askAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil, &page)
-	return page, err
-}
-
-// toFile writes beside the output, under a name that only an export of the same
-// cluster and prefix would resume.
-func (o *exportOptions) toFile(cmd *cobra.Command, exporter archive.Exporter) (at archive.Position, err error) {
-	partial := fmt.Sprintf("%s.%08x.partial", o.output, crc32.ChecksumIEEE([]byte(exporter.Map.Cluster.String()+o.prefix)))
-	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return at, err
-	}
-	defer file.Close()
-	var kept int64
-	if o.resume {
-		at, kept, err = exporter.Recover(file)
-	}
-	if err == nil {
-		err = file.Truncate(kept)
-	}
-	if err == nil {
-		at, err = exporter.Export(cmd.Context(), at, file)
-	}
-	if err = errors.Join(err, file.Sync()); err != nil {
-		return at, err
-	}
-	return at, os.Rename(partial, o.output)
 }

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
 	"time"
 
@@ -12,8 +10,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/archive"
 )
-
-func init() { register(groupOperate, newImportCommand()) }
 
 type importOptions struct {
 	endpoints
@@ -56,9 +52,13 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		}
 		defer file.Close()
 	}
-	o.preferReady(cmd.Context())
+	cluster, err := o.admin()
+	if err != nil {
+		return err
+	}
+	cluster.PreferReady(cmd.Context())
 	conflicts, meter := 0, newMeter(cmd)
-	importer := archive.Importer{Send: o.send, Progress: func(line int, result archive.Imported) {
+	importer := archive.Importer{Send: cluster.Import, Progress: func(line int, result archive.Imported) {
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)
@@ -78,11 +78,6 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		return exit(exitNo, fmt.Errorf("%d slots had decided something else, and keep it; 'verdict inspect SLOT' shows what", conflicts))
 	}
 	return nil
-}
-
-func (o *importOptions) send(ctx context.Context, batch []byte) (result archive.Imported, err error) {
-	err = o.askAny(ctx, http.MethodPost, "/v1/import", batch, &result)
-	return result, err
 }
 
 // extent returns how much of a file has been read, and its size. A pipe has neither.

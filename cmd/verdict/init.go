@@ -6,8 +6,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-func init() { register(groupOperate, newInitCommand()) }
-
 func newInitCommand() *cobra.Command {
 	var groups int
 	cmd := &cobra.Command{

@@ -1,18 +1,9 @@
 package main
 
-import (
-	"net/http"
-	"net/url"
-
-	"github.com/spf13/cobra"
-
-	"github.com/verdict-project/verdict/internal/service/overview"
-)
-
-func init() { register(groupOperate, newInspectCommand()) }
+import "github.com/spf13/cobra"
 
 func newInspectCommand() *cobra.Command {
-	var cluster endpoints
+	var nodes endpoints
 	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "inspect SLOT",
@@ -31,9 +22,13 @@ Exit codes:
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var found overview.Inspection
-			cluster.preferReady(cmd.Context())
-			if err := cluster.askAny(cmd.Context(), http.MethodGet, "/v1/inspect?slot="+url.QueryEscape(args[0]), nil, &found); err != nil {
+			cluster, err := nodes.admin()
+			if err != nil {
+				return err
+			}
+			cluster.PreferReady(cmd.Context())
+			found, err := cluster.Inspect(cmd.Context(), args[0])
+			if err != nil {
 				return err
 			}
 			if err := printAs(cmd.OutOrStdout(), asJSON, found, found.String()); err != nil || found.Decision != nil {
@@ -43,6 +38,6 @@ Exit codes:
 		},
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print it as JSON, with values in full")
-	cluster.addFlags(cmd)
+	nodes.addFlags(cmd)
 	return cmd
 }

@@ -1,5 +1,5 @@
 // Command verdict runs, uses and checks a Verdict cluster. Each subcommand has
-// a file of its own, which registers it. Results go to standard output, and
+// a file of its own, with its flags and its output. Results go to standard output, and
 // everything else to standard error.
 package main
 
@@ -10,28 +10,13 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/service/peer"
 	"github.com/verdict-project/verdict/internal/service/release"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
-
-// The headings under which "verdict help" lists the subcommands.
-const (
-	groupUse     = "use"
-	groupOperate = "operate"
-	groupTest    = "test"
-)
-
-var root = newRootCommand()
-
-// register adds a subcommand under a heading. Its RunE should stop when its
-// context ends, and choose its exit code as exit.go describes.
-func register(group string, cmd *cobra.Command) {
-	cmd.GroupID = group
-	root.AddCommand(cmd)
-}
 
 func newRootCommand() *cobra.Command {
 	cmd := &cobra.Command{
@@ -46,12 +31,29 @@ a slot and be told its one decision, which never changes.`,
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	cmd.AddGroup(
-		&cobra.Group{ID: groupUse, Title: "Use a cluster:"},
-		&cobra.Group{ID: groupOperate, Title: "Run a cluster:"},
-		&cobra.Group{ID: groupTest, Title: "Put it to the test:"},
-	)
+	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand())
+	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default),
+		newStatusCommand(), newInspectCommand(), newNodeCommand(), newExportCommand(), newImportCommand())
+	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
+		newBenchCommand(), newChaosCommand(), newBadDiskServeCommand())
 	return cmd
+}
+
+func newNodeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
+	cmd.AddCommand(newMemberCommands()...)
+	cmd.AddCommand(newVouchCommand(), newAcceptLossCommand())
+	return cmd
+}
+
+// addGroup adds subcommands, which "verdict help" lists under the heading. Each should
+// stop when its context ends, and choose its exit code as exit.go describes.
+func addGroup(root *cobra.Command, heading string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: heading, Title: heading})
+	for _, cmd := range commands {
+		cmd.GroupID = heading
+		root.AddCommand(cmd)
+	}
 }
 
 func main() {
@@ -59,6 +61,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 
+	root := newRootCommand()
 	root.InitDefaultCompletionCmd()
 	assignExitCodes(root)
 	cmd, err := root.ExecuteContextC(ctx)

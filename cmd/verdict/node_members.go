@@ -1,16 +1,15 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/verdict-project/verdict/internal/service/admin"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -28,8 +27,8 @@ Run this first, and then on the new machine:
   verdict node map --endpoints HOST:PORT > cluster.yaml
   verdict serve --cluster cluster.yaml --node NAME --data DIR`
 
-func init() {
-	nodeCommand.AddCommand(
+func newMemberCommands() []*cobra.Command {
+	return []*cobra.Command{
 		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes,
 			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Add: args[0]} }),
 		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
@@ -37,11 +36,11 @@ func init() {
 		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
 			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0], Add: args[1]} }),
 		newMapCommand(),
-	)
+	}
 }
 
 func newChangeCommand(use, short, more string, parse func(args []string) httpapi.MemberChange) *cobra.Command {
-	var cluster endpoints
+	var nodes endpoints
 	var detach bool
 	cmd := &cobra.Command{
 		Use:               use,
@@ -57,23 +56,29 @@ func newChangeCommand(use, short, more string, parse func(args []string) httpapi
 			if _, err := topology.ParseNode(change.Add); change.Add != "" && err != nil {
 				return usagef("%v", err)
 			}
-			return changeMembers(cmd, &cluster, change, detach)
+			cluster, err := nodes.admin()
+			if err != nil {
+				return err
+			}
+			return changeMembers(cmd, cluster, change, detach)
 		},
 	}
 	cmd.Flags().BoolVar(&detach, "detach", false, "return as soon as the change has begun")
-	cluster.addFlags(cmd)
+	nodes.addFlags(cmd)
 	return cmd
 }
 
+// changePoll is how often a change is asked how far it has come.
+const changePoll = 100 * time.Millisecond
+
 // changeMembers repeats the request until the change is done.
-func changeMembers(cmd *cobra.Command, cluster *endpoints, change httpapi.MemberChange, detach bool) error {
-	request, _ := json.Marshal(change) // strings always encode
+func changeMembers(cmd *cobra.Command, cluster *admin.Client, change httpapi.MemberChange, detach bool) error {
 	view := changeView{meter: newMeter(cmd)}
 	for {
-		var progress node.Progress
-		if err := cluster.askAny(cmd.Context(), http.MethodPost, "/v1/members", request, &progress); err != nil {
+		progress, err := cluster.ChangeMembers(cmd.Context(), change)
+		if err != nil {
 			view.clear()
-			if status, ok := errors.AsType[*exitStatus](err); ok && status.code == exitUnknown {
+			if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
 				cmd.PrintErrln("If the change has begun, it goes on. Run the same command to follow it.")
 			}
 			return err
@@ -83,7 +88,7 @@ func changeMembers(cmd *cobra.Command, cluster *endpoints, change httpapi.Member
 			return nil
 		}
 		view.show(progress)
-		time.Sleep(retryGap)
+		time.Sleep(changePoll)
 	}
 }
 
@@ -134,20 +139,24 @@ func (v *changeView) finish(p node.Progress, change httpapi.MemberChange) {
 }
 
 func newMapCommand() *cobra.Command {
-	var cluster endpoints
+	var nodes endpoints
 	cmd := &cobra.Command{
 		Use:               "map",
 		Short:             "Print the cluster file as it is now, as a new node needs it",
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			file, err := cluster.callAny(cmd.Context(), http.MethodGet, "/v1/cluster", nil)
+			cluster, err := nodes.admin()
+			if err != nil {
+				return err
+			}
+			layout, err := cluster.Map(cmd.Context())
 			if err == nil {
-				_, err = cmd.OutOrStdout().Write(file)
+				_, err = cmd.OutOrStdout().Write(layout.Marshal())
 			}
 			return err
 		},
 	}
-	cluster.addFlags(cmd)
+	nodes.addFlags(cmd)
 	return cmd
 }

@@ -3,34 +3,33 @@ package main
 import (
 	"errors"
 	"fmt"
-	"net/http"
 
 	"github.com/spf13/cobra"
-
-	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 )
 
-func init() {
-	nodeCommand.AddCommand(newOverruleCommand("vouch", "Let a rebooted node vote without proof that its disk is current",
+func newVouchCommand() *cobra.Command {
+	return newOverruleCommand("vouch", "Let a rebooted node vote without proof that its disk is current",
 		`After a reboot, a node cannot tell its own disk from an older copy of it. It
 votes again once it has compared notes with enough others, and waits if too many
 of them are down. This command ends the wait.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
-writes, a slot may be decided twice. Bringing the other nodes back is always safe.`))
+writes, a slot may be decided twice. Bringing the other nodes back is always safe.`)
+}
 
-	nodeCommand.AddCommand(newOverruleCommand("accept-loss", "Let groups go on although a majority of their disks is lost",
+func newAcceptLossCommand() *cobra.Command {
+	return newOverruleCommand("accept-loss", "Let groups go on although a majority of their disks is lost",
 		`When a majority of a group has lost its data, the group refuses every request.
 This command lets the node's replicas go on with what the survivors hold. Start
 every node that you can first, and run it for each node that lost its data.
 
 WARNING: a decision that only the lost disks held is forgotten, and its slot may
-be decided again, differently. Bringing the disks back is always safe.`))
+be decided again, differently. Bringing the disks back is always safe.`)
 }
 
 // newOverruleCommand returns a command that sets one of a node's safeguards aside.
 func newOverruleCommand(verb, short, warning string) *cobra.Command {
-	var cluster endpoints
+	var nodes endpoints
 	var yes bool
 	cmd := &cobra.Command{
 		Use:               verb + " --endpoints HOST:PORT",
@@ -38,28 +37,37 @@ func newOverruleCommand(verb, short, warning string) *cobra.Command {
 		Long:              warning,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			address, name, err := cluster.onlyNode(cmd.Context())
-			if err != nil {
-				return err
-			}
-			cmd.PrintErrf("%s\n\n%s is node %s.\n", warning, address, name)
-			if !yes {
-				if err := confirm(cmd, name); err != nil {
-					return err
-				}
-			}
-			var done httpapi.Overruled
-			if err := cluster.callJSON(cmd.Context(), http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, &done); err != nil {
-				return err
-			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%d replicas of node %s were waiting for this.\n", done.Replicas, name)
-			return nil
-		},
+		RunE:              func(cmd *cobra.Command, _ []string) error { return overrule(cmd, &nodes, verb, yes) },
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
-	cluster.addFlags(cmd)
+	nodes.addFlags(cmd)
 	return cmd
+}
+
+func overrule(cmd *cobra.Command, nodes *endpoints, verb string, confirmed bool) error {
+	cluster, err := nodes.admin()
+	if err != nil {
+		return err
+	}
+	if len(cluster.Addresses) != 1 {
+		return usagef("this command is for one node; give its address as --endpoints HOST:PORT")
+	}
+	address := cluster.Addresses[0]
+	name, err := cluster.NameOf(cmd.Context(), address)
+	if err != nil {
+		return err
+	}
+	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
+	if !confirmed {
+		if err := confirm(cmd, name); err != nil {
+			return err
+		}
+	}
+	waiting, err := cluster.Overrule(cmd.Context(), address, name, verb)
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%d replicas of node %s were waiting for this.\n", waiting, name)
+	}
+	return err
 }
 
 func confirm(cmd *cobra.Command, name string) error {

@@ -13,8 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-func init() { register(groupUse, newProposeCommand()) }
-
 type proposeOptions struct {
 	endpoints
 	key  string
@@ -84,7 +82,7 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied) && !sent:
 		return err
 	case err != nil:
-		err = fmt.Errorf("%w\nThe proposal may still win. Ask again with --key %s", o.unreachable(err), o.key)
+		err = fmt.Errorf("%w%s\nThe proposal may still win. Ask again with --key %s", err, o.hint(), o.key)
 		return exit(exitUnknown, errors.Join(err, answer{Slot: slot, Outcome: "unknown", Key: o.key}.print(out, o.json)))
 	case decision.Won:
 		return answer{Slot: slot, Outcome: "won", Key: o.key}.printDecided(out, o.json, decision.Value)

@@ -11,8 +11,6 @@ import (
 	"github.com/verdict-project/verdict/client"
 )
 
-func init() { register(groupUse, newReadCommand()) }
-
 type readOptions struct {
 	endpoints
 	wait time.Duration
@@ -62,7 +60,7 @@ func (o *readOptions) run(cmd *cobra.Command, slot string) error {
 	case errors.Is(err, client.ErrUndecided):
 		return exit(exitNo, errors.Join(fmt.Errorf("%s is undecided", slot), answer{Slot: slot, Outcome: "undecided"}.print(out, o.json)))
 	default:
-		return exit(exitUnknown, errors.Join(o.unreachable(err), answer{Slot: slot, Outcome: "unavailable"}.print(out, o.json)))
+		return exit(exitUnknown, errors.Join(fmt.Errorf("%w%s", err, o.hint()), answer{Slot: slot, Outcome: "unavailable"}.print(out, o.json)))
 	}
 }
 

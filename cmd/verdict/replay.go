@@ -9,8 +9,6 @@ import (
 	"github.com/verdict-project/verdict/internal/model"
 )
 
-func init() { register(groupTest, newReplayCommand()) }
-
 func newReplayCommand() *cobra.Command {
 	var page string
 	cmd := &cobra.Command{

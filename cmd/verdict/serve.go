@@ -13,8 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-func init() { register(groupOperate, newServeCommand(vfs.Default)) }
-
 // newServeCommand returns the command that runs a node with its data on fs.
 func newServeCommand(fs vfs.FS) *cobra.Command {
 	cfg := server.Config{Node: node.Config{FS: fs}}

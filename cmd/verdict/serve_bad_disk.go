@@ -11,8 +11,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/fault"
 )
 
-func init() { register(groupTest, newBadDiskServeCommand()) }
-
 // newBadDiskServeCommand is what "chaos" and "bench" run in place of "serve"
 // when they need to fail a disk. It is the same node on another file system.
 func newBadDiskServeCommand() *cobra.Command {

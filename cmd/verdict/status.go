@@ -3,15 +3,12 @@ package main
 import (
 	"encoding/json"
 	"io"
-	"net/http"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/service/overview"
 )
-
-func init() { register(groupOperate, newStatusCommand()) }
 
 const clearScreen = "\x1b[H\x1b[2J"
 
@@ -50,14 +47,17 @@ Exit codes:
 
 func (o *statusOptions) run(cmd *cobra.Command) error {
 	ctx := cmd.Context()
+	cluster, err := o.admin()
+	if err != nil {
+		return err
+	}
 	for {
-		var view overview.Overview
-		o.preferReady(ctx)
-		err := o.askAny(ctx, http.MethodGet, "/v1/overview", nil, &view)
+		cluster.PreferReady(ctx)
+		view, err := cluster.Overview(ctx)
 		if err == nil {
 			err = o.print(cmd.OutOrStdout(), view)
 		}
-		code, message := explain(cmd, err)
+		code, message := explain(cmd, withExitCode(err))
 		if !o.watch || code != exitOK && code != exitNo && code != exitUnknown {
 			return err
 		}

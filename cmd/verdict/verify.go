@@ -13,8 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/model"
 )
 
-func init() { register(groupTest, newVerifyCommand()) }
-
 func newVerifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify FILE",

@@ -55,7 +55,7 @@ func exporter(t *testing.T) archive.Exporter {
 	if err != nil {
 		t.Fatal(err)
 	}
-	fetch := func(_ context.Context, group uint32, after string) (page archive.Page, err error) {
+	fetch := func(_ context.Context, group uint32, _, after string) (page archive.Page, err error) {
 		for i := range 20 {
 			if slot := fmt.Sprintf("slot/%02d", i); layout.Locate(slot).Group == group && slot > after && page.Next == "" {
 				page.Decisions = append(page.Decisions, archive.Decision{Slot: slot, Proposal: paxos.Proposal{Key: "k", Value: "v"}})

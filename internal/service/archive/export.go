@@ -4,7 +4,11 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
 	"io"
+	"os"
 
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
@@ -25,9 +29,10 @@ type Position struct {
 
 // Exporter writes out the decisions of a cluster.
 type Exporter struct {
-	Map *topology.Map
+	Map    *topology.Map
+	Prefix string // of the slots to export
 	// Fetch returns the page of a group that follows a slot.
-	Fetch    func(ctx context.Context, group uint32, after string) (Page, error)
+	Fetch    func(ctx context.Context, group uint32, prefix, after string) (Page, error)
 	Progress func(Position)
 }
 
@@ -37,7 +42,7 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 	out := bufio.NewWriter(to)
 	lines := json.NewEncoder(out)
 	for int(at.Group) < len(e.Map.Groups) {
-		page, err := e.Fetch(ctx, at.Group, at.After)
+		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
 		if err != nil {
 			return at, err
 		}
@@ -73,4 +78,29 @@ func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
 		at = Position{e.Map.Locate(d.Slot).Group, d.Slot, at.Written + 1}
 		size += int64(len(text))
 	}
+}
+
+// ToFile exports to a file, which appears only once it is complete. Until then it writes
+// beside it, under a name that only an export of the same cluster and prefix would resume.
+func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Position, err error) {
+	partial := fmt.Sprintf("%s.%08x.partial", path, crc32.ChecksumIEEE([]byte(e.Map.Cluster.String()+e.Prefix)))
+	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return at, err
+	}
+	defer file.Close()
+	var kept int64
+	if resume {
+		at, kept, err = e.Recover(file)
+	}
+	if err == nil {
+		err = file.Truncate(kept)
+	}
+	if err == nil {
+		at, err = e.Export(ctx, at, file)
+	}
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return at, err
+	}
+	return at, os.Rename(partial, path)
 }

@@ -1,0 +1,88 @@
+// Package admin is the client of the routes for operators, as the verdict command
+// uses them. The routes are in this file, and the way to a node in call.go.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/overview"
+	"github.com/verdict-project/verdict/internal/service/server/httpapi"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// Client reaches a cluster through some of its nodes. It is for one goroutine.
+type Client struct {
+	Addresses []string
+	Access    access.Client
+	// Timeout bounds one try, and the time in which further tries may begin.
+	Timeout time.Duration
+	// Hint is added to the error when no node can be reached at all.
+	Hint string
+
+	next int // the address to try first
+}
+
+// Map returns the cluster's map, as the first node that answers knows it.
+func (c *Client) Map(ctx context.Context) (*topology.Map, error) {
+	file, err := c.callAny(ctx, http.MethodGet, "/v1/cluster", nil)
+	if err != nil {
+		return nil, err
+	}
+	return topology.Parse(file)
+}
+
+// Overview has one node survey all the others.
+func (c *Client) Overview(ctx context.Context) (overview.Overview, error) {
+	return decode[overview.Overview](c.callAny(ctx, http.MethodGet, "/v1/overview", nil))
+}
+
+// Inspect returns what a slot's replicas hold for it.
+func (c *Client) Inspect(ctx context.Context, slot string) (overview.Inspection, error) {
+	return decode[overview.Inspection](c.callAny(ctx, http.MethodGet, "/v1/inspect?slot="+url.QueryEscape(slot), nil))
+}
+
+// Export returns a group's first decisions that have the prefix and sort after a slot.
+func (c *Client) Export(ctx context.Context, group uint32, prefix, after string) (archive.Page, error) {
+	query := url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}
+	return decode[archive.Page](c.callAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil))
+}
+
+// Import proposes a JSON array of decisions.
+func (c *Client) Import(ctx context.Context, batch []byte) (archive.Imported, error) {
+	return decode[archive.Imported](c.callAny(ctx, http.MethodPost, "/v1/import", batch))
+}
+
+// ChangeMembers begins a change if it has not begun, and says how far it has come.
+func (c *Client) ChangeMembers(ctx context.Context, change httpapi.MemberChange) (node.Progress, error) {
+	request, _ := json.Marshal(change) // strings always encode
+	return decode[node.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
+}
+
+// NameOf returns the name of the node at an address.
+func (c *Client) NameOf(ctx context.Context, address string) (string, error) {
+	status, err := decode[host.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
+	return status.Node, err
+}
+
+// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and
+// returns how many of its replicas were waiting for that.
+func (c *Client) Overrule(ctx context.Context, address, name, verb string) (int, error) {
+	done, err := decode[httpapi.Overruled](c.call(ctx, http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, nil))
+	return done.Replicas, err
+}
+
+func decode[T any](body []byte, err error) (answer T, _ error) {
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	return answer, err
+}
