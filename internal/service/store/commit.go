@@ -43,12 +43,15 @@ func (s *Store) Commit(updates []Update) error {
 	return nil
 }
 
+// hurryBytes is the size of commit from which compactions have no time to pause.
+const hurryBytes = 32 << 10
+
 // write is the only way to the disk: it syncs what fill adds, together with the
 // next position, and then moves the mark. The caller holds s.writing.
 func (s *Store) write(fill func(*stager)) error {
 	return s.use(func() error {
 		token := rand.Uint64()
-		s.position.flushes++
+		s.position.Flushes++
 		s.position.tally += token
 
 		st := &s.stager
@@ -61,8 +64,8 @@ func (s *Store) write(fill func(*stager)) error {
 		if err := st.batch.Commit(pebble.Sync); err != nil {
 			return err
 		}
-		if s.mark != nil && s.fuse.err() == nil {
-			s.fuse.blow(s.mark.advance(s.position.stamp))
+		if s.mark != nil && s.fuse.Err() == nil {
+			s.fuse.Blow(s.mark.Advance(s.position.Stamp))
 		}
 		return nil
 	})
@@ -77,7 +80,7 @@ type stager struct {
 
 func (st *stager) stage(g *Group, batch replica.Batch) {
 	if batch.Header != nil {
-		g.staged.saved = &savedHeader{*batch.Header, st.store.position.flushes}
+		g.staged.saved = &savedHeader{*batch.Header, st.store.position.Flushes}
 		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 	}
 	log := &g.staged.log

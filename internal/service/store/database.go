@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/verdict-project/verdict/internal/service/store/files"
 )
 
 const (
@@ -23,26 +25,35 @@ const (
 func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
-		files:   &keptFiles{FS: dir.fs},
+		path:    path,
+		kept:    &files.Kept{FS: dir.fs},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  new(slotFilter),
 		journal: journal{began: map[uint32][]*Group{}},
 		groups:  map[uint32]*Group{},
 	}
-	s.fuse = newFuse(zeroedLogs{yieldingTables{s.files, &s.hurry}}, dir, path)
+	s.fuse = files.NewFuse(files.ZeroedLogs{FS: files.YieldingTables{FS: s.kept, Hurry: &s.hurry}}, path, s.noteDamage)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
-		s.fuse.blow(classify(err))
-		return nil, s.fuse.err()
+		s.fuse.Blow(classify(err))
+		return nil, s.fuse.Err()
 	}
 	return s, nil
 }
 
-func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
+// noteDamage makes sure that the next Open hears of a failure that is damage.
+func (s *Store) noteDamage(failure error) error {
+	if errors.Is(failure, ErrDamaged) {
+		return errors.Join(failure, s.dir.note(s.path, damageNote))
+	}
+	return failure
+}
+
+func pebbleOptions(f *files.Fuse, log *slog.Logger) *pebble.Options {
 	opts := &pebble.Options{
 		FS: f,
 		// Named, so that a newer Pebble does not change the format unasked. Older
@@ -61,10 +72,10 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				f.blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+				f.Blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
-				f.blow(classify(err))
+				f.Blow(classify(err))
 				time.Sleep(10 * time.Millisecond) // Pebble retries at once, until it is closed
 			},
 		},
@@ -91,7 +102,7 @@ func classify(err error) error {
 
 // pebbleLogger keeps Pebble from ending the process.
 type pebbleLogger struct {
-	fuse *fuse
+	fuse *files.Fuse
 	log  *slog.Logger
 }
 
@@ -107,7 +118,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // is safe only because Store.use asks the fuse last. Failed writes never get
 // here, so what is left is a missing file or a broken invariant.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.fuse.blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
+	l.fuse.Blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
 }
 
 // get calls read with the value of key, if there is one.

@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/service/store/files"
 )
 
 const (
@@ -55,7 +57,7 @@ func (d *directory) damaged(n int) string {
 
 // lock claims the directory. It leaves one that is not this node's untouched.
 func (d *directory) lock() (io.Closer, error) {
-	if err := makeDir(d.fs, d.path); err != nil {
+	if err := files.MakeDir(d.fs, d.path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	if _, err := d.survey(); err != nil {
@@ -130,14 +132,14 @@ func (d *directory) setAside(cause error) error {
 // the commits behind it. Catching up does not need them, so failure is only logged.
 func (d *directory) copyLogsAside(n int) {
 	names, err := d.fs.List(d.live())
-	err = errors.Join(err, makeDir(d.fs, d.damaged(n)))
+	err = errors.Join(err, files.MakeDir(d.fs, d.damaged(n)))
 	for _, name := range names {
-		if isLog(name) {
+		if files.IsLog(name) {
 			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
 		}
 	}
 	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
-		"to", d.damaged(n), "error", errors.Join(err, syncDir(d.fs, d.damaged(n))))
+		"to", d.damaged(n), "error", errors.Join(err, files.SyncDir(d.fs, d.damaged(n))))
 }
 
 // note leaves an empty file in the database at path, for the next Open.
@@ -146,7 +148,7 @@ func (d *directory) note(path, name string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(note.Sync(), note.Close(), syncDir(d.fs, path))
+	return errors.Join(note.Sync(), note.Close(), files.SyncDir(d.fs, path))
 }
 
 func (d *directory) damageNoted() bool {
@@ -158,28 +160,5 @@ func (d *directory) rename(from, to string) error {
 	if err := d.fs.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(d.fs, d.path)
-}
-
-// makeDir creates path and its missing parents so that they survive a power loss.
-func makeDir(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(path); err == nil || parent == path {
-		return nil
-	}
-	if err := makeDir(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDir(fs, parent)
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return files.SyncDir(d.fs, d.path)
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store/mark"
 )
 
 // Why an old copy never comes out Current. Nothing is confirmed before the mark
@@ -36,45 +37,45 @@ type finding struct {
 	reason   string
 }
 
-func judge(p position, blank bool, m *markFile) finding {
-	switch found := m.found; {
-	case p.lineage == 0 && p.doubts.behindAt > 0:
+func judge(p position, blank bool, marked *mark.File) finding {
+	switch found := marked.Found; {
+	case p.Lineage == 0 && p.doubts.behindAt > 0:
 		return finding{replica.Behind, "it replaces damaged files"}
 	case found == nil && blank:
 		return finding{replica.Current, "it is new"}
 	case found == nil:
 		return finding{replica.Unknown, "there is no mark to compare it with, as after a reboot"}
-	case p.judged == found.stamp, p.lineage == found.lineage && p.flushes >= found.flushes:
+	case p.judged == found.Stamp, p.Lineage == found.Lineage && p.Flushes >= found.Flushes:
 		return finding{replica.Current, "it has reached its mark"}
-	case blank && found.dataDir != m.own.dataDir:
+	case blank && marked.Elsewhere():
 		return finding{replica.Current, "it is new"}
 	case blank:
 		return finding{replica.Behind, "it is empty, and was not before"}
-	case p.lineage == found.lineage:
-		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.flushes, found.flushes)}
+	case p.Lineage == found.Lineage:
+		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.Flushes, found.Flushes)}
 	}
 	return finding{replica.Behind, "it is not the copy that this node last ran on"}
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
-func (s *Store) inspect(mark *markFile) (finding, error) {
+func (s *Store) inspect(marked *mark.File) (finding, error) {
 	err := cmp.Or(s.use(s.loadPosition), s.use(s.loadGroups))
-	return judge(s.position, len(s.groups) == 0, mark), err
+	return judge(s.position, len(s.groups) == 0, marked), err
 }
 
 // beginLife makes the finding durable, and only then moves the mark.
-func (s *Store) beginLife(mark *markFile, f finding) error {
+func (s *Store) beginLife(marked *mark.File, f finding) error {
 	p := &s.position
-	p.lineage = rand.Uint64()
-	p.judged = stamp{}
-	if mark.found != nil {
-		p.judged = mark.found.stamp
+	p.Lineage = rand.Uint64()
+	p.judged = mark.Stamp{}
+	if marked.Found != nil {
+		p.judged = marked.Found.Stamp
 	}
 	switch f.standing {
 	case replica.Unknown:
-		p.doubts.unknownAt = p.flushes + 1
+		p.doubts.unknownAt = p.Flushes + 1
 	case replica.Behind:
-		p.doubts.behindAt = p.flushes + 1
+		p.doubts.behindAt = p.Flushes + 1
 	}
 	err := s.write(func(st *stager) {
 		for _, g := range s.groups {
@@ -84,11 +85,11 @@ func (s *Store) beginLife(mark *markFile, f finding) error {
 	if err != nil {
 		return err
 	}
-	if err := mark.begin(p.stamp); err != nil {
+	if err := marked.Begin(p.Stamp); err != nil {
 		return err
 	}
-	p.judged = stamp{}
-	s.mark, s.doubts = mark, p.doubts
+	p.judged = mark.Stamp{}
+	s.mark, s.doubts = marked, p.doubts
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
 	return nil
 }

@@ -22,11 +22,3 @@ func Reboot(t *testing.T) {
 	currentBoot = func() string { return was() + " again" }
 	t.Cleanup(func() { currentBoot = was })
 }
-
-// MoveDefaultMarkDir gives a test that is not parallel a default mark directory of its own.
-func MoveDefaultMarkDir(t *testing.T) string {
-	was := sharedMemory
-	sharedMemory = t.TempDir()
-	t.Cleanup(func() { sharedMemory = was })
-	return defaultMarkDir()
-}

@@ -8,22 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/mark"
 )
-
-// stamp names one commit in one history of a store.
-type stamp struct {
-	// lineage is drawn afresh by each Open. A restored copy therefore starts a
-	// branch of its own, and flushes are compared only within one life.
-	lineage uint64
-	flushes uint64
-}
 
 // position is rewritten by every commit.
 type position struct {
-	stamp
+	mark.Stamp
 	// judged is the mark that Open compared the store with. It is set only in
 	// the first commit of a life, which a crash may part from its own mark.
-	judged stamp
+	judged mark.Stamp
 	doubts doubts
 	// tally is the sum of a random token from each commit. Pebble adds up the
 	// same tokens under tallyKey, from the commits that it really has. A cut
@@ -34,7 +27,7 @@ type position struct {
 
 func (p *position) words() []*uint64 {
 	return []*uint64{
-		&p.lineage, &p.flushes, &p.judged.lineage, &p.judged.flushes,
+		&p.Lineage, &p.Flushes, &p.judged.Lineage, &p.judged.Flushes,
 		&p.doubts.unknownAt, &p.doubts.behindAt, &p.tally,
 	}
 }
@@ -63,7 +56,7 @@ func (s *Store) loadPosition() error {
 	if err := s.get(tallyKey, sum.MergeNewer); err != nil {
 		return err
 	}
-	if s.position.flushes == 0 || uint64(sum) != s.position.tally {
+	if s.position.Flushes == 0 || uint64(sum) != s.position.tally {
 		return fmt.Errorf("%w: commits are missing from its logs or its manifest", ErrDamaged)
 	}
 	return nil

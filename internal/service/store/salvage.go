@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store/files"
 )
 
 // salvageBatchBytes is how much Salvage hands over at once.
@@ -50,7 +51,7 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 	}
 	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
 	for _, name := range names {
-		if isTable(name) && sv.err == nil {
+		if files.IsTable(name) && sv.err == nil {
 			if err := s.readTable(s.dir.fs.PathJoin(from, name), sv.readTable); err != nil {
 				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
 			}

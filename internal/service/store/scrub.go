@@ -57,7 +57,7 @@ func (s *Store) tables() (map[string]int, error) {
 	sizes := map[string]int{}
 	for _, level := range levels {
 		for _, table := range level {
-			sizes[s.dir.fs.PathJoin(s.fuse.path, table.BackingSSTNum.String()+".sst")] = int(table.Size)
+			sizes[s.dir.fs.PathJoin(s.path, table.BackingSSTNum.String()+".sst")] = int(table.Size)
 		}
 	}
 	return sizes, err
@@ -115,7 +115,7 @@ func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 		return errors.Join(
 			fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
 				ErrDamaged, g.id, got.count, got.digest, want.count, want.digest),
-			g.store.dir.note(g.store.fuse.path, fmt.Sprintf(unsoundNote, g.id)))
+			g.store.dir.note(g.store.path, fmt.Sprintf(unsoundNote, g.id)))
 	}
 	g.filtered.Store(true)
 	return nil

@@ -1,9 +1,7 @@
 package store
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
@@ -20,7 +18,7 @@ func (s *Store) checkRoom(size int) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
-	if s.fuse.waiting.Load() > 0 {
+	if s.fuse.Waiting() {
 		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
 	}
 	return s.dir.checkRoom(reserveBytes, 2*uint64(size)) // a write goes to the log, and later to a table
@@ -50,16 +48,4 @@ func sizeOf(updates []Update) (size int) {
 // sizeOfRecord is a little more than a record takes with its slot, ballots included.
 func sizeOfRecord(slot string, r paxos.Record) int {
 	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + 48
-}
-
-func outOfRoom(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-// explainFull marks an error that more room would cure.
-func explainFull(err error) error {
-	if outOfRoom(err) && !errors.Is(err, ErrFull) {
-		return fmt.Errorf("%w: %w", ErrFull, err)
-	}
-	return err
 }

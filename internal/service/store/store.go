@@ -5,7 +5,7 @@
 // shows that no commit is missing from the middle (position.go), a mark outside
 // the data directory shows that none is missing from the end (evidence.go), and
 // checksums cover the rest (scrub.go). After any failure it stops touching the
-// disk (fuse.go).
+// disk (package files).
 package store
 
 import (
@@ -20,6 +20,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store/files"
+	"github.com/verdict-project/verdict/internal/service/store/mark"
 )
 
 var (
@@ -30,7 +32,7 @@ var (
 	// disk. Nothing was lost, and the call may be made again. If the disk filled
 	// in the middle of a write, it comes from Failed too: that is like a crash,
 	// and the store must be closed and opened again.
-	ErrFull = errors.New("the disk is full")
+	ErrFull = files.ErrFull
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -55,12 +57,13 @@ type Options struct {
 
 // Store is a node's durable state. Its methods may be called concurrently.
 type Store struct {
-	dir   *directory
-	db    *pebble.DB
-	fuse  *fuse
-	files *keptFiles
-	mark  *markFile // nil while the database is being built or inspected
-	lock  io.Closer // of dir; nil likewise
+	dir  *directory
+	path string // of the database
+	db   *pebble.DB
+	fuse *files.Fuse
+	kept *files.Kept
+	mark *mark.File // nil while the database is being built or inspected
+	lock io.Closer  // of dir; nil likewise
 
 	// inUse is held for reading by each call, because Pebble panics if it is
 	// closed under one.
@@ -84,6 +87,9 @@ type Store struct {
 	groups   map[uint32]*Group
 }
 
+// currentBoot is a variable so that tests can reboot.
+var currentBoot = mark.BootID
+
 // Open opens the store in opts.Dir, or creates it. Damage is not an error: the
 // damaged files are set aside, and every group's evidence is Behind.
 func Open(opts Options) (*Store, error) {
@@ -96,30 +102,33 @@ func Open(opts Options) (*Store, error) {
 	dir := newDirectory(opts)
 	lock, err := dir.lock()
 	if err != nil {
-		return nil, explainFull(err)
+		return nil, files.ExplainFull(err)
 	}
-	mark, err := openMark(opts)
+	marked, err := mark.Open(mark.Options{
+		Dir: opts.MarkDir, Sync: opts.SyncMark, DataDir: opts.Dir, Boot: currentBoot(),
+		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, Format: FormatVersion,
+	})
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s, err := start(dir, mark)
+	s, err := start(dir, marked)
 	if errors.Is(err, ErrDamaged) {
 		if err = dir.setAside(err); err == nil {
-			s, err = start(dir, mark)
+			s, err = start(dir, marked)
 		}
 	}
 	if err != nil {
-		err = fmt.Errorf("open the store in %s: %w", opts.Dir, explainFull(err))
-		return nil, errors.Join(err, mark.close(), lock.Close())
+		err = fmt.Errorf("open the store in %s: %w", opts.Dir, files.ExplainFull(err))
+		return nil, errors.Join(err, marked.Close(), lock.Close())
 	}
 	s.lock = lock
-	s.files.release()
-	s.fuse.waitForRoom(s.closing)
+	s.kept.Release()
+	s.fuse.WaitForRoom(s.closing)
 	return s, nil
 }
 
 // start opens the database for a new life.
-func start(dir *directory, mark *markFile) (*Store, error) {
+func start(dir *directory, marked *mark.File) (*Store, error) {
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
 		return nil, err
@@ -138,12 +147,12 @@ func start(dir *directory, mark *markFile) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	finding, err := s.inspect(mark)
+	finding, err := s.inspect(marked)
 	if err == nil {
 		if found.live && finding.standing == replica.Behind {
 			dir.copyLogsAside(found.lastDamaged + 1)
 		}
-		err = s.beginLife(mark, finding)
+		err = s.beginLife(marked, finding)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())
@@ -161,7 +170,7 @@ func build(dir *directory, afterDamage bool) error {
 	if err != nil {
 		return err
 	}
-	s.files.release()
+	s.kept.Release()
 	if afterDamage {
 		s.position.doubts.behindAt = 1
 	}
@@ -173,7 +182,7 @@ func build(dir *directory, afterDamage bool) error {
 
 // Failed delivers the first failure, whether a call met it or it was found in
 // the background. From then on every call returns it.
-func (s *Store) Failed() <-chan error { return s.fuse.blown }
+func (s *Store) Failed() <-chan error { return s.fuse.Blown() }
 
 // Close waits for calls in progress and releases the directory. It reports no
 // failure that Failed has, and may be called more than once.
@@ -184,11 +193,11 @@ func (s *Store) shutDown() error {
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
 	err := s.db.Close()
-	if s.fuse.err() != nil {
+	if s.fuse.Err() != nil {
 		err = nil
 	}
 	if s.lock != nil {
-		err = errors.Join(err, s.mark.close(), s.lock.Close())
+		err = errors.Join(err, s.mark.Close(), s.lock.Close())
 	}
 	return err
 }
@@ -202,9 +211,9 @@ func (s *Store) use(f func() error) error {
 		return err
 	}
 	if err := f(); err != nil {
-		s.fuse.blow(classify(err))
+		s.fuse.Blow(classify(err))
 	}
-	return s.fuse.err()
+	return s.fuse.Err()
 }
 
 func (s *Store) usable() error {
@@ -212,7 +221,7 @@ func (s *Store) usable() error {
 	case <-s.closing:
 		return ErrClosed
 	default:
-		return s.fuse.err()
+		return s.fuse.Err()
 	}
 }
 

@@ -1,4 +1,4 @@
-package store
+package files
 
 import (
 	"sync"
@@ -6,10 +6,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// keptFiles puts off every removal until the database is known to be whole.
+// Kept puts off every removal until the database is known to be whole.
 // Pebble's Open would otherwise delete the tables that a damaged manifest no
 // longer names, and a log that it could read only half of.
-type keptFiles struct {
+type Kept struct {
 	vfs.FS
 
 	mu       sync.Mutex
@@ -17,7 +17,7 @@ type keptFiles struct {
 	doomed   []string
 }
 
-func (fs *keptFiles) Remove(name string) error {
+func (fs *Kept) Remove(name string) error {
 	fs.mu.Lock()
 	released := fs.released
 	if !released {
@@ -30,7 +30,8 @@ func (fs *keptFiles) Remove(name string) error {
 	return nil
 }
 
-func (fs *keptFiles) release() {
+// Release carries out the removals so far, and lets later ones through.
+func (fs *Kept) Release() {
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	for _, name := range fs.doomed {
@@ -39,4 +40,4 @@ func (fs *keptFiles) release() {
 	fs.released, fs.doomed = true, nil
 }
 
-func (fs *keptFiles) Unwrap() vfs.FS { return fs.FS }
+func (fs *Kept) Unwrap() vfs.FS { return fs.FS }

@@ -1,4 +1,4 @@
-package store
+package files
 
 import (
 	"errors"
@@ -6,23 +6,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// zeroedLogs writes zeros ahead of the end of each of Pebble's logs.
+// ZeroedLogs writes zeros ahead of the end of each of Pebble's logs.
 //
 // A sync that makes a file longer, or first fills a block that was merely
 // allocated, must also write the file system's own records, and wait for its
 // journal. Pebble avoids that by recycling logs, but has none to recycle
 // until it has filled a few, which at a modest load takes minutes.
-type zeroedLogs struct{ vfs.FS }
+type ZeroedLogs struct{ vfs.FS }
 
-func (fs zeroedLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs ZeroedLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !isLog(name) {
+	if err != nil || !IsLog(name) {
 		return file, err
 	}
 	return &zeroedLog{File: file}, nil
 }
 
-func (fs zeroedLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs ZeroedLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.ReuseForWrite(old, name, category)
 	if err != nil {
 		return nil, err
@@ -34,7 +34,7 @@ func (fs zeroedLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCateg
 	return &zeroedLog{File: file, size: info.Size()}, nil
 }
 
-func (fs zeroedLogs) Unwrap() vfs.FS { return fs.FS }
+func (fs ZeroedLogs) Unwrap() vfs.FS { return fs.FS }
 
 type zeroedLog struct {
 	vfs.File

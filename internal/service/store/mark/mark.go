@@ -1,0 +1,164 @@
+// Package mark keeps a note of the last commit that a node confirmed. The note is outside
+// the data directory, so that it is not lost or restored along with it, and a store
+// that has not reached it is known to be an old copy (store/evidence.go).
+package mark
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/files"
+)
+
+// Stamp names one commit in one history of a store.
+type Stamp struct {
+	// Lineage is drawn afresh each time the store is opened. A restored copy therefore
+	// starts a branch of its own, and Flushes are compared only within one.
+	Lineage uint64
+	Flushes uint64
+}
+
+// Mark is what the file holds.
+type Mark struct {
+	Stamp
+	format uint64
+	// boot is the fingerprint of the kernel's boot id, or anyBoot. An unsynced
+	// mark may have slipped back in a reboot, so it counts only until then.
+	boot    uint64
+	dataDir uint64 // fingerprint of the path
+}
+
+const (
+	anyBoot  = 0
+	markSize = 6 * 8 // fixed, and within a sector, so that one write replaces it
+)
+
+func (m Mark) append(b []byte) []byte {
+	for _, word := range [...]uint64{m.format, m.Lineage, m.Flushes, m.boot, m.dataDir} {
+		b = wire.AppendWord(b, word)
+	}
+	return wire.AppendWord(b, uint64(crc32.ChecksumIEEE(b)))
+}
+
+// decodeMark returns nil unless b is a mark that counts in this format and boot.
+func decodeMark(b []byte, opts Options) *Mark {
+	r := wire.NewReader(b)
+	m := Mark{format: r.Word(), Stamp: Stamp{Lineage: r.Word(), Flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
+	if m.format != opts.Format || string(m.append(nil)) != string(b) { // which compares the checksum
+		return nil
+	}
+	if m.boot != anyBoot && (opts.Boot == "" || m.boot != fingerprint(opts.Boot)) {
+		return nil
+	}
+	return &m
+}
+
+func fingerprint(s string) uint64 {
+	sum := sha256.Sum256([]byte(s))
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// Options says where a mark is and whose it is.
+type Options struct {
+	// Dir is empty for the default, in memory that lasts until the machine reboots.
+	Dir string
+	// Sync makes each mark durable, so that it counts after a reboot too.
+	Sync bool
+	Boot string // see BootID
+
+	Cluster  [16]byte
+	Node     uint32
+	NodeName string
+	DataDir  string
+	Format   uint64 // of the data
+}
+
+// File is a node's mark. It is named by cluster and node, not by data
+// directory, so that a copy started from another path meets the same mark.
+type File struct {
+	// Found is the mark that Open found, or nil if there was none that counts.
+	Found *Mark
+
+	file *os.File
+	lock io.Closer
+	own  Mark
+	buf  [markSize]byte
+}
+
+// Open locks and reads a node's mark. It fails rather than run without one: a mark
+// that was left standing still would vouch for an old copy later.
+func Open(opts Options) (*File, error) {
+	dataDir, err := filepath.Abs(opts.DataDir)
+	if err != nil {
+		return nil, err
+	}
+	dir, err := prepareDir(opts, dataDir)
+	if err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
+	m := &File{own: Mark{format: opts.Format, boot: fingerprint(opts.Boot), dataDir: fingerprint(dataDir)}}
+	if opts.Sync {
+		m.own.boot = anyBoot
+	}
+	if m.lock, err = vfs.Default.Lock(path + ".lock"); err != nil {
+		return nil, fmt.Errorf("cannot lock %s (%w): if node %q is already running on this machine, stop it first", path, err, opts.NodeName)
+	}
+	if err := m.load(path, opts); err != nil {
+		return nil, errors.Join(markError(err), m.lock.Close())
+	}
+	return m, nil
+}
+
+// Elsewhere reports whether the mark that was found is that of another data directory.
+func (m *File) Elsewhere() bool { return m.Found.dataDir != m.own.dataDir }
+
+func (m *File) load(path string, opts Options) (err error) {
+	if m.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return err
+	}
+	n, err := m.file.ReadAt(m.buf[:], 0)
+	if err != nil && err != io.EOF {
+		return errors.Join(err, m.file.Close())
+	}
+	m.Found = decodeMark(m.buf[:n], opts)
+	return nil
+}
+
+// Begin writes the first mark of a lineage. It syncs even an unsynced mark, or a
+// power loss could bring back a synced one from an earlier lineage.
+func (m *File) Begin(at Stamp) error {
+	if err := m.Advance(at); err != nil {
+		return err
+	}
+	return markError(errors.Join(m.file.Sync(), files.SyncDir(vfs.Default, filepath.Dir(m.file.Name()))))
+}
+
+// Advance marks a commit. It must succeed before anything in that commit is confirmed.
+func (m *File) Advance(at Stamp) error {
+	m.own.Stamp = at
+	_, err := m.file.WriteAt(m.own.append(m.buf[:0]), 0)
+	if err == nil && m.own.boot == anyBoot {
+		err = m.file.Sync()
+	}
+	return markError(err)
+}
+
+// Close releases the mark, which stays as it is.
+func (m *File) Close() error { return errors.Join(m.file.Close(), m.lock.Close()) }
+
+func markError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("cannot keep the mark that shows the store to be current (%w): make its directory writable, or name another", err)
+}
