@@ -16,7 +16,7 @@ With only a fixed bound of 32,768 calls a node, five one-core nodes (capacity 28
 11,000, 856, 301 and then **none, even four seconds after the overload had ended**. Queues grew past the deadline, and all work was for callers
 who had left.
 
-## The design (`internal/service/node/admission.go`)
+## The design (`internal/service/node/admission`)
 
 A fixed, low bound would refuse a burst that the cluster can absorb, would cap throughput between distant replicas, and would say 429 where a lost majority
 calls for 503. So the bound follows Little's law: while answers take 100 ms longer than at their best, admit as many calls as are answered

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -109,8 +110,13 @@ func (c *call) rank(id uint32) int {
 	return suspected // down, or not dialled yet
 }
 
-// alone reports whether this node's replica is the only one to be asked.
-func (c *call) alone() bool { return c.direct && c.node.replicas.Has(c.route.Group) }
+// alone reports whether this node's replica is the only one to be asked. Not so at
+// either end of a seat that is changing hands: the caller cannot know which end votes,
+// and would take a refusal for a sign that the whole node is sick.
+func (c *call) alone() bool {
+	settled := func(s topology.Seat) bool { return s.Node == c.node.id && !s.Moving() }
+	return c.direct && c.node.replicas.Has(c.route.Group) && slices.ContainsFunc(c.node.Map().Groups[c.route.Group], settled)
+}
 
 func (c *call) setTimer(now time.Time) {
 	delay := minorityDeadline - now.Sub(c.began)
@@ -152,7 +158,7 @@ func (c *call) expired() {
 	c.advance(t)
 }
 
-// hopeless reports whether the call has had its time, and if so tells admission.
+// hopeless reports whether the call has had its time, and if so tells the door.
 func (c *call) hopeless(now time.Time) bool {
 	age := now.Sub(c.began)
 	if age < minorityDeadline {
@@ -162,7 +168,7 @@ func (c *call) hopeless(now time.Time) bool {
 	if age < deadline && (!member || status.Voters >= paxos.Majority(int(c.route.Size))) {
 		return false
 	}
-	c.node.admission.timedOut(member && status.Trouble == "")
+	c.node.door.TimedOut(member && status.Trouble == "")
 	return true
 }
 
@@ -220,7 +226,7 @@ func (c *call) finish(result Result) bool {
 		}
 	}
 	c.node.forwards.remove(c.forwards)
-	c.node.admission.release(len(c.req.Proposal.Value), took)
+	c.node.door.Release(len(c.req.Proposal.Value), took)
 	done(result)
 	return true
 }

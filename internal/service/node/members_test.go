@@ -106,6 +106,17 @@ func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 	c.challenge(5, "s", 200)
 }
 
+// A Go client that finds fault with the other nodes turns to the one that is leaving.
+func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	each("s", 32, func(slot string) {
+		req := propose(slot, "k", "v")
+		req.Direct = true
+		c.expect(0, req, node.Won, "v")
+	})
+}
+
 func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)

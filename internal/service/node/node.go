@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node/admission"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/node/inquiry"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
@@ -63,7 +64,7 @@ type Node struct {
 	outbox   *turn.Outbox
 	replicas *host.Replicas
 
-	admission *admission
+	door      *admission.Door
 	pace      pace.Pace
 	forwards  forwards
 	watchers  watchers
@@ -121,8 +122,8 @@ func newNode(cfg Config) (*Node, error) {
 	n.layout.Store(cfg.Map)
 	n.gossip.init()
 	n.forwards.init()
-	n.admission = newAdmission()
-	n.outbox = turn.NewOutbox(n.admission.queueing)
+	n.door = admission.NewDoor()
+	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Inform(topicSeating, n.informSeating)
 
@@ -150,7 +151,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		Pace:      &n.pace,
 		Up:        n.up,
 		Answering: n.answering,
-		Busy:      n.admission.busy,
+		Busy:      n.door.Busy,
 		Decided:   n.watchers.wake,
 		Log:       n.log,
 		Metrics:   cfg.Metrics,

@@ -108,7 +108,7 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 		return
 	}
 	now := time.Now()
-	if !n.admission.admit(len(req.Proposal.Value), now) {
+	if !n.door.Admit(len(req.Proposal.Value), now) {
 		done(Result{Outcome: Overloaded})
 		return
 	}

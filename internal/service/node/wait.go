@@ -11,9 +11,13 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-// pollInterval is how often a waiting read asks again unprompted, in case the
-// news of the decision was lost.
-const pollInterval = time.Second
+const (
+	// pollInterval is how often a waiting read asks again unprompted, in case the
+	// news of the decision was lost.
+	pollInterval = time.Second
+	// maxWaiting bounds the reads that wait for a decision.
+	maxWaiting = 1 << 16
+)
 
 // wait reads until the slot is decided or req.Wait is over. A wake-up is only a
 // hint: every answer comes from a read of its own.

@@ -1,14 +1,16 @@
-package node
+package admission
 
 import (
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 // queueing is a cluster as admission sees it: calls travel for a fixed time, and
 // are served in order at a fixed rate. Its clock is simulated.
 type queueing struct {
-	door     *admission
+	door     *Door
 	now      time.Time
 	perMilli int // calls served
 	distance time.Duration
@@ -22,13 +24,13 @@ type tally struct {
 }
 
 func newQueueing(perMilli int, distance time.Duration) *queueing {
-	return &queueing{door: newAdmission(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
+	return &queueing{door: NewDoor(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
 }
 
 func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 	for range length.Milliseconds() {
 		for range perMilli {
-			if q.door.admit(32, q.now) {
+			if q.door.Admit(32, q.now) {
 				q.queue = append(q.queue, q.now)
 			} else {
 				t.shed++
@@ -38,11 +40,11 @@ func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 		for served := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
 			took := q.now.Sub(q.queue[0])
 			if served < q.perMilli && took >= q.distance {
-				q.door.release(32, took)
+				q.door.Release(32, took)
 				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
-			} else if took >= deadline {
-				q.door.timedOut(q.majority)
-				q.door.release(32, 0)
+			} else if took >= pace.Deadline {
+				q.door.TimedOut(q.majority)
+				q.door.Release(32, 0)
 			} else {
 				break
 			}
@@ -121,7 +123,7 @@ func TestAMajorityThatAnswersNobodyIsGivenRoomToRecover(t *testing.T) {
 func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
 	q := newQueueing(20, 96*time.Millisecond)
 	q.offer(2, time.Second)
-	q.door.timedOut(true)
+	q.door.TimedOut(true)
 	q.offer(2, 200*time.Millisecond)
 	if got := q.offer(40, time.Millisecond); got.shed > 0 {
 		t.Errorf("of forty racers: %+v", got)
@@ -130,8 +132,8 @@ func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
 
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
-		door, admitted := newAdmission(), 0
-		for door.admit(size, time.Unix(0, 0)) {
+		door, admitted := NewDoor(), 0
+		for door.Admit(size, time.Unix(0, 0)) {
 			admitted++
 		}
 		if admitted != want {
@@ -142,13 +144,13 @@ func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 
 func TestQueueingIsToldApartFromDistance(t *testing.T) {
 	q := newQueueing(20, 150*time.Millisecond)
-	if q.offer(19, 2*time.Second); q.door.queueing() != 0 {
-		t.Errorf("below capacity, calls are said to queue for %v", q.door.queueing())
+	if q.offer(19, 2*time.Second); q.door.Queueing() != 0 {
+		t.Errorf("below capacity, calls are said to queue for %v", q.door.Queueing())
 	}
-	if q.offer(40, 2*time.Second); q.door.queueing() < maxQueueing/2 {
-		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.queueing())
+	if q.offer(40, 2*time.Second); q.door.Queueing() < maxQueueing/2 {
+		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.Queueing())
 	}
-	if q.offer(10, 2*time.Second); q.door.queueing() != 0 {
-		t.Errorf("after the overload, calls are said to queue for %v", q.door.queueing())
+	if q.offer(10, 2*time.Second); q.door.Queueing() != 0 {
+		t.Errorf("after the overload, calls are said to queue for %v", q.door.Queueing())
 	}
 }

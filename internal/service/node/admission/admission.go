@@ -1,0 +1,149 @@
+// Package admission decides which calls a node takes on, and which it turns away
+// as overloaded. It is told the time, so its tests run on a simulated clock.
+package admission
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+)
+
+const (
+	// minAdmitted calls may always be in flight, however slow. They cost little,
+	// and clients that each wait for an answer slow down of their own accord.
+	minAdmitted = 1 << 10
+	// minShedding replaces it once calls are shed anyway, to keep the others prompt.
+	minShedding = 256
+	// minChoked replaces it while most calls time out. Each is then tried again and again
+	// on every replica, and a small part of the usual load keeps the cluster choked.
+	minChoked = 64
+	// maxAdmitted and maxAdmittedBytes bound memory when nothing can be decided.
+	maxAdmitted      = 1 << 14
+	maxAdmittedBytes = 256 << 20
+
+	// maxQueueing is how much longer than at their best calls may take on average.
+	maxQueueing = 100 * time.Millisecond
+	// chokedFor outlasts the wait for the next calls to time out, if they are going to.
+	chokedFor = pace.Deadline + 3*period
+	// period is how often the limit is revised.
+	period = 100 * time.Millisecond
+)
+
+// Door sheds the calls that would only lengthen a queue. While answers come
+// late, it lets in as many calls as the cluster answers in a tolerable wait
+// (Little's law). Otherwise the limit drifts up and out of the way, so a burst
+// is absorbed.
+//
+// Calls also pile up when a majority is down, and then the truth is "unavailable",
+// not "overloaded". So a lack of answers counts only while a majority is in reach.
+type Door struct {
+	mu           sync.Mutex
+	calls, bytes int // in flight
+	limit        int
+
+	since    time.Time // when the period began
+	shed     bool
+	answered int
+	waited   time.Duration // by those answered, in all
+	best     time.Duration // the least mean wait of any period: distance and disks, not queues
+	expired  int           // calls that timed out, among many, with a majority in reach
+	choked   time.Time     // when a period last had more of those than answers
+
+	queued atomic.Int64 // the last period's mean wait, less the best
+}
+
+// NewDoor returns a Door that stands wide open.
+func NewDoor() *Door { return &Door{limit: maxAdmitted, best: pace.Deadline} }
+
+// Admit reports whether a call with a value of the given size may start. If so,
+// it must be released.
+func (d *Door) Admit(size int, now time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if now.Sub(d.since) >= period {
+		d.revise(now)
+	}
+	if d.calls >= d.limit || d.bytes+size > maxAdmittedBytes {
+		d.shed = true
+		return false
+	}
+	d.calls++
+	d.bytes += size
+	return true
+}
+
+// Release ends a call. took is how long the replicas took to answer it, or zero
+// if they did not, or were not asked.
+func (d *Door) Release(size int, took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.calls--
+	d.bytes -= size
+	if took > 0 {
+		d.answered++
+		d.waited += took
+	}
+}
+
+// TimedOut notes a call that met its deadline.
+func (d *Door) TimedOut(majority bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if !majority {
+		d.choked, d.expired = time.Time{}, 0
+	} else if d.calls >= minChoked {
+		d.expired++
+	}
+}
+
+// Busy reports whether many calls are in flight.
+func (d *Door) Busy() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.calls >= minChoked
+}
+
+// Queueing returns how long calls have lately waited for each other.
+func (d *Door) Queueing() time.Duration { return time.Duration(d.queued.Load()) }
+
+func (d *Door) revise(now time.Time) {
+	periods := float64(now.Sub(d.since)) / float64(period)
+	rate := float64(d.answered) / periods
+	// A period runs over only if no call came. Its late answers and its time-outs were
+	// then those of a burst that is over, and are no reason to shed the next.
+	steady := periods < 2
+
+	limit := float64(d.limit) * (1 + periods/4)
+	if mean := d.learnWait(); steady && mean > d.best+maxQueueing {
+		limit = rate * float64(d.best+maxQueueing) / float64(period)
+	}
+	floor := minAdmitted
+	if d.shed {
+		floor = minShedding
+	}
+	d.limit = max(int(min(limit, maxAdmitted)), floor)
+
+	if steady && d.expired > d.answered {
+		d.choked = now
+	}
+	if now.Sub(d.choked) < chokedFor {
+		d.limit = min(d.limit, max(int(rate), minChoked))
+	}
+	d.since, d.shed, d.answered, d.expired, d.waited = now, false, 0, 0, 0
+}
+
+// learnWait returns the period's mean wait, and works out how much of it was queueing.
+func (d *Door) learnWait() (mean time.Duration) {
+	d.queued.Store(0)
+	if d.answered == 0 {
+		return 0
+	}
+	mean = d.waited / time.Duration(d.answered)
+	d.best = min(d.best, mean)
+	if d.calls >= minChoked {
+		d.queued.Store(int64(mean - d.best))
+	}
+	return mean
+}
