@@ -23,7 +23,7 @@ type chaosOptions struct {
 	duration       time.Duration
 	rate           float64
 	endpoints      []string
-	out            string
+	out, faultLog  string
 	goClient, json bool
 }
 
@@ -41,8 +41,8 @@ Each run leaves a timeline of its faults and waits as a picture, its schedule as
 a workload file, and the nodes' logs. See docs/failures.md.
 
 With --endpoints it starts nothing and does no faults: it records and checks a
-cluster that you fail by other means, and judges no deadline. The slots that it
-decides there stay for ever.
+cluster that you fail by other means. It judges the deadlines too if you tell it
+in --fault-log what you did when. The slots that it decides there stay for ever.
 
 Exit 0: no promise was broken. Exit 3: one was.`,
 		Example: `  verdict chaos --seed 7
@@ -67,12 +67,16 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
 	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "HOST:PORT of each node of a running cluster")
+	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
 	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
 	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
 	return cmd
 }
 
 func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, error) {
+	if o.faultLog != "" && len(o.endpoints) == 0 {
+		return nil, usagef("--fault-log needs --endpoints; a run knows the faults of its own cluster")
+	}
 	workloads, err := o.workloads(cmd, args)
 	if err != nil {
 		return nil, exit(exitUsage, err)
@@ -83,7 +87,7 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	}
 	var runs []chaos.Config
 	for _, w := range workloads {
-		cfg := chaos.Config{Workload: w, Binary: binary, Endpoints: o.endpoints, Dir: o.out, GoClient: o.goClient}
+		cfg := chaos.Config{Workload: w, Binary: binary, Endpoints: o.endpoints, FaultLog: o.faultLog, Dir: o.out, GoClient: o.goClient}
 		if len(args) == 0 {
 			cfg.Cutoff = o.duration + time.Minute
 			if !cmd.Flags().Changed("go-client") {

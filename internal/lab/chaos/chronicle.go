@@ -107,18 +107,23 @@ func (c *chronicle) spans(end time.Duration, counts func(period) bool) (spans []
 	return spans
 }
 
-// reach returns what each node, and the Go client, could count on before end.
-func (c *chronicle) reach(end time.Duration) map[int]history.Reach {
+// reach returns what each node, and the Go client, could count on before end,
+// from the groups whose seats are among the given holders.
+func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reach {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	first := c.periods[0].latest()
+	minorities := first.minorities(holders)
+	sides := slices.Concat(minorities, c.smallSides(holders, first.tolerance))
 	all := map[int]history.Reach{}
 	for node := history.AnyNode; node < len(first.faults); node++ {
 		var r history.Reach
 		// A span is about one set of nodes throughout: replies can be gathered from
 		// a majority that was never there all at once.
-		for _, few := range first.minorities() {
-			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, few) })...)
+		for _, few := range minorities {
+			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, holders, few) })...)
+		}
+		for _, few := range sides {
 			if slices.Contains(few, node) {
 				r.Stranded = append(r.Stranded, c.surely(end, func(s situation) bool { return s.stranded(few) })...)
 			}
@@ -130,6 +135,17 @@ func (c *chronicle) reach(end time.Duration) map[int]history.Reach {
 		all[node] = r
 	}
 	return all
+}
+
+// smallSides returns each set of nodes that was cut off with few of the holders, or none.
+func (c *chronicle) smallSides(holders []int, few int) (sides [][]int) {
+	for _, f := range c.faults {
+		inside := slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !slices.Contains(f.Nodes.Numbers, node) })
+		if f.Do == "isolate" && len(inside) <= few {
+			sides = append(sides, f.Nodes.Numbers)
+		}
+	}
+	return sides
 }
 
 // without returns what is left of spans when holes are cut out of them.

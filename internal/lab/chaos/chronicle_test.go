@@ -15,8 +15,12 @@ import (
 // tell writes the chronicle of five nodes from lines such as "10 kill 0 1". Each
 // fault takes a second. "ready" is a node's own word, and "hiccup" the machine's.
 func tell(lines ...string) map[int]history.Reach {
+	return tellOf(fault.Healthy(5, []workload.Fault{{Do: "replace", To: []int{5}}}), []int{0, 1, 2, 3, 4, 5}, lines...)
+}
+
+func tellOf(healthy fault.State, holders []int, lines ...string) map[int]history.Reach {
 	var now time.Duration
-	c := newChronicle(fault.Healthy(5, []workload.Fault{{Do: "replace", To: []int{5}}}), func() time.Duration { return now })
+	c := newChronicle(healthy, func() time.Duration { return now })
 	for _, line := range lines {
 		words := strings.Fields(line)
 		now, _ = time.ParseDuration(words[0] + "s")
@@ -36,7 +40,7 @@ func tell(lines ...string) map[int]history.Reach {
 			c.end()
 		}
 	}
-	return c.reach(100 * time.Second)
+	return c.reach(100*time.Second, holders)
 }
 
 // longest gives, as pairs of seconds, those spans that lie inside no other.
@@ -79,5 +83,24 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 				t.Errorf("stranded %v, want %v", got, story.stranded)
 			}
 		})
+	}
+}
+
+func TestInALargeClusterOnlyAGroupsOwnHoldersCount(t *testing.T) {
+	holders := []int{0, 4, 8, 12, 16}
+	reach := tellOf(fault.Healthy(20, nil), holders, "10 isolate 0 1 2 3", "20 heal", "30 kill 5 6 7 9", "40 kill 4 8 12")
+	for _, story := range []struct {
+		who              string
+		node             int
+		served, stranded []int
+	}{
+		{"the Go client", history.AnyNode, []int{0, 40}, nil},
+		{"a node that holds no seat", 19, []int{0, 40}, nil},
+		{"one that is cut off beside a holder", 1, []int{0, 10, 21, 40}, []int{11, 20}},
+	} {
+		r := reach[story.node]
+		if served, stranded := longest(r.Served), longest(r.Stranded); !slices.Equal(served, story.served) || !slices.Equal(stranded, story.stranded) {
+			t.Errorf("%s: served %v and stranded %v, want %v and %v", story.who, served, stranded, story.served, story.stranded)
+		}
 	}
 }

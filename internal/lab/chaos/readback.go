@@ -15,9 +15,9 @@ import (
 
 const readersPerNode = 32
 
-// readBack asks each node for every decision that any client was told. Then
-// every witness proposes again, so that winners must win once more, and what
-// was left open is settled.
+// readBack asks each node for every decision that any client was told, or in a
+// cluster that may be large for those of its own groups. Then every witness proposes
+// again, so that winners must win once more, and what was left open is settled.
 func (r *run) readBack(ctx context.Context, confirmed []string, nodes []int) {
 	var all sync.WaitGroup
 	for _, node := range nodes {
@@ -33,6 +33,9 @@ func (r *run) readBackFrom(ctx context.Context, node int, slots []string) {
 	defer giveUp()
 	var same atomic.Int64
 	inParallel(ctx, len(slots), func(i int) {
+		if r.outside != nil && !r.outside.holds(node, slots[i]) {
+			return
+		}
 		a := r.insist(ctx, node, read(slots[i]))
 		switch {
 		case a.Answer.Outcome == load.Decided && r.history.Agrees(slots[i], a.Answer.Value):

@@ -19,8 +19,38 @@ type Report struct {
 	// running or flushing. No promise about time is judged across that.
 	HeldUpSeconds float64          `json:"held_up_seconds"`
 	Findings      history.Findings `json:"promises"`
-	Timeline      string           `json:"timeline"` // the path of the picture
+	Effects       []Effect         `json:"effects,omitempty"` // of the faults in a log
+	Timeline      string           `json:"timeline"`          // the path of the picture
 }
+
+// Effect is what a fault did to the proposals on the groups of its nodes, from its
+// start until five seconds after its end.
+type Effect struct {
+	Fault     string           `json:"fault"`
+	AtSeconds float64          `json:"at_s"`
+	GoClient  history.Interval `json:"go_client"`
+	HTTP      history.Interval `json:"http"` // through the other nodes
+	// ReadyAfter is how long the nodes that it brought back took to vote.
+	ReadyAfter time.Duration `json:"ready_after_ns,omitempty"`
+}
+
+func (e Effect) String() string {
+	ms := func(d time.Duration) float64 { return d.Seconds() * 1000 }
+	waits := func(in history.Interval) string {
+		return fmt.Sprintf("%7.1f %7.1f %7.1f %6d", ms(in.P99), ms(in.P999), ms(in.Longest), in.Unanswered)
+	}
+	text := fmt.Sprintf("%7.1f  %s  %s  %s", e.AtSeconds, waits(e.GoClient), waits(e.HTTP), e.Fault)
+	if e.ReadyAfter > 0 {
+		text += fmt.Sprintf(", ready after %.1f s", e.ReadyAfter.Seconds())
+	}
+	return text
+}
+
+const effectsHeading = `
+Waits in ms of proposals on the affected groups, until 5 s after each fault:
+         the Go client                   plain HTTP, through other nodes
+   at s      p99   p99.9 longest missed      p99   p99.9 longest missed
+`
 
 // Kept reports whether every promise was kept.
 func (r *Report) Kept() bool { return len(r.Findings.Broken()) == 0 }
@@ -39,6 +69,12 @@ func (r *Report) String() string {
 	fmt.Fprintf(&b, "%s: %s\n\n%12s %10s\n", r.Name, r.Verdict(), "tested", "broken")
 	for _, p := range history.Promises {
 		fmt.Fprintf(&b, "%12d %10d  %s\n", r.Findings[p].Tested, r.Findings[p].Broken, p)
+	}
+	if len(r.Effects) > 0 {
+		b.WriteString(effectsHeading)
+	}
+	for _, e := range r.Effects {
+		fmt.Fprintln(&b, e)
 	}
 	for _, p := range r.Findings.Broken() {
 		fmt.Fprintf(&b, "\nBROKEN: %s\n", p)

@@ -6,6 +6,7 @@
 //   - clients.go, witness.go, readback.go: what is asked
 //   - strike.go, watch.go: doing the faults, and seeing what comes of them
 //   - situation.go, chronicle.go: what the cluster owed, and when
+//   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults
 //   - report.go, timeline.go: the outcome
 package chaos
 
@@ -34,8 +35,11 @@ type Config struct {
 	// Binary is the verdict binary that the nodes run.
 	Binary string
 	// Endpoints, in place of Binary, names a cluster that is already running, and
-	// whose faults come from elsewhere. Not knowing them, the run judges no deadline.
+	// whose faults come from elsewhere.
 	Endpoints []string
+	// FaultLog is the file that lists those faults by the time that the load has
+	// ended. Without one the run judges no deadline.
+	FaultLog string
 	// GoClient sends the workload through the Go client rather than plain HTTP.
 	// The witnesses use both in any case.
 	GoClient bool
@@ -55,6 +59,7 @@ type run struct {
 	origin    time.Time
 	witnesses *witnesses
 	chronicle *chronicle
+	outside   *outside // nil without a FaultLog
 
 	cluster  *local.Cluster // nil with Endpoints, as is rig
 	rig      *fault.Rig
@@ -121,6 +126,11 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if r.rig != nil {
 		r.chronicle = newChronicle(r.rig.State(), r.now)
 	}
+	if r.FaultLog != "" {
+		if r.outside, err = newOutside(ctx, r.Endpoints, r.now); err != nil {
+			return nil, err
+		}
+	}
 	if r.clients, err = newClients(r.Endpoints, r.origin); err != nil {
 		return nil, err
 	}
@@ -130,9 +140,16 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if err != nil {
 		return nil, err
 	}
+	members := r.members()
+	if r.outside != nil {
+		if err := r.learnFaults(ctx); err != nil {
+			return nil, err
+		}
+		members = r.outside.present()
+	}
 	confirmed := r.history.Confirmed()
 	r.say("reading %d decisions back from each node", len(confirmed))
-	if r.readBack(ctx, confirmed, r.members()); ctx.Err() != nil {
+	if r.readBack(ctx, confirmed, members); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
 	r.say("checking %d requests", r.requests.Load())
@@ -162,6 +179,9 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	beside.Go(func() { r.witnesses.testify(ctx) })
 	beside.Go(func() { every(ctx, 20*time.Second, r.dropIdle) })
 	beside.Go(func() { r.watchMachine(ctx, scratch) })
+	if r.outside != nil {
+		beside.Go(func() { r.outside.watch(ctx) })
+	}
 	if r.cluster == nil {
 		sleep(ctx, r.Workload.Duration())
 	} else {
@@ -176,17 +196,38 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	return end, errors.Join(loadErr, err)
 }
 
+// cohort is the record of some groups, and the nodes among which their seats are.
+type cohort struct {
+	holders []int
+	record  *history.History
+}
+
 func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
-	r.findings.Add(r.history.Check(r.chronicle.reach(end)))
+	last, _ := r.chronicle.current()
+	cohorts := []cohort{{last.everyNode(), r.history}}
+	var effects []Effect
+	if o := r.outside; o != nil {
+		cohorts = o.cohorts(r.history)
+		effects = o.effects(cohorts)
+		for _, node := range last.everyNode() {
+			o.judgeExits(node, r.chronicle.surely(end, func(s situation) bool { return s.awake(node) }), r.findings)
+		}
+	}
+	var served []history.Span
+	for _, c := range cohorts {
+		reach := r.chronicle.reach(end, c.holders)
+		r.findings.Add(c.record.Check(reach))
+		served = append(served, reach[history.AnyNode].Served...)
+	}
 	report := &Report{
 		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: r.struck,
-		Requests: r.requests.Load(), Decisions: decisions, Findings: r.findings,
+		Requests: r.requests.Load(), Decisions: decisions, Findings: r.findings, Effects: effects,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
 	for _, span := range r.chronicle.hiccups {
 		report.HeldUpSeconds += (span.To - span.From).Seconds()
 	}
-	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, r.history, end), 0o644)
+	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, served, r.history, end), 0o644)
 }
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }

@@ -97,23 +97,23 @@ func (s situation) connected(a, b int) bool {
 	return clear(a, b) && clear(b, a)
 }
 
-// served reports whether the client's node is connected to all members but a
-// few, and whether those all vote and are connected. If the few are no more than
-// a group can do without, every group then has its majority. A seat that is
-// changing hands counts as that of the node that joins or leaves.
-func (s situation) served(client int, few []int) bool {
+// served reports whether the client's node is connected to all of some holders but
+// a few, and whether those all vote and are connected. If the few are no more than
+// a group can do without, every group of theirs then has its majority. A seat that
+// is changing hands counts as that of the node that joins or leaves.
+func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool { return s.faults[node].Role != fault.Outside && !slices.Contains(few, node) }
 	if client != history.AnyNode && !s.awake(client) {
 		return false
 	}
-	for a := range s.faults {
+	for i, a := range holders {
 		if !needed(a) {
 			continue
 		}
 		if !s.votes(a) || client != history.AnyNode && !s.connected(client, a) {
 			return false
 		}
-		for b := range a {
+		for _, b := range holders[:i] {
 			if needed(b) && !s.connected(a, b) {
 				return false
 			}
@@ -136,16 +136,24 @@ func (s situation) stranded(few []int) bool {
 	return true
 }
 
-// minorities lists every way to pick as many nodes as a group can do without.
-func (s situation) minorities() (sets [][]int) {
-	for a := range s.faults {
+// minorities lists every way to pick as many holders as a group can do without.
+func (s situation) minorities(holders []int) (sets [][]int) {
+	for i, a := range holders {
 		if s.tolerance == 1 {
 			sets = append(sets, []int{a})
 			continue
 		}
-		for b := range a {
+		for _, b := range holders[:i] {
 			sets = append(sets, []int{a, b})
 		}
 	}
 	return sets
+}
+
+// everyNode returns the number of each node, present or not.
+func (s situation) everyNode() (nodes []int) {
+	for node := range s.faults {
+		nodes = append(nodes, node)
+	}
+	return nodes
 }

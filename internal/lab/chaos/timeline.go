@@ -76,7 +76,7 @@ type timeline struct {
 	y     float64 // the top of what is drawn next
 }
 
-func drawTimeline(report *Report, c *chronicle, h *history.History, end time.Duration) []byte {
+func drawTimeline(report *Report, c *chronicle, served []history.Span, h *history.History, end time.Duration) []byte {
 	t := &timeline{end: end, width: max(leastWidth, perSecond*end.Seconds()), y: 30}
 	t.text(margin, t.y, `font-size="16" font-weight="bold"`, report.Name+": "+report.Verdict())
 	t.y += 14
@@ -85,7 +85,7 @@ func drawTimeline(report *Report, c *chronicle, h *history.History, end time.Dur
 	for node := range c.periods[0].latest().faults {
 		t.lane(c, node)
 	}
-	t.owed(c)
+	t.owed(c, served)
 	intervals := h.Waits(end, int(t.width/perInterval))
 	t.waits(intervals)
 	t.load(intervals)
@@ -139,11 +139,11 @@ func (t *timeline) lane(c *chronicle, node int) {
 }
 
 // owed shows when the promise of progress was being held to.
-func (t *timeline) owed(c *chronicle) {
+func (t *timeline) owed(c *chronicle, served []history.Span) {
 	t.y += 8
 	t.label(t.y+8, "answers owed")
 	var settled []history.Span
-	for _, s := range c.reach(t.end)[history.AnyNode].Served {
+	for _, s := range history.Outermost(served) {
 		if s.From += history.Settling; s.From < s.To {
 			settled = append(settled, s)
 		}

@@ -38,7 +38,7 @@ func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
 	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes), faults)}
 	var needs equipment
 	for i, f := range faults {
-		if err := errors.Join(layOut(cluster, newcomers(f)), validate(f, len(cluster.Nodes))); err != nil {
+		if err := errors.Join(layOut(cluster, newcomers(f)), Validate(f, len(cluster.Nodes))); err != nil {
 			return nil, fmt.Errorf("fault %d: %w", i+1, err)
 		}
 		needs |= verbs[f.Do].needs
@@ -117,7 +117,7 @@ func (r *Rig) State() State { return r.state }
 
 // Apply does a fault of a kind that NewRig was given. Its nodes must be numbers.
 func (r *Rig) Apply(ctx context.Context, f workload.Fault) error {
-	if err := validate(f, len(r.state)); err != nil {
+	if err := Validate(f, len(r.state)); err != nil {
 		return err
 	}
 	was := r.state

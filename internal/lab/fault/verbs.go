@@ -74,8 +74,8 @@ var verbs = map[string]verb{
 	"settle":  {node: settled, act: (*Rig).settle, orAll: true},
 }
 
-// validate says what is wrong with a fault in a cluster of so many nodes.
-func validate(f workload.Fault, nodes int) error {
+// Validate says what is wrong with a fault in a cluster of so many nodes.
+func Validate(f workload.Fault, nodes int) error {
 	v, known := verbs[f.Do]
 	switch {
 	case !known:

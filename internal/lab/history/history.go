@@ -141,6 +141,19 @@ func (h *History) Confirmed() []string {
 	return slots
 }
 
+// Split divides the record by a number that each slot is given.
+func (h *History) Split(number func(slot string) int) map[int]*History {
+	parts := map[int]*History{}
+	for slot, ops := range h.slots {
+		n := number(slot)
+		if parts[n] == nil {
+			parts[n] = New(h.origin)
+		}
+		parts[n].slots[slot] = ops
+	}
+	return parts
+}
+
 // Agrees reports whether value is what the slot's clients were first told.
 func (h *History) Agrees(slot string, value []byte) bool {
 	h.mu.RLock()

@@ -133,7 +133,7 @@ func TestABreachTellsTheSlotsStory(t *testing.T) {
 
 func TestWaitsAreSummedUpByWhenProposalsBegan(t *testing.T) {
 	got := record(t, []string{"0 3 0 a=x 201 x", "1 2 0 b=y 200 x", "1 9 0 read 200 x", "6 7 0 c=z 503 -"}).Waits(seconds(10), 2)
-	want := []Interval{{Answered: 2, Median: seconds(3), P99: seconds(3), Longest: seconds(3)}, {Unanswered: 1}}
+	want := []Interval{{Answered: 2, Median: seconds(3), P99: seconds(3), P999: seconds(3), Longest: seconds(3)}, {Unanswered: 1}}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}

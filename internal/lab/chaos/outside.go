@@ -1,0 +1,193 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// outside is what a run knows of a cluster that somebody else fails, and keeps a
+// log of. Such a cluster may be large, and lose ten nodes while no group loses more
+// than one. So what it owes is worked out for each group, from that one's holders.
+type outside struct {
+	lookout
+	endpoints []string
+	members   int // at the start; the other endpoints are of nodes to come
+
+	layout *topology.Map // the latest seen
+	held   [][]int       // for each group, the nodes that have had a seat in it
+	log    []loggedFault
+}
+
+func newOutside(ctx context.Context, endpoints []string, now func() time.Duration) (*outside, error) {
+	o := &outside{lookout: lookout{now: now}, endpoints: endpoints}
+	if err := o.readLayout(ctx); err != nil {
+		return nil, err
+	}
+	o.members = len(o.layout.Nodes)
+	if slices.Max(o.present()) >= o.members {
+		return nil, errors.New("among the endpoints, list the members first, and then the nodes that will join")
+	}
+	return o, nil
+}
+
+// readLayout asks the cluster who holds which group.
+func (o *outside) readLayout(ctx context.Context) (err error) {
+	for _, address := range o.endpoints {
+		if o.layout, err = fetchLayout(ctx, address); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("no node gives the cluster's map: %w", err)
+	}
+	for _, n := range o.layout.Nodes {
+		if o.number(n.ID) < 0 {
+			return fmt.Errorf("to judge deadlines the run must ask every node; add %s to the endpoints", n.Address)
+		}
+	}
+	if o.held == nil {
+		o.held = make([][]int, len(o.layout.Groups))
+	}
+	for group, seats := range o.layout.Groups {
+		for _, seat := range seats {
+			o.held[group] = append(o.held[group], o.number(seat.Node))
+		}
+		slices.Sort(o.held[group])
+		o.held[group] = slices.Compact(o.held[group])
+	}
+	return nil
+}
+
+func fetchLayout(ctx context.Context, address string) (*topology.Map, error) {
+	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	defer cancel()
+	resp, err := access.Client{}.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	file, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	return topology.Parse(file)
+}
+
+// number returns the place among the endpoints of the node with the given id, or -1.
+func (o *outside) number(id uint32) int {
+	n, _ := o.layout.Node(id)
+	return slices.Index(o.endpoints, n.Address)
+}
+
+// present returns the members in the latest layout.
+func (o *outside) present() (nodes []int) {
+	for _, n := range o.layout.Nodes {
+		nodes = append(nodes, o.number(n.ID))
+	}
+	return nodes
+}
+
+func (o *outside) holds(node int, slot string) bool {
+	return slices.Contains(o.held[o.layout.Locate(slot).Group], node)
+}
+
+// watch looks at every node until ctx ends.
+func (o *outside) watch(ctx context.Context) {
+	var all sync.WaitGroup
+	for node, address := range o.endpoints {
+		all.Go(func() { every(ctx, lookInterval, func() { o.look(ctx, node, address) }) })
+	}
+	all.Wait()
+}
+
+// learnFaults reads the log once the load has ended, and writes the chronicle
+// from it. The faults must be mended by then, so every member has to recover.
+func (r *run) learnFaults(ctx context.Context) (err error) {
+	o := r.outside
+	r.say("reading the faults from %s", r.FaultLog)
+	if o.log, err = readFaultLog(r.FaultLog, r.origin, len(r.Endpoints)); err != nil {
+		return err
+	}
+	var faults []workload.Fault
+	for _, f := range o.log {
+		faults = append(faults, f.Fault)
+	}
+	healthy := fault.Healthy(o.members, faults)
+	if len(healthy) != len(r.Endpoints) {
+		return fmt.Errorf("the members and those that %s brings in are %d nodes, but there are %d endpoints", r.FaultLog, len(healthy), len(r.Endpoints))
+	}
+	if err := o.readLayout(ctx); err != nil {
+		return err
+	}
+	r.awaitMembers(ctx)
+	hiccups := r.chronicle.hiccups
+	r.chronicle, r.struck = newChronicle(healthy, r.now), len(faults)
+	r.chronicle.hiccups = hiccups
+	r.chronicle.replay(o.log, o.sightings)
+	return ctx.Err()
+}
+
+func (r *run) awaitMembers(ctx context.Context) {
+	patience := time.Now().Add(fault.RecoveryTime)
+	for _, node := range r.outside.present() {
+		isReady := func() bool { return r.outside.look(ctx, node, r.Endpoints[node]) == ready }
+		recovered := isReady()
+		for ; !recovered && ctx.Err() == nil && time.Now().Before(patience); recovered = isReady() {
+			sleep(ctx, lookInterval)
+		}
+		if recovered {
+			r.kept(history.Recovers, 1)
+		} else {
+			r.broke(history.Recovers, "", fmt.Sprintf("node %d is not ready, %v after the load", node, fault.RecoveryTime))
+		}
+	}
+}
+
+// cohorts divides the record among the groups that have had the same holders.
+func (o *outside) cohorts(h *history.History) (cohorts []cohort) {
+	first := make([]int, len(o.held)) // for each group, the first that is like it
+	for group, holders := range o.held {
+		first[group] = slices.IndexFunc(o.held, func(other []int) bool { return slices.Equal(other, holders) })
+	}
+	for group, part := range h.Split(func(slot string) int { return first[o.layout.Locate(slot).Group] }) {
+		cohorts = append(cohorts, cohort{o.held[group], part})
+	}
+	return cohorts
+}
+
+// effects says what each fault did to the proposals on its nodes' groups.
+func (o *outside) effects(cohorts []cohort) (effects []Effect) {
+	for i, nodes := range concerned(o.log) {
+		f := o.log[i]
+		struck := func(node int) bool { return slices.Contains(nodes, node) }
+		var affected []*history.History
+		for _, c := range cohorts {
+			if slices.ContainsFunc(c.holders, struck) {
+				affected = append(affected, c.record)
+			}
+		}
+		span := history.Span{From: f.span.From, To: f.span.To + history.Settling}
+		e := Effect{
+			Fault: describe(f.Fault), AtSeconds: f.span.From.Seconds(),
+			GoClient: history.WaitsIn(span, affected, func(node int) bool { return node == history.AnyNode }),
+			HTTP:     history.WaitsIn(span, affected, func(node int) bool { return node != history.AnyNode && !struck(node) }),
+		}
+		if returning, mends := map[string][]int{"start": nodes, "resume": nodes, "heal": nodes, "add": nodes, "replace": f.To}[f.Do]; mends {
+			e.ReadyAfter = o.readyAfter(f.span.From, returning)
+		}
+		effects = append(effects, e)
+	}
+	return effects
+}
