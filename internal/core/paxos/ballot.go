@@ -25,9 +25,6 @@ func (s Seats) Has(seat Seat) bool { return s&(1<<seat) != 0 }
 // With returns the set with seat added.
 func (s Seats) With(seat Seat) Seats { return s | 1<<seat }
 
-// Without returns the set with seat removed.
-func (s Seats) Without(seat Seat) Seats { return s &^ (1 << seat) }
-
 // Len returns the number of seats in the set.
 func (s Seats) Len() int { return bits.OnesCount8(uint8(s)) }
 

@@ -21,8 +21,7 @@ type link struct {
 	lane    Lane
 	metrics *laneMetrics
 
-	steady    atomic.Bool // to a neighbour, on Urgent
-	roundTrip atomic.Int64
+	steady atomic.Bool // to a neighbour, on Urgent
 
 	mu       sync.Mutex
 	conn     *conn
@@ -95,9 +94,7 @@ func (l *link) heard(c *conn, s stamps) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if sample, ok := c.pulse.receive(now, s); ok {
-		l.roundTrip.Store(int64(smooth(time.Duration(l.roundTrip.Load()), sample)))
-	}
+	c.pulse.receive(s)
 }
 
 func (l *link) beat() {

@@ -140,15 +140,6 @@ func (n *Network) Silence(node uint32) time.Duration {
 	return n.clock.awakeSince(instant(r.heard.Load()))
 }
 
-// RoundTrip returns the smoothed round trip to the node, or zero before the first.
-func (n *Network) RoundTrip(node uint32) time.Duration {
-	r := n.find(node)
-	if r == nil {
-		return 0
-	}
-	return time.Duration(r.links[Urgent].roundTrip.Load())
-}
-
 // Close ends every connection, and returns once the Handler will be called no more.
 func (n *Network) Close() {
 	n.mu.Lock()

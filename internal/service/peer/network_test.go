@@ -53,8 +53,8 @@ func TestConcurrentSendersLoseNothingAndKeepTheirOrder(t *testing.T) {
 func TestNeighboursWhoBothDialEndWithOneConnection(t *testing.T) {
 	t.Parallel()
 	one, two := neighbours(t, new(book))
-	eventually(t, "one connection is left, and measured", func() bool {
-		return one.metric("connections") == 1 && two.metric("connections") == 1 && one.RoundTrip(2) > 0 && two.RoundTrip(1) > 0
+	eventually(t, "one connection is left, and works both ways", func() bool {
+		return one.metric("connections") == 1 && two.metric("connections") == 1 && one.Echoed(2) && two.Echoed(1)
 	})
 	two.tell(1, peer.Urgent, "vote")
 	one.expect(t, message{2, peer.Urgent, "vote"})

@@ -81,7 +81,7 @@ func spawn(t testing.TB, b *book, one *station, count int) (ids []uint32, proces
 	}
 	one.Keep(ids)
 	eventually(t, "all are up", func() bool {
-		return !slices.ContainsFunc(ids, func(id uint32) bool { return one.RoundTrip(id) == 0 })
+		return !slices.ContainsFunc(ids, func(id uint32) bool { return !one.Echoed(id) })
 	})
 	return ids, processes
 }

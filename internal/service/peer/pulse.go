@@ -1,18 +1,12 @@
 package peer
 
-import (
-	"cmp"
-	"time"
-)
-
 // stamps ride on every frame, so that traffic is its own heartbeat.
 type stamps struct {
 	// Sent is the sender's clock, which the receiver must echo within a beat.
 	// It is zero on a frame that is only an echo, so that idle links fall quiet.
 	Sent instant
-	// Echo is the latest Sent that the sender received, and Held how long ago.
+	// Echo is the latest Sent that the sender received.
 	Echo instant
-	Held time.Duration
 }
 
 func (s stamps) asks() bool { return s.Sent != 0 }
@@ -25,13 +19,12 @@ type pulse struct {
 	proven instant // the latest of ours that was echoed
 	missed int     // beats spent waiting for proven to advance
 
-	theirs  instant // their latest Sent
-	arrived instant // when, by our clock
-	owes    bool    // it has not been echoed yet
+	theirs instant // their latest Sent
+	owes   bool    // it has not been echoed yet
 }
 
 func (p *pulse) send(now instant, ask bool) stamps {
-	s := stamps{Echo: p.theirs, Held: time.Duration(now - p.arrived)}
+	s := stamps{Echo: p.theirs}
 	if ask {
 		s.Sent, p.asked = now, now
 	}
@@ -39,16 +32,13 @@ func (p *pulse) send(now instant, ask bool) stamps {
 	return s
 }
 
-// receive returns a sample of the round trip, if the stamps give a new one.
-func (p *pulse) receive(now instant, s stamps) (time.Duration, bool) {
+func (p *pulse) receive(s stamps) {
 	if s.asks() {
-		p.theirs, p.arrived, p.owes = s.Sent, now, true
+		p.theirs, p.owes = s.Sent, true
 	}
-	if s.Echo <= p.proven || s.Echo > p.asked {
-		return 0, false
+	if p.proven < s.Echo && s.Echo <= p.asked {
+		p.proven, p.missed = s.Echo, 0
 	}
-	p.proven, p.missed = s.Echo, 0
-	return max(time.Duration(now-s.Echo)-s.Held, time.Microsecond), true
 }
 
 func (p *pulse) waiting() bool { return p.asked > p.proven }
@@ -59,11 +49,4 @@ func (p *pulse) beat() int {
 		p.missed++
 	}
 	return p.missed
-}
-
-// smooth moves an average an eighth of the way to the sample. One sample can at
-// most double it, since a pause at either end looks like a very long trip.
-func smooth(average, sample time.Duration) time.Duration {
-	average = cmp.Or(average, sample)
-	return average + min((sample-average)/8, average)
 }
