@@ -71,11 +71,11 @@ func (c *call) choose() (uint32, bool) {
 	seats := n.Map().Groups[c.route.Group]
 	best, bestRank := paxos.Seat(0), unfit
 	for _, seat := range c.route.Order[:c.route.Size] {
-		if c.tried.Has(paxos.Seat(seat)) {
+		if c.tried.Has(seat) {
 			continue
 		}
 		if rank := c.rank(seats[seat].Node); rank < bestRank {
-			best, bestRank = paxos.Seat(seat), rank
+			best, bestRank = seat, rank
 		}
 	}
 	if bestRank == unfit {

@@ -21,7 +21,7 @@ import (
 // cluster is real nodes in this process: real sockets, and Pebble on a file
 // system in memory that can lose what was not synced.
 type cluster struct {
-	t       *testing.T
+	t       testing.TB
 	layout  *topology.Map
 	members []*member
 }
@@ -35,8 +35,10 @@ type member struct {
 }
 
 // newCluster describes a cluster, and starts none of its nodes.
-func newCluster(t *testing.T, size, groups int) *cluster {
-	t.Parallel()
+func newCluster(t testing.TB, size, groups int) *cluster {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	c := &cluster{t: t}
 	ports, err := local.Reserve(2 * size)
 	if err != nil {
@@ -56,7 +58,7 @@ func newCluster(t *testing.T, size, groups int) *cluster {
 	return c
 }
 
-func startCluster(t *testing.T, size, groups int) *cluster {
+func startCluster(t testing.TB, size, groups int) *cluster {
 	c := newCluster(t, size, groups)
 	c.start(c.all()...)
 	c.ready(c.all()...)

@@ -40,7 +40,7 @@ func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 	for _, found := range n.Records().Inspect(ctx, slot) {
 		record := found.Record
 		h := Holding{
-			Node: found.Node, Seat: found.Seat, Home: found.Seat == paxos.Seat(route.Order[0]), State: found.State,
+			Node: found.Node, Seat: found.Seat, Home: found.Seat == route.Order[0], State: found.State,
 			Decided: record.Decided, Promised: ballot(record.Promised), Voted: ballot(record.Voted),
 		}
 		if found.Err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -62,18 +63,25 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns()}
+	failure := s.serveWhileWell(ctx, clients)
+	log.Info("stopping")
+	return errors.Join(failure, n.Close())
+}
+
+// serveWhileWell is Serve until ctx ends or the node fails, and returns that failure.
+func (s Server) serveWhileWell(ctx context.Context, listener net.Listener) error {
 	serving, stop := context.WithCancel(ctx)
 	failure := make(chan error, 1)
 	go func() {
 		defer stop()
 		select {
-		case err := <-n.Failed():
+		case err := <-s.Node.Failed():
 			failure <- err
 		case <-serving.Done():
 			failure <- nil
 		}
 	}()
-	Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns()}.Serve(serving, clients)
-	log.Info("stopping")
-	return errors.Join(<-failure, n.Close())
+	s.Serve(serving, listener)
+	return <-failure
 }

@@ -38,7 +38,7 @@ func CheckName(slot string) error {
 type Route struct {
 	Group uint32
 	// Order ranks the group's seats for this slot; Order[0] is its home.
-	Order [paxos.MaxSeats]uint8
+	Order [paxos.MaxSeats]paxos.Seat
 	Size  int // how many seats the group has
 }
 
@@ -47,9 +47,6 @@ type Route struct {
 // decided again.
 func (m *Map) Locate(slot string) Route {
 	group := xxhash.Sum64String(slot) % uint64(len(m.Groups))
-	route := Route{Group: uint32(group), Size: len(m.Groups[group])}
-	for rank, seat := range paxos.Order(slot, route.Size) {
-		route.Order[rank] = uint8(seat)
-	}
-	return route
+	size := len(m.Groups[group])
+	return Route{Group: uint32(group), Order: paxos.Order(slot, size), Size: size}
 }

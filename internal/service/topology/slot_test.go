@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -26,7 +27,7 @@ func TestRoutesAreFixedForEver(t *testing.T) {
 
 func TestSlotsOfOneGroupTakeEveryOrderEquallyOften(t *testing.T) {
 	m := found(t, 10, 5)
-	orders := map[[5]uint8]int{}
+	orders := map[[5]paxos.Seat]int{}
 	for i := range 1_200_000 {
 		if route := m.Locate(fmt.Sprint("payment/", i)); route.Group == 3 {
 			orders[route.Order]++

@@ -118,29 +118,15 @@ func (f *flusher) between(change func()) {
 	change()
 }
 
+// flush makes durable all that the replicas have staged, and releases the replies that rest on it.
 func (f *flusher) flush(ctx context.Context) error {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
-	f.backlog.Store(0)
-	f.mu.Lock()
-	queue := f.queue
-	f.queue = nil
-	f.lazy.Stop()
-	f.mu.Unlock()
-
-	groups, updates, writes := queue[:0], make([]store.Update, 0, len(queue)), 0
-	for _, g := range queue {
-		if g.enter() {
-			g.queued = replica.Clean
-			batch := g.replica.BeginFlush()
-			g.mu.Unlock()
-			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
-			writes += len(batch.Writes)
-		}
-	}
+	groups, updates, writes := f.collect()
 	if len(updates) == 0 {
 		return nil
 	}
+
 	start := pace.Now()
 	f.began.Store(int64(start))
 	if err := f.commit(ctx, updates); err != nil {
@@ -150,7 +136,38 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.took.Store(int64(took))
 	f.began.Store(0)
 
+	f.release(groups)
+	f.host.metrics.flushSeconds.Observe(took.Seconds())
+	f.host.metrics.flushWrites.Observe(float64(writes))
+	return nil
+}
+
+// collect empties the queue, and begins a flush of each group in it.
+func (f *flusher) collect() (groups []*group, updates []store.Update, writes int) {
+	f.backlog.Store(0)
+	f.mu.Lock()
+	queue := f.queue
+	f.queue = nil
+	f.lazy.Stop()
+	f.mu.Unlock()
+
+	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
+	for _, g := range queue {
+		if g.enter() {
+			g.queued = replica.Clean
+			batch := g.replica.BeginFlush()
+			g.mu.Unlock()
+			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
+			writes += len(batch.Writes)
+		}
+	}
+	return groups, updates, writes
+}
+
+// release tells the groups that their writes are durable, all in one turn.
+func (f *flusher) release(groups []*group) {
 	t := f.host.node.Outbox.Begin()
+	defer t.End()
 	t.AfterFlush()
 	for _, g := range groups {
 		if g.enter() {
@@ -158,10 +175,6 @@ func (f *flusher) flush(ctx context.Context) error {
 			g.leave(t)
 		}
 	}
-	t.End()
-	f.host.metrics.flushSeconds.Observe(took.Seconds())
-	f.host.metrics.flushWrites.Observe(float64(writes))
-	return nil
 }
 
 // commit waits for room on a full disk, where nothing was written. Any other

@@ -43,8 +43,8 @@ type Outbox struct {
 
 	mu        sync.Mutex
 	nextWrite time.Duration // when the budget allows a write again, by pace.Now
-	peers     []uint32
-	flusher   Flusher
+	peers     []uint32      // those with messages queued
+	flusher   Flusher       // set if a flush is due
 	timer     *time.Timer
 	holding   bool // the timer is set
 }
@@ -64,39 +64,25 @@ func (o *Outbox) Connect(network *peer.Network) { o.network = network }
 // release lets t's output go, with whatever was held, or else holds it too.
 func (o *Outbox) release(t *Turn) {
 	now := pace.Now()
+	var flusher Flusher
 	o.mu.Lock()
-	for _, to := range t.peers {
-		if !slices.Contains(o.peers, to) {
-			o.peers = append(o.peers, to)
-		}
-	}
-	if t.flusher != nil {
-		o.flusher = t.flusher
-	}
-	flusher := o.flusher
-	t.peers = t.peers[:0]
-	switch {
-	case now < o.nextWrite && !t.flushed:
+	o.collect(t)
+	switch overBudget := now < o.nextWrite; {
+	case overBudget && !t.flushed:
 		o.hold(now)
-		flusher = nil
-	case o.holding && !t.flushed && flusher != nil && flusher.Prompt():
-		// The flush will have more for the same peers, and brings it all along.
-		o.flusher = nil
-		o.spend(now, syncWrites)
-		o.nextWrite = max(o.nextWrite, now+PromptFlush)
-	case now < o.nextWrite:
-		// The next flush waits its turn; this one's replies have waited already.
-		t.peers, o.peers, flusher = o.peers, t.peers, nil
-		o.spend(now, len(t.peers))
+	case overBudget:
+		// These replies have waited for a flush already. The next flush waits instead.
+		o.takeWrites(t, now)
 		if o.flusher != nil {
 			o.hold(now)
 		}
+	case o.holding && !t.flushed && o.flusher != nil && o.flusher.Prompt():
+		// The flush will soon have more for the same peers, so the writes wait for it.
+		flusher = o.takeFlush(now)
+		o.nextWrite = max(o.nextWrite, now+PromptFlush)
 	default:
-		t.peers, o.peers, o.flusher = o.peers, t.peers, nil
-		o.spend(now, len(t.peers))
-		if flusher != nil {
-			o.spend(now, syncWrites)
-		}
+		o.takeWrites(t, now)
+		flusher = o.takeFlush(now)
 	}
 	o.mu.Unlock()
 
@@ -108,11 +94,40 @@ func (o *Outbox) release(t *Turn) {
 	}
 }
 
+// collect moves what t has to do into the outbox.
+func (o *Outbox) collect(t *Turn) {
+	for _, to := range t.peers {
+		if !slices.Contains(o.peers, to) {
+			o.peers = append(o.peers, to)
+		}
+	}
+	t.peers = t.peers[:0]
+	if t.flusher != nil {
+		o.flusher = t.flusher
+	}
+}
+
+// takeWrites pays for all the writes that are due, and gives them to t to make.
+func (o *Outbox) takeWrites(t *Turn, now time.Duration) {
+	t.peers, o.peers = o.peers, t.peers
+	o.spend(now, len(t.peers))
+}
+
+// takeFlush pays for the flush that is due, and returns the flusher to wake, if any.
+func (o *Outbox) takeFlush(now time.Duration) (flusher Flusher) {
+	if flusher, o.flusher = o.flusher, nil; flusher != nil {
+		o.spend(now, syncWrites)
+	}
+	return flusher
+}
+
+// spend puts the next write off by the cost of these. Unspent budget is saved up to burstWrites.
 func (o *Outbox) spend(now time.Duration, writes int) {
 	cost := max(o.cost, o.queueing()/queueingPerWrite)
 	o.nextWrite = min(max(o.nextWrite, now-burstWrites*o.cost)+time.Duration(writes)*cost, now+maxHold)
 }
 
+// hold makes sure that what is in the outbox leaves once the budget allows.
 func (o *Outbox) hold(now time.Duration) {
 	if !o.holding {
 		o.holding = true
