@@ -2,9 +2,16 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
-// When a replica may begin to vote. It must have claimed a life in this boot,
-// and then copied to the end from enough seats, all in one epoch. A page of
-// another epoch may come from a life that has since forgotten the claim.
+// When a replica may begin to vote. It must have claimed a life in this boot, and
+// then copied to the end from enough seats. Enough is one of these:
+//
+//   - a majority of current disks (progress);
+//   - one more than a majority, counting disks of unknown standing and its own (Settle);
+//   - every seat, if none has ever joined: then the group is formed (found);
+//   - any majority, on an operator's word (Vouch, AcceptLoss).
+//
+// All those copies must end in one epoch. A page of another epoch may come from a
+// life that has since forgotten the claim.
 
 // CatchingUp reports whether the replica still has such a copy to make. After a
 // plain restart it has, for the sake of its home ballot, and votes meanwhile.
@@ -62,7 +69,7 @@ func (r *Replica) Copied() (seats paxos.Seats) {
 	return seats
 }
 
-// progress takes note of a page whose records have been merged.
+// progress takes note of a page whose records have been merged, and ends the catch-up if it can.
 func (r *Replica) progress(m *Message) {
 	if !r.header.Joined && r.holdsSeat() && m.Page.Founders[r.header.Seat] == r.life() {
 		r.found(m.Page.Founders)
@@ -110,7 +117,8 @@ func (r *Replica) Vouch() bool {
 	return true
 }
 
-// heedVouch waits until a majority has flushed the life claimed at the start.
+// heedVouch lets an operator's word take effect, but only once a majority has flushed
+// the life claimed at the start: see the end of the argument in fence.go.
 func (r *Replica) heedVouch() {
 	if r.vouched && r.header.Standing == Unknown && r.tally().copied >= paxos.Majority(r.size()) {
 		r.header.Standing, r.vouched = Current, false
@@ -127,6 +135,8 @@ func (r *Replica) AcceptLoss() {
 	}
 }
 
+// caughtUp acts on a finished copy. If that was not made behind a claim of this boot,
+// the replica begins a new life, and has to copy once more.
 func (r *Replica) caughtUp() {
 	if r.Voting() && !r.claimed() {
 		r.renew()

@@ -53,6 +53,7 @@ func (r *Replica) servePull(m *Message) {
 	r.send(&page)
 }
 
+// takePage merges a page, if this boot asked for it and it goes on from the present cursor.
 func (r *Replica) takePage(m *Message) {
 	cursor := &r.header.Cursors[m.Seat]
 	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || m.Seat == r.header.Seat {

@@ -8,7 +8,8 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //     includes a repeated one, and one addressed to this replica itself.
 //   - Nothing at all leaves while the epoch or the standing is unflushed.
 
-// stage is one batch of writes, with the messages that wait for it.
+// stage is one batch of writes, with the messages that wait for it. A replica has two:
+// the one being flushed, and the one that takes new writes meanwhile.
 type stage struct {
 	writes writes
 	// header is set if the header is part of the batch, and gate if every
@@ -129,6 +130,7 @@ func (s *stage) blocks(m *Message) bool {
 	return s.writes.find(m.Slot) != nil
 }
 
+// release sends m now. A message to this replica itself does not leave it.
 func (r *Replica) release(m *Message) {
 	if m.To == r.self {
 		r.Receive(m)

@@ -6,10 +6,10 @@ import (
 	"strings"
 )
 
-// A stage holds only the latest message on each topic, in the order of topics.
-// That is safe because any message may be lost. So resends and duels cannot pile
-// up behind a slow disk, and what a replica holds does not depend on the order in
-// which it came, which spares the model checker most of its local states.
+// Of the messages that wait for a flush, a stage holds only the latest on each topic,
+// sorted by topic. That is safe because any message may be lost. So resends and duels
+// cannot pile up behind a slow disk, and what a replica holds does not depend on the
+// order in which it came, which spares the model checker most of its local states.
 
 // compareTopics returns 0 if the later of two messages makes the other pointless.
 // A slot's promises and votes are one topic, whomever they are for: the ballot of
@@ -33,6 +33,7 @@ func (m *Message) topic() Kind {
 	return m.Kind
 }
 
+// hold keeps a copy of m until the stage is flushed.
 func (s *stage) hold(m *Message) {
 	kept := *m // m itself must not escape, or every message would be on the heap
 	i, found := slices.BinarySearchFunc(s.held, &kept, compareTopics)

@@ -19,6 +19,7 @@ func (r *Replica) maySkipPrepare(slot string, record paxos.Record) bool {
 	return r.fresh && record == paxos.Record{} && paxos.Order(slot, r.size())[0] == r.header.Seat
 }
 
+// homeBallot is this life's one ballot of round 0. Ballots are ordered as their lives are.
 func (r *Replica) homeBallot() paxos.Ballot {
 	life := r.life()
 	return paxos.Ballot{Seat: r.header.Seat, Era: uint64(life.Term)<<32 | uint64(life.Count), Boot: life.Boot}

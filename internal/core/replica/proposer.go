@@ -2,6 +2,7 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
+// proposer is a request that waits for its slot to be decided.
 type proposer struct {
 	id       RequestID
 	proposal paxos.Proposal
@@ -67,6 +68,7 @@ func (r *Replica) solicit(slot string, q *question) {
 	r.broadcast(m, q.round.Acks)
 }
 
+// promised counts a promise, and with a majority goes on to ask for votes.
 func (r *Replica) promised(q *question, m *Message) {
 	if !q.round.Promised(m.Seat, m.Ballot, m.Other, m.Proposal, r.size()) {
 		return
@@ -85,6 +87,8 @@ func (r *Replica) promised(q *question, m *Message) {
 	r.solicit(m.Slot, q)
 }
 
+// accepted counts a vote, and with a majority tells every seat the decision. That
+// includes this replica, which then answers those who wait (merge).
 func (r *Replica) accepted(q *question, m *Message) {
 	if !q.round.Accepted(m.Seat, m.Ballot, r.size()) {
 		return

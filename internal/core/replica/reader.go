@@ -13,6 +13,7 @@ import (
 // A vote proves neither outcome. Mostly its round is about to end, and the
 // reader hears of that; failing which, Timeout runs a round to finish it.
 
+// reader is a read that waits, with the seats that have told it "no vote".
 type reader struct {
 	id      RequestID
 	noVotes paxos.Seats
@@ -50,6 +51,7 @@ func (r *Replica) queryAgain(slot string, q *question) {
 	}
 }
 
+// queried counts a reply to a query, and with a majority of "no vote" ends the read.
 func (r *Replica) queried(q *question, m *Message) {
 	i := slices.IndexFunc(q.readers, func(rd reader) bool { return m.Query == QueryID{r.boot, rd.id} })
 	if i < 0 {

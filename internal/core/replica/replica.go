@@ -7,7 +7,17 @@
 //   - home.go: when phase one may be skipped
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
-//   - catchup.go: when a disk that may have forgotten can vote again
+//   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//
+// Read them in that order. Beyond those of Paxos, the words are:
+//
+//   - seat: one of the group's three or five acceptors. Machines only hold seats for a time.
+//   - life: one unbroken memory in a seat. Whoever may have forgotten, or takes the seat
+//     over, claims a greater life, and that fences the earlier ones: their replies stop counting.
+//   - epoch: the greatest life known in each seat.
+//   - standing: whether a disk is current, behind, or not known to be either.
+//   - blank: a disk that has never been part of the group. The blanks that form it are its founders.
+//   - home: the seat that ranks first for a slot.
 //
 // A Replica is not safe for concurrent use.
 package replica
@@ -40,13 +50,14 @@ type Replica struct {
 	// sources holds the seats copied to their end in the present epoch.
 	sources [paxos.MaxSeats]source
 	// fresh is set while the present life both began and caught up in this boot.
+	// Only then may the replica use its home ballot.
 	fresh bool
 	// renewed is set while the present life is a renewal made in this boot.
 	renewed bool
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
 
-	questions map[string]*question
+	questions map[string]*question // by slot
 
 	// Writes pass from waiting to flushing to the disk.
 	waiting, flushing stage

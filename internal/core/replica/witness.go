@@ -8,7 +8,7 @@ import (
 // How to find every slot that was decided before some moment, as an export must.
 // It is a read of all slots at once (reader.go): each has votes on a majority, so
 // any majority of disks that are looked at after that moment shows at least one.
-// A single disk does not, and the mark "decided" may be missing from all of them.
+// A single disk does not, and none of them may know yet that the slot is decided.
 
 // Witness is a replica's word that its disk holds all that was voted in its seat.
 type Witness struct {
