@@ -80,6 +80,22 @@ func TestPrometheusFillsTheDashboardAndRaisesAlertsAsNodesDie(t *testing.T) {
 	p.awaitAlerts("VerdictCatchUpStuck", "VerdictGroupsShort", "VerdictGroupsStopped", "VerdictNodeDown", "VerdictRefusing")
 }
 
+func TestTheOtherAlertsFireOnMadeUpSeries(t *testing.T) {
+	if _, err := exec.LookPath("promtool"); err != nil {
+		t.Skip("needs promtool on the PATH")
+	}
+	const cases = "testdata/alerts_test.yaml"
+	if out, err := exec.Command("promtool", "test", "rules", cases).CombinedOutput(); err != nil {
+		t.Errorf("%v:\n%s", err, out)
+	}
+	tests := read(t, cases) + read(t, "monitoring_test.go")
+	for _, alert := range regexp.MustCompile(`alert: (\w+)`).FindAllStringSubmatch(read(t, "alerts.yaml"), -1) {
+		if !strings.Contains(tests, alert[1]) {
+			t.Errorf("no test raises %s; add a case to %s", alert[1], cases)
+		}
+	}
+}
+
 type prometheus struct {
 	t       *testing.T
 	addr    string

@@ -38,9 +38,8 @@ function listed(counts, otherwise) {
 async function ask(path) {
   const token = sessionStorage.getItem('token');
   const response = await fetch(path, {headers: token ? {Authorization: `Bearer ${token}`} : {}, signal: AbortSignal.timeout(20000)});
-  if (response.status === 401 || response.status === 403) $('login').hidden = false;
   const body = await response.json();
-  if (!response.ok) throw new Error(body.detail);
+  if (!response.ok) throw Object.assign(new Error(body.detail), {denied: response.status === 401 || response.status === 403});
   return body;
 }
 
@@ -95,6 +94,11 @@ function showNodes() {
   $('more').textContent = nodes.length > mostRows ? `and ${whole(nodes.length - mostRows)} more, none worse off` : '';
 }
 
+function askForToken(error) {
+  announce('', 'Sign in with an administrator’s token.', sessionStorage.getItem('token') ? `That one was refused: ${error.message}.` : '');
+  $('login').hidden = false;
+}
+
 async function refresh() {
   try {
     view = await ask('v1/overview');
@@ -106,8 +110,9 @@ async function refresh() {
     showNodes();
     groupAt = drawMap($('map'), view);
   } catch (error) {
-    announce('down', 'This node gives no overview.', `${error.message}. Any other node serves the same page.`);
     $('live').className = 'stale';
+    if (error.denied) return askForToken(error); // asking again would only count as more denials
+    announce('down', 'This node gives no overview.', `${error.message}. Any other node serves the same page.`);
   }
   clearTimeout(nextRefresh);
   // A tab in the background draws no frames, and so asks nothing.
@@ -153,7 +158,8 @@ $('lookup').onsubmit = event => {
 };
 $('login').onsubmit = event => {
   event.preventDefault();
-  sessionStorage.setItem('token', $('token').value);
+  sessionStorage.setItem('token', $('token').value.trim());
+  $('token').value = '';
   $('login').hidden = true;
   lookUp();
   refresh();

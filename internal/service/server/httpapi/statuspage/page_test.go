@@ -69,7 +69,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	}
 	cluster.Edit(cluster.Map.Groups[17][3].Node, func(s *host.ReplicaStatus) { s.State, s.Records = host.Behind, overviewtest.Records/2 })
 
-	page.do(chromedp.Navigate(serve(t, cluster, "")))
+	page.do(chromedp.Navigate(serve(t, cluster)))
 	page.shows("#summary", "one more failure would stop 1 of 200 groups")
 	page.shows("#nodes td:nth-child(3)", `^((down|catching up 50%)\|){3}up`)
 	page.shows("#more", "^and 988 more")
@@ -83,24 +83,30 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	page.shows("#nodes td:nth-child(8)", `^((–|no)\|?){5}$`)
 }
 
-func TestThePageAsksForATokenWhereOneIsNeeded(t *testing.T) {
+func TestOnlyAnAdministratorsTokenOpensThePage(t *testing.T) {
 	page := newBrowser(t)
-	page.do(chromedp.Navigate(serve(t, overviewtest.New(t, 20, 200), "Bearer secret")))
-	page.shows("#advice", "^give a token")
-	page.do(chromedp.SendKeys("#token", "secret"+kb.Enter))
-	page.shows("#summary", "^All is well")
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true})
+	page.do(chromedp.Navigate("https://" + cluster.Nodes[0].Addr + "/status#slot=owner"))
+	page.shows("#summary, #advice", `^Sign in.*\|$`)
 	page.photograph()
+
+	page.do(chromedp.SendKeys("#token", "a guess"+kb.Enter))
+	page.shows("#advice", "^That one was refused")
+	page.awaits(`String(document.getElementById("live").hidden)`, "true")
+
+	page.do(chromedp.SendKeys("#token", cluster.Client.Token()+kb.Enter))
+	page.shows("#summary", "^All is well")
+	page.shows("#holdings td:last-child", `^no vote\|no vote\|no vote$`)
+	page.do(chromedp.Reload())
+	page.shows("#summary", "^All is well")
+	page.awaits(`String(document.getElementById("login").hidden)`, "true")
 }
 
 // serve returns the address of the page of a made-up cluster.
-func serve(t *testing.T, cluster *overviewtest.Cluster, authorization string) string {
+func serve(t *testing.T, cluster *overviewtest.Cluster) string {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/status", statuspage.Serve)
 	mux.HandleFunc("/v1/overview", func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Authorization") != authorization {
-			http.Error(w, `{"detail": "give a token"}`, http.StatusUnauthorized)
-			return
-		}
 		json.NewEncoder(w).Encode(cluster.Overview())
 	})
 	server := httptest.NewServer(mux)
@@ -122,7 +128,7 @@ func newBrowser(t *testing.T) browser {
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	ctx, stop := chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(chromium),
-		chromedp.Flag("disable-component-update", true), chromedp.WindowSize(1200, 900), chromedp.WSURLReadTimeout(patience))...)
+		chromedp.Flag("disable-component-update", true), chromedp.IgnoreCertErrors, chromedp.WindowSize(1200, 900), chromedp.WSURLReadTimeout(patience))...)
 	t.Cleanup(stop)
 	ctx, closeTab := chromedp.NewContext(ctx)
 	t.Cleanup(closeTab)

@@ -1,0 +1,93 @@
+# For "promtool test rules". These are the alerts that killing nodes does not raise. Each has
+# a node a that earns it, a node b that only comes near, and a time at which it is too early.
+rule_files: [../alerts.yaml]
+tests:
+  - name: a disk fills, and room is made
+    interval: 1m
+    input_series:
+      - {series: 'verdict_disk_full{instance="a"}', values: 0 1 0}
+      - {series: 'verdict_disk_full{instance="b"}', values: 0 0 0}
+    alert_rule_test:
+      - {alertname: VerdictDiskFull, eval_time: 0m}
+      - alertname: VerdictDiskFull
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations:
+              summary: a does not vote, for its disk is full.
+              description: Make room. The other nodes hold as much, and may be next.
+      - {alertname: VerdictDiskFull, eval_time: 2m}
+
+  - name: one flush in fifty is slow, against one in two hundred
+    interval: 1m
+    input_series:
+      - {series: 'verdict_flush_seconds_bucket{instance="a", le="0.0512"}', values: 0+980x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="a", le="0.2048"}', values: 0+980x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="a", le="0.4096"}', values: 0+1000x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="a", le="+Inf"}', values: 0+1000x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="b", le="0.0512"}', values: 0+995x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="b", le="0.4096"}', values: 0+1000x20}
+      - {series: 'verdict_flush_seconds_bucket{instance="b", le="+Inf"}', values: 0+1000x20}
+    alert_rule_test:
+      - {alertname: VerdictSlowDisk, eval_time: 9m}
+      - alertname: VerdictSlowDisk
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: Flushes take 307.2ms on a.
+              description: Callers do not wait for it while three others are quick. Replace the disk before that changes.
+
+  - name: reads wait all along, as they were asked to, and after twenty minutes proposals wait too
+    interval: 1m
+    input_series:
+      - {series: 'verdict_request_duration_seconds_bucket{operation="wait", le="0.064"}', values: 0x40}
+      - {series: 'verdict_request_duration_seconds_bucket{operation="wait", le="0.256"}', values: 0x40}
+      - {series: 'verdict_request_duration_seconds_bucket{operation="wait", le="+Inf"}', values: 0+1000x40}
+      - {series: 'verdict_request_duration_seconds_bucket{operation="propose", le="0.064"}', values: 0+1000x20 20980+980x19}
+      - {series: 'verdict_request_duration_seconds_bucket{operation="propose", le="0.256"}', values: 0+1000x40}
+      - {series: 'verdict_request_duration_seconds_bucket{operation="propose", le="+Inf"}', values: 0+1000x40}
+    alert_rule_test:
+      - {alertname: VerdictSlowDecisions, eval_time: 29m}
+      - alertname: VerdictSlowDecisions
+        eval_time: 38m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: One proposal in a hundred waits 160ms or more.
+              description: Look at the flushes and the processor on the dashboard.
+
+  - name: peers are refused without end, or garbled without end, against a single refusal
+    interval: 1m
+    input_series:
+      - {series: 'verdict_peer_refusals_total{instance="a", reason="version"}', values: 0+60x20}
+      - {series: 'verdict_peer_refusals_total{instance="b", reason="version"}', values: 0 1x19}
+      - {series: 'verdict_malformed_messages_total{instance="c"}', values: 0+1x20}
+    alert_rule_test:
+      - {alertname: VerdictPeersRefused, eval_time: 9m}
+      - alertname: VerdictPeersRefused
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, reason: version}
+            exp_annotations:
+              summary: a keeps refusing what reaches its peer port.
+              description: &why Its log says why, such as another release's protocol or another cluster's file.
+          - exp_labels: {severity: warning, instance: c}
+            exp_annotations:
+              summary: c keeps refusing what reaches its peer port.
+              description: *why
+
+  - name: a certificate goes from 31 days to 29, beside a node without TLS
+    interval: 1m
+    input_series:
+      - {series: 'verdict_certificate_remaining_seconds{instance="a"}', values: 2678400 2505600}
+      - {series: 'verdict_certificate_remaining_seconds{instance="b"}', values: Inf Inf}
+    alert_rule_test:
+      - {alertname: VerdictCertificateExpiring, eval_time: 0m}
+      - alertname: VerdictCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations:
+              summary: The certificate of a expires in 29d 0h 0m 0s.
+              description: The other nodes will then refuse it. Run 'verdict certs --renew' and copy the new file; no restart is needed.
