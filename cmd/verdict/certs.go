@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -105,8 +107,21 @@ func (c *certsCommand) issueNodes(authority *access.Authority, m *topology.Map, 
 			return err
 		}
 	}
+	c.warnOfStrays(m)
 	c.PrintErrf("Give each node %s, %s and its own node-NAME.pem, in the directory of 'serve --tls'.\n", access.CAFile, access.AccessFile)
 	return nil
+}
+
+// warnOfStrays notices a cluster file from before a node was added. Renewing by it
+// would leave that node's certificate to expire.
+func (c *certsCommand) warnOfStrays(m *topology.Map) {
+	files, _ := fs.Glob(os.DirFS(c.dir), "node-*.pem") // only a bad pattern is an error
+	for _, file := range files {
+		name := strings.TrimSuffix(strings.TrimPrefix(file, "node-"), ".pem")
+		if _, known := m.NodeNamed(name); !known && !slices.Contains(m.Removed, name) {
+			c.PrintErrf("warning: %s is left as it is, for %s has no such node; 'verdict node map' prints the present file\n", file, c.clusterFile)
+		}
+	}
 }
 
 func (c *certsCommand) report(issued access.Issued, err error) error {

@@ -57,7 +57,7 @@ func (r *devRig) start(launcher ...string) (*exec.Cmd, string) {
 // expect runs a line of shell, and checks its exit code and output.
 func (r *devRig) expect(line string, code int, output string) {
 	r.Helper()
-	cmd := exec.Command("sh", "-c", line)
+	cmd := exec.Command("/bin/sh", "-c", line)
 	cmd.Env = append(os.Environ(), "PATH="+filepath.Dir(r.binary)+":"+os.Getenv("PATH"))
 	got, _ := cmd.CombinedOutput()
 	if cmd.ProcessState.ExitCode() != code || !strings.Contains(string(got), output) {

@@ -77,7 +77,10 @@ func explain(cmd *cobra.Command, err error) (code int, message string) {
 		message = fmt.Sprintf("%s: %v\n", cmd.CommandPath(), err)
 	}
 	if code == exitUsage {
-		message += fmt.Sprintf("Run '%s --help' for usage.\n", cmd.CommandPath())
+		if cmd.HasParent() {
+			message += fmt.Sprintf("Usage: %s\n", cmd.UseLine())
+		}
+		message += fmt.Sprintf("Run '%s --help' for more.\n", cmd.CommandPath())
 	}
 	return code, message
 }

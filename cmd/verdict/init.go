@@ -16,7 +16,7 @@ give every node the same file: each run founds a different cluster.
 
 A node serves clients on PORT and other nodes on PORT+1. Each group has five
 replicas (three, with three or four nodes), placed so that no zone holds a
-majority. The number of groups can never change.`,
+majority. Neither the number of groups nor their size can ever change.`,
 		Example: `  verdict init a=10.0.0.1:7400@east b=10.0.0.2:7400@east c=10.0.1.1:7400@west \
                d=10.0.1.2:7400@west e=10.0.2.1:7400@north > cluster.yaml`,
 		ValidArgsFunction: cobra.NoFileCompletions,

@@ -15,7 +15,7 @@ type meter struct {
 }
 
 func newMeter(cmd *cobra.Command) *meter {
-	m := &meter{cmd: cmd}
+	m := &meter{cmd: cmd, printed: time.Now()} // what ends quickly shows no line
 	if out := cmd.ErrOrStderr(); isTerminal(out) {
 		m.bar = progressbar.NewOptions(1, progressbar.OptionSetWriter(out), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
 	}

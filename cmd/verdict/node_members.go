@@ -22,14 +22,23 @@ repeat and to run twice at once: once begun, a change ends without it.`
 
 const aboutNewNodes = `
 
-Run this first, and then on the new machine:
+Run this first, and start the new node afterwards:
 
-  verdict node map --endpoints HOST:PORT > cluster.yaml
-  verdict serve --cluster cluster.yaml --node NAME --data DIR`
+` + startingANode
+
+const startingANode = `  verdict node map > cluster.yaml    # the cluster file, which now names it
+  verdict certs                      # with TLS: its certificate
+  verdict serve ...                  # there, with that file, like the other nodes`
+
+const aboutGroupSize = `
+
+Groups keep their size: a cluster founded with three or four nodes has three
+replicas of each slot, however many nodes are added. To get five, found a new
+cluster and move to it with 'verdict export' and 'verdict import'.`
 
 func newMemberCommands() []*cobra.Command {
 	return []*cobra.Command{
-		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes,
+		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes+aboutGroupSize,
 			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Add: args[0]} }),
 		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
 			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0]} }),
@@ -113,11 +122,8 @@ func waitingFor(p node.Progress) (hint string) {
 		hint = "Waiting for an earlier change to end.\n"
 	}
 	for _, name := range p.Silent {
-		hint += fmt.Sprintf(`Waiting for node %s, which does not answer. If it is new, run there:
-  verdict node map --endpoints HOST:PORT > cluster.yaml
-  verdict serve --cluster cluster.yaml --node %[1]s --data DIR
-If it will not come, remove or replace it.
-`, name)
+		hint += fmt.Sprintf("Waiting for node %s, which does not answer. If it is new, start it:\n%s\n"+
+			"If it will not come, remove or replace it.\n", name, startingANode)
 	}
 	return hint
 }

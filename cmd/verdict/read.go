@@ -58,7 +58,7 @@ func (o *readOptions) run(cmd *cobra.Command, slot string) error {
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
 		return err
 	case errors.Is(err, client.ErrUndecided):
-		return exit(exitNo, errors.Join(fmt.Errorf("%s is undecided", slot), answer{Slot: slot, Outcome: "undecided"}.print(out, o.json)))
+		return exit(exitNo, errors.Join(fmt.Errorf("the slot %q is undecided", slot), answer{Slot: slot, Outcome: "undecided"}.print(out, o.json)))
 	default:
 		return exit(exitUnknown, errors.Join(fmt.Errorf("%w%s", err, o.hint()), answer{Slot: slot, Outcome: "unavailable"}.print(out, o.json)))
 	}

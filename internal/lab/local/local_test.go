@@ -71,7 +71,7 @@ func answers(t *testing.T, n *local.Node) bool {
 
 func TestANodeThatExitsIsReportedWithItsLastWords(t *testing.T) {
 	c := layout(t, 2)
-	c.Nodes[1].Command = []string{"sh", "-c", "echo no such disk; exit 1"}
+	c.Nodes[1].Command = []string{"/bin/sh", "-c", "echo no such disk; exit 1"}
 	if err := c.Start(t.Context()); err == nil || !strings.Contains(err.Error(), "no such disk") {
 		t.Fatalf("Start = %v, want the node's log", err)
 	}

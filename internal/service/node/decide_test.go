@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -60,6 +61,29 @@ func TestAWaitingReadHearsOfTheDecisionAtEveryNode(t *testing.T) {
 			t.Errorf("got %+v", r)
 		}
 	}
+}
+
+func TestANodeHoldsOnlySoManyWaitingReads(t *testing.T) {
+	const limit = 65536
+	c := startCluster(t, 3, 1)
+	at, last := c.members[0], make(chan node.Result, 1)
+	at.Crowd(limit - 1)
+	at.Submit(node.Request{Slot: "late", Wait: time.Hour}, func(r node.Result) { last <- r })
+	c.eventually(func() error {
+		if at.Waiting() < limit {
+			return errors.New("the last read that has room does not wait")
+		}
+		return nil
+	})
+	if r := c.do(0, node.Request{Slot: "late", Wait: time.Millisecond}); r.Outcome != node.Overloaded {
+		t.Errorf("a read beyond the limit got %+v", r)
+	}
+
+	c.expect(0, propose("late", "key", "value"), node.Won, "value")
+	if r := <-last; r.Value != "value" {
+		t.Errorf("the last read that had room got %+v", r)
+	}
+	c.expect(0, node.Request{Slot: "late", Wait: time.Hour}, node.Decided, "value")
 }
 
 func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {

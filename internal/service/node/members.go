@@ -63,6 +63,7 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progr
 			}
 			return progress, nil
 		}
+		n.log.Info("proposing a change of members", "add", change.Add.Name, "remove", change.Remove, "version", next.Version)
 		if _, err := n.askMap(ctx, proposeMap(next)); err != nil {
 			return Progress{}, err
 		}

@@ -47,11 +47,12 @@ func (r *remote) found(failure error) {
 		return
 	}
 	r.network.reports.changed(r.id, now == up)
+	address, _ := r.dialAddress()
 	if now == up {
-		r.network.config.Logger.Info("peer is up", "peer", r.id)
+		r.network.config.Logger.Info("peer is up", "peer", r.id, "address", address)
 		return
 	}
-	r.network.config.Logger.Warn("peer is down", "peer", r.id, "cause", failure)
+	r.network.config.Logger.Warn("peer is down", "peer", r.id, "address", address, "cause", failure)
 	// Bulk is patient, and would be slow to notice the same.
 	r.links[Bulk].reset(failure)
 }

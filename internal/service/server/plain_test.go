@@ -2,8 +2,11 @@ package server_test
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestClientsThatAskAtOnceEachGetTheirOwnAnswer(t *testing.T) {
@@ -42,6 +45,39 @@ func TestAWaitEndsWhenItsClientLeaves(t *testing.T) {
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h")).Close()
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h", "Connection: close")).Close()
 	eventually(t, "both waits have ended", func() bool {
-		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="unavailable"} 2`)
+		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="undecided"} 2`)
 	})
+	a.get("/metrics").has(`verdict_requests_total{operation="wait",outcome="unavailable"} 0`)
+}
+
+func TestAClientThatClosesOnlyItsHalfStillWaits(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for slot, headers := range map[string][]string{"plain": nil, "through-net-http": {"Connection: close"}} {
+		wait := func(duration string) *conn {
+			c := a.dial().send(head("GET", "/v1/slots/"+slot+"?wait="+duration, headers...))
+			must(t, c.Conn.(*net.TCPConn).CloseWrite())
+			return c
+		}
+		patient, began := wait("1h"), time.Now()
+		wait("300ms").receive().isProblem(404, "undecided")
+		if waited := time.Since(began); waited < 300*time.Millisecond {
+			t.Errorf("%s: undecided after only %v", slot, waited)
+		}
+		a.propose(slot, "alice").is(201, "alice")
+		patient.receive().is(200, "alice")
+	}
+}
+
+func TestEmptyLinesBetweenRequestsAreIgnored(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c := a.dial().send("\r\n" + put("/v1/slots/owner", "alice") + "\r\n" + put("/v1/slots/lines", "\r\n") + "\r")
+	c.receive().is(201, "alice")
+	c.receive().is(201, "\r\n")
+	c.send("\n"+head("GET", "/v1/slots/owner")+"\r\n").receive().is(200, "alice")
+	must(t, c.Conn.(*net.TCPConn).CloseWrite())
+	if rest, err := io.ReadAll(c.answers); err != nil || len(rest) > 0 {
+		t.Errorf("after the last answer came %q, %v", rest, err)
+	}
 }

@@ -88,7 +88,8 @@ func (m *Map) Warnings() []string {
 	var warnings []string
 	size := len(m.Groups[0])
 	if size < paxos.MaxSeats {
-		warnings = append(warnings, fmt.Sprintf("groups have %d replicas and survive the loss of one node; a cluster founded with %d nodes survives two", size, paxos.MaxSeats))
+		warnings = append(warnings, fmt.Sprintf("groups have %d replicas and survive the loss of one node, however many nodes are added; "+
+			"to survive two, found a cluster with at least %d, and bring any decisions over with `verdict export` and `verdict import`", size, paxos.MaxSeats))
 	}
 	if zone, groups := m.worstZone(); groups > 0 {
 		warnings = append(warnings, fmt.Sprintf("zone %s holds a majority of %d of the %d groups, which stop if it fails; spread the nodes over at least three zones", zone, groups, len(m.Groups)))

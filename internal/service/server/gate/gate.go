@@ -39,24 +39,31 @@ func (g *Gate) Ask(ctx context.Context, from Caller, req node.Request) (node.Res
 	if p := g.admit(from, &req); p != nil {
 		return node.Result{}, p
 	}
+	began := time.Now()
 	// Only a waiting read is worth cutting short. Anything else ends soon, and a
 	// client that has closed its half of the connection may still want the answer.
-	if req.Wait > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(g.stopping, cancel)()
-	} else {
-		ctx = context.WithoutCancel(ctx)
+	if req.Wait == 0 {
+		return g.conclude(req, began, g.node.Do(context.WithoutCancel(ctx), req))
 	}
-	began := time.Now()
-	result := g.node.Do(ctx, req)
-	if req.Wait > 0 { // the credential or the right may have ended meanwhile
-		if p := g.admit(from, &req); p != nil {
-			return node.Result{}, p
-		}
+	result := g.wait(ctx, req)
+	if p := g.admit(from, &req); p != nil { // the credential or the right may have ended meanwhile
+		return node.Result{}, p
 	}
 	return g.conclude(req, began, result)
+}
+
+// wait ends a wait whose caller has left as if its time were up. To count that as
+// unavailable would let impatient clients raise an alarm about a healthy cluster.
+func (g *Gate) wait(present context.Context, req node.Request) node.Result {
+	waiting, cancel := context.WithCancel(present)
+	defer cancel()
+	defer context.AfterFunc(g.stopping, cancel)()
+	result := g.node.Do(waiting, req)
+	if result.Outcome == node.Unavailable && present.Err() != nil {
+		req.Wait = 0
+		return g.node.Do(g.stopping, req)
+	}
+	return result
 }
 
 // Burst takes requests that arrived together, as a [node.Burst] does. It is for one

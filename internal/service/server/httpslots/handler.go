@@ -6,8 +6,10 @@
 package httpslots
 
 import (
+	"context"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/server/gate"
@@ -38,7 +40,20 @@ func Serve(g *gate.Gate, from gate.Caller, w http.ResponseWriter, r *http.Reques
 		g.Reject(req, p).ServeHTTP(w, r)
 		return
 	}
-	reply.To(g.Ask(r.Context(), from, req)).ServeHTTP(w, r)
+	reply.To(ask(r.Context(), g, from, req)).ServeHTTP(w, r)
+}
+
+// halfCloseGrace is how long a read goes on waiting after the end of its client's input.
+// That looks the same whether the client has gone or has only closed its half, and those
+// that have gone must not hold their connections for hours.
+const halfCloseGrace = port.RequestTimeout
+
+// ask is [gate.Gate.Ask] for a connection whose input ends with sending.
+func ask(sending context.Context, g *gate.Gate, from gate.Caller, req node.Request) (node.Result, *reply.Problem) {
+	present, leave := context.WithCancel(context.WithoutCancel(sending))
+	defer leave()
+	defer context.AfterFunc(sending, func() { time.AfterFunc(halfCloseGrace, leave) })()
+	return g.Ask(present, from, req)
 }
 
 // readProposal fills in req's key and value. A body that ends early is never

@@ -1,6 +1,7 @@
 package httpslots
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -39,16 +40,15 @@ type plainConn struct {
 // When stopping ends, it closes conn after the answer that is due.
 func ServePlain(stopping context.Context, g *gate.Gate, conn net.Conn, head []byte) (rest []byte) {
 	c := &plainConn{gate: g, conn: conn, in: head}
-	// Waiting reads end when the client has gone, as well as when the server stops.
-	present, leave := context.WithCancel(stopping)
-	defer leave()
+	sending, endInput := context.WithCancel(stopping)
+	defer endInput()
 	defer context.AfterFunc(stopping, c.stop)()
 
 	for {
 		req, size, err := c.next()
 		if err == nil {
 			c.in = c.in[:copy(c.in, c.in[size:])]
-			c.submit(present, req)
+			c.submit(sending, req)
 			continue
 		}
 		// net/http also words the answer to a request that ends half way.
@@ -56,7 +56,7 @@ func ServePlain(stopping context.Context, g *gate.Gate, conn net.Conn, head []by
 			c.afterAnswer(func() error { return conn.SetReadDeadline(time.Time{}) })
 			return c.in
 		}
-		leave()
+		endInput()
 		c.afterAnswer(conn.Close)
 		return nil
 	}
@@ -78,7 +78,7 @@ var errNotPlain = errors.New("the request is not plain")
 
 // next reads until c.in begins with a whole request.
 func (c *plainConn) next() (req plainRequest, size int, err error) {
-	if len(c.in) == 0 {
+	for c.skipEmptyLines(); len(c.in) == 0; c.skipEmptyLines() {
 		if err := c.awaitRequest(); err != nil {
 			return req, 0, err
 		}
@@ -97,6 +97,13 @@ func (c *plainConn) next() (req plainRequest, size int, err error) {
 				return req, 0, err
 			}
 		}
+	}
+}
+
+// skipEmptyLines drops the CRLF that some clients send after a body (RFC 9112, section 2.2).
+func (c *plainConn) skipEmptyLines() {
+	if rest := bytes.TrimLeft(c.in, "\r\n"); len(rest) < len(c.in) {
+		c.in = c.in[:copy(c.in, rest)]
 	}
 }
 
@@ -134,11 +141,11 @@ func (c *plainConn) read(size int) error {
 	return err
 }
 
-func (c *plainConn) submit(present context.Context, req plainRequest) {
+func (c *plainConn) submit(sending context.Context, req plainRequest) {
 	from := gate.Caller{Authorization: req.authorization, Chain: port.ChainOf(c.conn)}
 	c.unanswered.Lock()
 	if req.Wait > 0 {
-		go func() { c.answer(c.gate.Ask(present, from, req.Request)) }()
+		go func() { c.answer(ask(sending, c.gate, from, req.Request)) }()
 		return
 	}
 	burst := c.gate.Burst()

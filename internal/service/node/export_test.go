@@ -1,0 +1,11 @@
+package node
+
+// Crowd stands in for many reads that wait, without the cost of their polling.
+func (n *Node) Crowd(reads int) {
+	for range reads {
+		n.watchers.add("the crowd's slot", func() {})
+	}
+}
+
+// Waiting returns how many reads wait.
+func (n *Node) Waiting() int { return int(n.watchers.count.Load()) }
