@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ const (
 	// pollInterval is how often a waiting read asks again unprompted, in case the
 	// news of the decision was lost.
 	pollInterval = time.Second
+	// maxPolls is about how many of them do so in one interval. Each poll asks a
+	// majority, so a larger crowd takes turns, or it would crowd out the proposals.
+	maxPolls = 2048
 	// maxWaiting bounds the reads that wait for a decision.
 	maxWaiting = 1 << 16
 )
@@ -34,19 +38,22 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 		default:
 		}
 	})()
-	for {
+	for due := true; ; {
 		n.watchElsewhere(req.Slot)
-		result := n.Do(ctx, req)
-		left := time.Until(end)
-		if result.Outcome == Decided || result.Outcome == Overloaded || left <= 0 {
-			return result
-		}
-		if result.Outcome == Unavailable && req.Direct {
-			return result
+		if due {
+			result := n.Do(ctx, req)
+			if result.Outcome == Decided || result.Outcome == Overloaded || !time.Now().Before(end) {
+				return result
+			}
+			if result.Outcome == Unavailable && req.Direct {
+				return result
+			}
 		}
 		select {
 		case <-woken:
-		case <-time.After(min(left, pollInterval)):
+			due = true
+		case <-time.After(min(time.Until(end), pollInterval)):
+			due = !time.Now().Before(end) || rand.Int64N(n.watchers.count.Load()) < maxPolls
 		case <-ctx.Done():
 			return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
 		case <-n.ctx.Done():
