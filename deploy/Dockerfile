@@ -1,4 +1,5 @@
-# UNTESTED: written where no container engine could run. Build from the repository's root:
+# Not yet run by a container engine; docs/operating.md says what was tried.
+# Build from the repository's root:
 #   docker build -f deploy/Dockerfile --build-arg VERSION=$(git describe --always) -t verdict .
 FROM golang:1.26 AS build
 WORKDIR /src

@@ -41,3 +41,4 @@ their day; the current ones are in [docs/](../docs).
 - [Who may decide](who-may-decide.md)
 - [Seeing a thousand nodes without a master](seeing-the-cluster.md)
 - [An export that leaves nothing out](a-complete-export.md)
+- [Reading it as a newcomer](reading-it-as-a-newcomer.md): half-closed waits, a crowd of waiting reads, and groups of three

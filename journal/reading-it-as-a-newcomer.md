@@ -1,0 +1,61 @@
+# Reading it as a newcomer
+
+Someone who had written none of it followed the README and each page of `docs/` from a fresh clone, and ran what had never been run.
+The commands mostly worked. What stumbled was the words, and the edges below.
+
+## The words
+
+The pages used seat, home, life, mark and fence long before the one page that explained them, and that page was for maintainers.
+[concepts.md](../docs/concepts.md) now explains them in etcd's terms, and the pages link to it where a word first comes. `go test ./docs` fails if a page
+names a link, file, test, command or flag that does not exist. It leaves the journal's names alone, since those are of their day.
+
+## A client that closes its half while it waits
+
+It got `503` at once. A server cannot tell such a client from one that has gone: both send one FIN.
+
+| option | against it |
+|---|---|
+| End the wait at once, as before | The client was promised its wait, and "no majority" is false. |
+| Wait it out | A client that has gone holds a descriptor for up to 24 hours, and giving up a long poll is ordinary. |
+| **Wait ten seconds more, then end as if the time were up** | A half-closed client that asked for longer gets a true `404` early. |
+
+The worse fault was found beside it. Every abandoned wait was counted as `unavailable`, which feeds a critical alert, so impatient clients could
+have paged someone about a healthy cluster. It now ends with a read, and is counted as what that read found.
+
+## A CRLF after a body
+
+The plain path now skips empty lines before a request, as RFC 9112 advises. **A connection that has passed to net/http still gets `400`** for one after
+a `PUT`: net/http forgives it only after a `POST`, and its read-ahead hides from us where a body ended. Closing such connections after each `PUT` would
+cost every client that sends chunks a handshake, which is a higher price than this is worth.
+
+## The limit on waiting reads was never reached
+
+The page said 65,536 on a node. Each waiting read asked a majority again every second, in case it had missed the news, so a crowd of them
+overloaded the node by itself, and a poll that was shed ended its wait with `429`. Now about 2,048 poll in each second, drawn by lot. A waiter that
+missed the news may learn it later for that, half a minute on average in the largest crowd; the read at the end of its wait is always made.
+
+| 60,000 waits on 600 slots, begun over 15 s | thrown out with `429` |
+|---|---|
+| each polls every second | 42,877, 49,252, 44,187 |
+| they take turns | 1,003, 1,239 |
+
+That was five nodes in one process, on a machine with four times more runnable threads than cores.
+
+## Groups of three do not grow
+
+Two votes of three and three of five need not overlap, so growing needs a step through four seats or a joint quorum, and each slot's home depends
+on the number of seats. That is a new protocol, for a case that founding with five avoids. `init` and `node add` now say that the size is for
+ever, and name the way round: export and import.
+
+## Found by running it
+
+- `certs --renew` with the founding cluster file silently left out a node that had been added since. Its certificate would have expired. It now warns.
+- `node add` logged ten lines a second while it waited, none of which said what the change was.
+- The status page met a new visitor with a red "this node gives no overview", and went on asking, and being counted as denied, every second.
+- [deploy.md](../docs/deploy.md) built one binary for Linux and then ran it on the reader's own machine. Mended, it was run word for word against five
+  emulated Debian 12 machines. So were the rolling upgrade, a reboot, and a reset of all five without a sync, after which they returned unaided.
+
+## Wrong guesses
+
+- That the test of the waiting limit would be a formality. It was the only limit of the three that was wrong.
+- That the half-close was a matter of manners. It was also a false alarm waiting to happen.
