@@ -88,13 +88,13 @@ func (d *disk) Record(slot string) (paxos.Record, error) {
 	return d.visible()[slotIndex(slot)], nil
 }
 
-// Digest says nothing. A replica only passes it on to Changes, which here has
+// Summary says nothing. A replica only passes it on to Changes, which here has
 // no use for it.
-func (d *disk) Digest() replica.Digest { return replica.Digest{} }
+func (d *disk) Summary(replica.Cursor, bool) replica.Summary { return "" }
 
 // Changes returns everything at once, unless the disk is paged. Then a cursor
 // spells out the records that it stands for, and a page holds one record.
-func (d *disk) Changes(after replica.Cursor, _ replica.Digest, _ bool) (replica.Changes, error) {
+func (d *disk) Changes(after replica.Cursor, _ replica.Summary, _ bool) (replica.Changes, error) {
 	held := readCursor(after)
 	var page replica.Changes
 	for i, record := range d.visible() {

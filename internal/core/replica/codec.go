@@ -118,12 +118,12 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 
 func (p *PullRequest) append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendWord(b, p.Boot), string(p.After))
-	b = wire.AppendWord(wire.AppendWord(b, p.Have[0]), p.Have[1])
+	b = wire.AppendString(b, string(p.Have))
 	return wire.AppendBool(wire.AppendBool(b, p.Probe), p.Blank)
 }
 
 func readPull(r *wire.Reader) PullRequest {
-	return PullRequest{Boot: r.Word(), After: Cursor(r.Text()), Have: Digest{r.Word(), r.Word()}, Probe: r.Bool(), Blank: r.Bool()}
+	return PullRequest{Boot: r.Word(), After: Cursor(r.Text()), Have: Summary(r.Text()), Probe: r.Bool(), Blank: r.Bool()}
 }
 
 func (p *PullReply) append(b []byte) []byte {

@@ -13,7 +13,7 @@ var (
 	someBallot   = paxos.Ballot{Round: 300, Seat: 2, Boot: 1 << 63}
 	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
 	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff", At: 1 << 40}
-	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: replica.Digest{1, 2}, Probe: true, Blank: true}
+	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: "summary", Probe: true, Blank: true}
 )
 
 func messageOfEachKind() []replica.Message {

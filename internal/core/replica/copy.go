@@ -17,7 +17,7 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 	m.Pull = PullRequest{
 		Boot:  r.boot,
 		After: r.header.Cursors[seat],
-		Have:  r.disk.Digest(),
+		Have:  r.disk.Summary(r.header.Cursors[seat], probe),
 		Probe: probe,
 		Blank: !r.header.Joined,
 	}
@@ -46,6 +46,7 @@ func (r *Replica) servePull(m *Message) {
 	}
 	page := r.message(Page, "")
 	page.To, page.Pull = m.From, m.Pull
+	page.Pull.Have = "" // it may be long, and has served
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders

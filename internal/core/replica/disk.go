@@ -10,25 +10,27 @@ type Disk interface {
 	// If in any doubt it must fail: an error is never taken for "no vote".
 	Record(slot string) (paxos.Record, error)
 
-	// Digest identifies the set of records held.
-	Digest() Digest
+	// Summary describes the records held, for a call of Changes on another disk
+	// with the same cursor and probe.
+	Summary(after Cursor, probe bool) Summary
 
 	// Changes returns the next few records that another replica may lack.
 	//
 	// A Cursor stands for a set of records. Given a caller who holds (in the
 	// sense of Record.Merge) the set that after stands for, and whose own disk
-	// had the Digest have, merging Entries gives it the set that Next stands
+	// gave the Summary have, merging Entries gives it the set that Next stands
 	// for. If End is set, that includes everything flushed before the call.
 	// This must hold for any cursor that any Disk ever returned, including
 	// this one before it was rolled back.
 	//
 	// With probe set it returns no entries, so it makes progress only where the
-	// cursor or the digest shows that none are needed.
-	Changes(after Cursor, have Digest, probe bool) (Changes, error)
+	// cursor or the summary shows that none are needed.
+	Changes(after Cursor, have Summary, probe bool) (Changes, error)
 }
 
-// Digest is equal for two disks only if they hold equal records.
-type Digest [2]uint64
+// Summary lets one disk work out which of its records another lacks. Only a Disk
+// looks inside one. The empty Summary says nothing.
+type Summary string
 
 // Cursor records how much of another replica's disk has been copied. Only a
 // Disk looks inside one. The empty Cursor stands for nothing.
@@ -56,7 +58,7 @@ type Batch struct {
 // Write replaces a slot's record.
 type Write struct {
 	Slot string
-	// Was is the record being replaced, so that the disk can keep its Digest
+	// Was is the record being replaced, so that the disk can keep its Summary
 	// without looking it up again.
 	Was, Now paxos.Record
 }

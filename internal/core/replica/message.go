@@ -17,7 +17,7 @@ const (
 	NoVote                   // Slot, Query
 	HasVote                  // Slot, Query
 	Pull                     // Pull
-	Page                     // Pull, as it was asked; Page
+	Page                     // Pull, as it was asked but for Have; Page
 )
 
 var kindNames = [...]string{"invalid", "prepare", "promise", "accept", "accepted", "reject",
@@ -56,7 +56,7 @@ type PullRequest struct {
 	// than After and Have claim.
 	Boot  uint64
 	After Cursor
-	Have  Digest
+	Have  Summary
 	Probe bool
 	// Blank asks for the Founders too.
 	Blank bool

@@ -211,9 +211,9 @@ func (d *memoryDisk) write(batch replica.Batch) {
 
 func (d *memoryDisk) Record(slot string) (paxos.Record, error) { return d.records[slot], nil }
 
-func (d *memoryDisk) Digest() replica.Digest { return replica.Digest{} }
+func (d *memoryDisk) Summary(replica.Cursor, bool) replica.Summary { return "" }
 
-func (d *memoryDisk) Changes(replica.Cursor, replica.Digest, bool) (replica.Changes, error) {
+func (d *memoryDisk) Changes(replica.Cursor, replica.Summary, bool) (replica.Changes, error) {
 	changes := replica.Changes{End: true}
 	for _, slot := range slices.Sorted(maps.Keys(d.records)) {
 		changes.Entries = append(changes.Entries, replica.Entry{Slot: slot, Record: d.records[slot]})

@@ -206,7 +206,7 @@ func benchmarkCopy(b *testing.B, from, to *benchStore) {
 		var wg sync.WaitGroup
 		for id, g := range to.groups {
 			wg.Go(func() {
-				if pages[id], errs[id] = from.groups[id].Changes(pages[id].Next, g.Digest(), false); errs[id] == nil {
+				if pages[id], errs[id] = from.groups[id].Changes(pages[id].Next, g.Summary(pages[id].Next, false), false); errs[id] == nil {
 					updates[id], errs[id] = merging(g, pages[id].Entries)
 				}
 			})

@@ -2,11 +2,12 @@ package store
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
 // A group's change log has an entry for each write. Pebble's cost goes by keys
@@ -18,8 +19,12 @@ import (
 // change log to look for that digest.
 type point struct {
 	seq    uint64
-	digest replica.Digest
+	digest sketch.Digest
 }
+
+func (p point) append(b []byte) []byte { return p.digest.Append(wire.AppendUint(b, p.seq)) }
+
+func readPoint(r *wire.Reader) point { return point{r.Uint(), sketch.ReadDigest(r)} }
 
 // change is an entry of a change log. The last one is never pruned, and is
 // where the group's digest and count are stored.
@@ -27,15 +32,15 @@ type change struct {
 	point        // after the write
 	count uint64 // records held after the write
 	slot  string
+	hash  sketch.Digest // of the record written
 }
 
 func (c *change) append(b []byte) []byte {
-	b = appendDigest(wire.AppendUint(b, c.seq), c.digest)
-	return wire.AppendString(wire.AppendUint(b, c.count), c.slot)
+	return c.hash.Append(wire.AppendString(wire.AppendUint(c.point.append(b), c.count), c.slot))
 }
 
 func readChange(r *wire.Reader) change {
-	return change{point: point{r.Uint(), readDigest(r)}, count: r.Uint(), slot: r.Text()}
+	return change{point: readPoint(r), count: r.Uint(), slot: r.Text(), hash: sketch.ReadDigest(r)}
 }
 
 // appendChanges decodes a chunk or a tail.
@@ -113,16 +118,46 @@ func (l *changeLog) chunksSince(s *Store, group uint32, seq uint64, limit int) (
 	return changes, err
 }
 
+// backwards shows visit the changes from the head back, until it returns false.
+func (l *changeLog) backwards(s *Store, group uint32, visit func(change) bool) (err error) {
+	var changes []change
+	visitAll := func(encoded []byte) bool {
+		changes, err = appendChanges(changes[:0], encoded)
+		for _, c := range slices.Backward(changes) {
+			if err != nil || !visit(c) {
+				return false
+			}
+		}
+		return true
+	}
+	if !visitAll(l.tail) {
+		return err
+	}
+	bounds := &pebble.IterOptions{LowerBound: logKey(nil, group, 0), UpperBound: logKey(nil, group, l.chunked+1)}
+	return s.iterate(bounds, func(it *pebble.Iterator) error {
+		for ok := it.Last(); ok && visitAll(it.Value()); {
+			ok = it.Prev()
+		}
+		return err
+	})
+}
+
 // limits bounds a change log and the pages that are made from it.
 type limits struct {
-	logChanges     uint64 // kept even in a small group
+	logChanges     uint64 // kept even in a small group, and between stored sketches
 	chunkChanges   uint64
 	journalEntries uint32
 	// A page ends once it reaches either of these.
 	pageEntries, pageBytes int
+	// These bound what a page reads without sending it, to a millisecond or two.
+	searchChanges uint64
+	siftRecords   int
 }
 
-var defaultLimits = limits{logChanges: 1024, chunkChanges: 32, journalEntries: 128, pageEntries: 256, pageBytes: 256 << 10}
+var defaultLimits = limits{
+	logChanges: 1024, chunkChanges: 32, journalEntries: 128,
+	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
+}
 
 // recordsPerChange ties the log's length to the group's size. Whoever has
 // fallen off the log must scan the group, but has then missed so many writes

@@ -1,63 +1,41 @@
 package store
 
 import (
-	"slices"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
-// cursor stands for the records that a group held at a point or, while
-// scanning, for those of them that sort before the slot from.
+// Changes implements replica.Disk, in the cheapest of three ways that works:
 //
-// It is honoured only if this disk's log has that digest at that seq. The disk
-// then held that very set, and since records only grow, whatever it holds for
-// a slot now covers what it held then. So a cursor needs no tie to a disk or a
-// boot, and a rollback makes it invalid exactly when it has to.
-type cursor struct {
-	point
-	scanning bool
-	from     string
+//   - If the caller's summary shows which records it lacks, and they were written
+//     lately, it sends just those. That needs no cursor, and no pause in the writes,
+//     so it also keeps every cursor fresh.
+//   - It follows the change log from the cursor.
+//   - It scans the group, and then follows the log from where the scan began.
+func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe bool) (replica.Changes, error) {
+	return g.beginPage(after, summary).finish(probe)
 }
 
-func (c cursor) encode() replica.Cursor {
-	if c.seq == 0 {
-		return ""
+func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
+	p := &page{group: g, at: decodeCursor(after), have: decodeSummary(summary)}
+	p.log, p.lacks, p.compared = g.compare(p.have)
+	if p.compared && len(p.lacks.Ours) == 0 {
+		p.at.moveTo(p.log.head.point)
 	}
-	b := appendDigest(wire.AppendUint(nil, c.seq), c.digest)
-	return replica.Cursor(wire.AppendString(wire.AppendBool(b, c.scanning), c.from))
+	return p
 }
 
-// decodeCursor takes what it cannot read to stand for nothing.
-func decodeCursor(encoded replica.Cursor) cursor {
-	r := wire.NewReader([]byte(encoded))
-	c := cursor{point: point{r.Uint(), readDigest(&r)}, scanning: r.Bool(), from: r.Text()}
-	if r.Finish() != nil {
-		return cursor{}
-	}
-	return c
-}
-
-// Scanning reports whether a cursor, of any store, is in the middle of a scan.
-func Scanning(c replica.Cursor) bool { return decodeCursor(c).scanning }
-
-// Changes implements replica.Disk. It follows the change log from the later of
-// after and have. If neither is in the log it scans the group, and then follows
-// the log from where the scan began.
-func (g *Group) Changes(after replica.Cursor, have replica.Digest, probe bool) (replica.Changes, error) {
-	log, held := g.locate(have)
-	p := page{group: g, log: log, at: decodeCursor(after)}
-	if held == log.head.point || probe && held.seq > p.at.seq {
-		p.at = cursor{point: held}
-	}
-	err := g.store.use(func() error {
-		if probe {
-			return nil // probes are many, and under load most miss, so they never read the disk
+func (p *page) finish(probe bool) (replica.Changes, error) {
+	err := p.group.store.use(func() error {
+		if probe || p.askForWider() || p.done() {
+			return nil
 		}
-		return p.fill(held)
+		return p.fill()
 	})
 	if err != nil {
 		return replica.Changes{}, err
@@ -65,27 +43,21 @@ func (g *Group) Changes(after replica.Cursor, have replica.Digest, probe bool) (
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
 }
 
-// locate returns the synced log, and the recent point with the given digest or
-// else the zero point.
-func (g *Group) locate(digest replica.Digest) (log changeLog, found point) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if i := slices.IndexFunc(g.recent[:], func(p point) bool { return p.digest == digest }); i >= 0 {
-		found = g.recent[i]
-	}
-	return g.synced.log, found
-}
-
 // page is an answer to Changes in the making.
 type page struct {
-	group   *Group
-	log     changeLog
+	group *Group
+	log   changeLog
+	have  summary
+	// If compared is set, the caller holds every record at the log's head but those in lacks.
+	compared bool
+	lacks    sketch.Difference
+
 	at      cursor
 	entries []replica.Entry
 	bytes   int
 }
 
-func (p *page) done() bool { return p.at == cursor{point: p.log.head.point} }
+func (p *page) done() bool { return p.at.point == p.log.head.point && !p.at.scanning }
 
 func (p *page) full() bool {
 	limits := &p.group.store.limits
@@ -97,26 +69,36 @@ func (p *page) add(slot string, record paxos.Record) {
 	p.bytes += sizeOfRecord(slot, record)
 }
 
-// fill advances the page, given a point whose records the caller holds.
-func (p *page) fill(held point) error {
-	if p.done() {
-		return nil
+// askForWider chooses the width of the caller's next sketch, and reports whether
+// that is worth waiting for.
+func (p *page) askForWider() bool {
+	have := &p.have
+	gap := max(have.count, p.log.head.count) - min(have.count, p.log.head.count)
+	switch {
+	case p.compared:
+		p.at.width = sketch.WidthFor(len(p.lacks.Ours) + p.lacks.Theirs)
+	case gap > uint64(sketch.Full.Capacity()):
+		p.at.width = sketch.Narrow // none would do, so the cheapest
+	default:
+		p.at.width = sketch.Full
+		return have.sketch != nil && have.sketch.Width() < sketch.Full
+	}
+	return false
+}
+
+func (p *page) fill() error {
+	if p.compared {
+		if err := p.pick(); err != nil || p.done() {
+			return err
+		}
 	}
 	valid, err := p.inLog(p.at.point)
 	if err != nil {
 		return err
 	}
-	if !valid || p.at.scanning || held.seq > p.at.seq {
-		shortcut, err := p.inLog(held)
-		if err != nil {
-			return err
-		}
-		if shortcut {
-			p.at, valid = cursor{point: held}, true
-		}
-	}
 	if !valid {
-		p.at = cursor{point: p.log.head.point, scanning: true}
+		p.at.moveTo(p.log.head.point)
+		p.at.scanning = true
 	}
 	if p.at.scanning {
 		return p.group.store.iterate(groupBounds(recordSpace, p.group.id), p.scan)
@@ -124,17 +106,51 @@ func (p *page) fill(held point) error {
 	return p.follow()
 }
 
+// pick adds all that the caller lacks and moves it to the head, or does nothing.
+// A record that has changed since the head covers what it was then.
+func (p *page) pick() error {
+	g, unnamed := p.group, maps.Clone(p.lacks.Ours)
+	var slots []string
+	err := p.log.backwards(g.store, g.id, func(c change) bool {
+		if unnamed[c.hash] {
+			delete(unnamed, c.hash)
+			slots = append(slots, c.slot)
+		}
+		return len(unnamed) > 0 && p.log.head.seq-c.seq < g.store.limits.searchChanges
+	})
+	if err != nil || len(unnamed) > 0 {
+		return err
+	}
+	for _, slot := range slots {
+		record, err := g.lookUp(slot)
+		if err != nil || p.bytes >= g.store.limits.pageBytes {
+			p.entries, p.bytes = nil, 0
+			return err
+		}
+		p.add(slot, record)
+	}
+	p.at.moveTo(p.log.head.point)
+	return nil
+}
+
 func (p *page) inLog(at point) (bool, error) {
 	changes, err := p.log.since(p.group.store, p.group.id, at.seq, 1)
 	return len(changes) > 0 && changes[0].point == at, err
 }
 
+// scan adds the next records, but for those that the caller is known to hold. That
+// is known only of the records at the head, so only if the iterator shows no later.
 func (p *page) scan(records *pebble.Iterator) error {
+	sift := p.compared && p.group.lastStaged.Load() == p.log.head.seq
+	read := 0
 	for ok := records.SeekGE(recordKey(nil, p.group.id, p.at.from)); ok; ok = records.Next() {
 		slot := slotOf(records.Key())
-		if p.full() {
+		if read++; p.full() || read > p.group.store.limits.siftRecords {
 			p.at.from = slot
 			return nil
+		}
+		if sift && !p.lacks.Ours[sketch.Hash(slot, records.Value())] {
+			continue
 		}
 		record, err := decodeRecord(records.Value())
 		if err != nil {
@@ -142,7 +158,7 @@ func (p *page) scan(records *pebble.Iterator) error {
 		}
 		p.add(slot, record)
 	}
-	p.at = cursor{point: p.at.point}
+	p.at.moveTo(p.at.point)
 	return nil
 }
 

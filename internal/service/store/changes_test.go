@@ -26,7 +26,7 @@ func (n *node) pull(source *node, after replica.Cursor) (_ replica.Cursor, sent 
 
 func (n *node) pullPage(source *node, after replica.Cursor, probe bool) replica.Changes {
 	n.t.Helper()
-	page, err := source.Group(0).Changes(after, n.Group(0).Digest(), probe)
+	page, err := source.Group(0).Changes(after, n.Group(0).Summary(after, probe), probe)
 	must(n.t, err)
 	n.merge(0, page.Entries...)
 	return page
@@ -59,14 +59,67 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	source, n := newNode(t), newNode(t)
 	source.decide(0, 10)
 	cursor, _ := n.pull(source, "")
-	source.decide(10, 3000)
+	source.decide(10, 1500)
+	source.decide(1500, 3000)
 	if next := n.pullPage(source, cursor, false).Next; store.Scanning(cursor) || !store.Scanning(next) {
 		t.Error("a scan is not told from a place in the log")
 	}
-	if _, sent := n.pull(source, cursor); sent != 3000 {
-		t.Errorf("sent %d entries, want a scan of all 3000", sent)
-	}
+	n.pull(source, cursor)
 	n.expectDecided(0, 3000)
+}
+
+func TestWithoutACursorACopyStillCostsWhatWasMissed(t *testing.T) {
+	for name, missed := range map[string]int{"lately": 19_000, "longer ago than the log goes": 300} {
+		t.Run(name, func(t *testing.T) {
+			source, n := newNode(t), newNode(t)
+			for from := 0; from < 20_000; from += 100 {
+				if source.decide(from, from+100); from != missed {
+					n.decide(from, from+100)
+				}
+			}
+			n.decide(30_000, 30_100) // so it never holds the same as the source
+			source.crash().open()
+			n.crash().open()
+			if _, sent := n.pull(source, ""); sent != 100 {
+				t.Errorf("100 missed records took %d entries", sent)
+			}
+			n.expectDecided(0, 20_000)
+		})
+	}
+}
+
+func TestACursorStaysFreshThoughTwoReplicasNeverHoldTheSame(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	var cursor replica.Cursor
+	for from := 0; from < 5000; from += 500 {
+		source.decide(from, from+500)
+		n.decide(from, from+495)
+		n.decide(10_000+from, 10_005+from)
+		cursor, _ = n.pull(source, cursor)
+	}
+	source.decide(5000, 5700) // more than a sketch tells
+	if _, sent := n.pull(source, cursor); sent != 700 {
+		t.Errorf("700 missed records took %d entries", sent)
+	}
+	n.expectDecided(0, 5700)
+}
+
+// The summary is compared with the source as it was. A record that has changed
+// since is not among those that the caller lacks, and must be sent all the same.
+func TestAScanThatRacesWithCommitsSkipsOnlyWhatTheCallerHolds(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	source.Shrink()
+	promise := func(slot string, round uint64) replica.Entry {
+		return replica.Entry{Slot: slot, Record: paxos.Record{Promised: paxos.Ballot{Round: round}}}
+	}
+	source.merge(0, promise("a", 1))
+	source.decide(0, 20)
+	n.decide(0, 20)
+	page, err := source.Group(0).ChangesAround("", n.Group(0).Summary("", false), func() { source.merge(0, promise("a", 2)) })
+	must(t, err)
+	if !slices.Contains(page.Entries, promise("a", 2)) {
+		t.Errorf("the scan passed a promise by: %v", page.Entries)
+	}
 }
 
 func TestACopyThatRacesWithCommitsAndPruningMissesNothing(t *testing.T) {
@@ -154,13 +207,22 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 			m.merge(0, entries...)
 			m.note(entries)
 		}
+		flood := func(t *rapid.T) { // more than a narrow sketch tells, and sometimes than any
+			m, from := nodes[pick.Draw(t, "node")], rapid.IntRange(0, 40).Draw(t, "from")
+			var entries []replica.Entry
+			for i := range rapid.SampledFrom([]int{3, 10, 40, 40, 40, 500}).Draw(t, "count") {
+				entries = append(entries, decision(from+i))
+			}
+			m.merge(0, entries...)
+			m.note(entries)
+		}
 		pull := func(t *rapid.T) {
 			to, from := nodes[pick.Draw(t, "to")], nodes[pick.Draw(t, "from")]
 			cursor := to.cursors[len(to.cursors)-1-rapid.IntRange(0, len(to.cursors)-1).Draw(t, "age")]
-			to.pullAndCheck(from, cursor, rapid.Bool().Draw(t, "probe"), rapid.IntRange(1, 20).Draw(t, "pages"))
+			to.pullAndCheck(from, cursor, rapid.Bool().Draw(t, "probe"), rapid.SampledFrom([]int{1, 2, 3, 5, 10, enoughPages}).Draw(t, "pages"))
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"write": write, "write again": write, "pull": pull, "pull again": pull,
+			"write": write, "write again": write, "flood": flood, "pull": pull, "pull again": pull,
 			"back up": func(t *rapid.T) {
 				i := pick.Draw(t, "node")
 				m := nodes[i]
@@ -185,10 +247,13 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 	})
 }
 
-// pullAndCheck pulls some pages. Twenty are enough for any group of the model.
+// enoughPages copy any group of the model.
+const enoughPages = 600
+
+// pullAndCheck pulls some pages.
 func (m *modelled) pullAndCheck(from *modelled, cursor replica.Cursor, probe bool, pages int) {
 	var page replica.Changes
-	for i := 0; i < pages && !page.End; i, cursor = i+1, page.Next {
+	for i := 0; i < pages && !page.End && (!probe || i == 0); i, cursor = i+1, page.Next {
 		page = m.pullPage(from.node, cursor, probe)
 		if probe && len(page.Entries) > 0 {
 			m.t.Fatalf("a probe was sent entries")
@@ -197,7 +262,7 @@ func (m *modelled) pullAndCheck(from *modelled, cursor replica.Cursor, probe boo
 	}
 	m.cursors = append(m.cursors, cursor)
 	if !page.End {
-		if pages == 20 && !probe {
+		if pages == enoughPages && !probe {
 			m.t.Fatalf("the copy does not end")
 		}
 		return

@@ -8,6 +8,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
 // Update is one group's share of a commit.
@@ -83,29 +84,34 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 		g.staged.saved = &savedHeader{*batch.Header, st.store.position.Flushes}
 		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 	}
+	st.saveSketch(g)
 	log := &g.staged.log
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
-			log.add(st.stageRecord(g.id, w, log.head))
+			log.add(st.stageRecord(g, w, log.head))
 			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
 				st.chunk(g)
 			}
 		}
 	}
+	g.lastStaged.Store(log.head.seq)
 }
 
 // stageRecord writes a record, and returns the change that follows c.
-func (st *stager) stageRecord(group uint32, w *replica.Write, c change) change {
+func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
+	var e edit
 	if w.Was == (paxos.Record{}) {
 		c.count++
 	} else {
 		st.value = w.Was.Append(st.value[:0])
-		c.digest = minus(c.digest, hashRecord(w.Slot, st.value))
+		e.was = sketch.Hash(w.Slot, st.value)
 	}
-	st.store.filter.add(group, w.Slot)
-	st.key, st.value = recordKey(st.key[:0], group, w.Slot), w.Now.Append(st.value[:0])
+	st.store.filter.add(g.id, w.Slot)
+	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
 	set(st.batch, st.key, st.value)
-	c.seq, c.slot, c.digest = c.seq+1, w.Slot, plus(c.digest, hashRecord(w.Slot, st.value))
+	e.now = sketch.Hash(w.Slot, st.value)
+	g.edits = append(g.edits, e)
+	c.seq, c.slot, c.hash, c.digest = c.seq+1, w.Slot, e.now, c.digest.Minus(e.was).Plus(e.now)
 	return c
 }
 
@@ -118,7 +124,8 @@ func (st *stager) chunk(g *Group) {
 	st.key = logKey(st.key[:0], g.id, log.head.seq)
 	set(st.batch, st.key, log.tail)
 	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
-	if seq := st.store.limits.pruneBefore(log.head, g.pruned); seq > 0 {
+	// Open needs the changes since the stored sketch.
+	if seq := min(st.store.limits.pruneBefore(log.head, g.pruned), g.sketched); seq > g.pruned {
 		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
 		g.pruned = seq
 	}

@@ -1,10 +1,25 @@
 package store
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
+)
 
 // Shrink makes change logs and pages so short that a few writes overflow them.
 func (s *Store) Shrink() {
-	s.limits = limits{logChanges: 6, chunkChanges: 4, journalEntries: 3, pageEntries: 2, pageBytes: 1000}
+	s.limits = limits{logChanges: 6, chunkChanges: 4, journalEntries: 3, pageEntries: 2, pageBytes: 1000, searchChanges: 5, siftRecords: 3}
+}
+
+// Digest returns the sum of the group's hashes.
+func (g *Group) Digest() sketch.Digest { return g.state().log.head.digest }
+
+// ChangesAround is Changes, with something happening after the summary is compared.
+func (g *Group) ChangesAround(after replica.Cursor, have replica.Summary, meanwhile func()) (replica.Changes, error) {
+	p := g.beginPage(after, have)
+	meanwhile()
+	return p.finish(false)
 }
 
 // FlushTables moves what is in memory to a table.

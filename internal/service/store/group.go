@@ -11,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
 // Group is one replica's part of the store.
@@ -19,17 +20,20 @@ type Group struct {
 	id    uint32
 	// filtered is set once the store's filter has all of this group's slots.
 	filtered atomic.Bool
+	// lastStaged is the seq of the last change that Pebble may show.
+	lastStaged atomic.Uint64
 
 	// Guarded by store.writing.
 	staged    groupState // runs ahead of synced
 	journaled int        // how many bytes of the log's tail the journal has
 	tailBegan uint64     // the journal entry that has the first of them
 	pruned    uint64     // the seq below which this life has pruned the log
+	sketched  uint64     // the seq of the stored sketch
+	edits     []edit     // those staged
 
 	mu      sync.Mutex
 	synced  groupState
-	commits uint64
-	recent  [128]point // where the last commits ended, by commits
+	sketch  sketch.Sketch // of the synced records
 	written writeCache
 }
 
@@ -66,11 +70,13 @@ func (s *Store) Group(id uint32) *Group {
 	return s.groups[id]
 }
 
-func (s *Store) addGroup(id uint32, state groupState) {
-	g := &Group{store: s, id: id, staged: state}
+func (s *Store) addGroup(id uint32, state groupState) *Group {
+	g := &Group{store: s, id: id, staged: state, sketch: sketch.New(sketch.Full)}
+	g.lastStaged.Store(state.log.head.seq)
 	g.filtered.Store(state.log.head.count == 0)
 	g.publish()
 	s.groups[id] = g
+	return g
 }
 
 // Groups returns the ids of the groups that have a header, in order.
@@ -128,8 +134,7 @@ func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
 	if err := state.log.recoverTail(journaled); err != nil {
 		return err
 	}
-	s.addGroup(id, state)
-	return nil
+	return s.addGroup(id, state).loadSketch()
 }
 
 // remember caches writes that are synced. All of a commit's must be cached
@@ -142,13 +147,18 @@ func (g *Group) remember(writes []replica.Write) {
 	}
 }
 
+// keptEdits bounds the memory that a group keeps for its next commit.
+const keptEdits = 64
+
 // publish shows what was staged, once it is synced.
 func (g *Group) publish() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if head := g.staged.log.head.point; head != g.synced.log.head.point {
-		g.recent[g.commits%uint64(len(g.recent))] = head
-		g.commits++
+	for _, e := range g.edits {
+		e.applyTo(g.sketch)
+	}
+	if g.edits = g.edits[:0]; cap(g.edits) > keptEdits {
+		g.edits = nil
 	}
 	g.synced = g.staged
 }
@@ -169,6 +179,3 @@ func (g *Group) Saved() (h replica.Header, evidence replica.Standing) {
 
 // Count returns the number of records held.
 func (g *Group) Count() uint64 { return g.state().log.head.count }
-
-// Digest identifies the records held as of the last commit.
-func (g *Group) Digest() replica.Digest { return g.state().log.head.digest }

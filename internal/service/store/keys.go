@@ -8,7 +8,7 @@ import (
 
 // FormatVersion covers the keys below and their values. It is part of the
 // database's name, so another version is refused before anything is opened.
-const FormatVersion = 2
+const FormatVersion = 3
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
@@ -18,6 +18,7 @@ const (
 	metaSpace     = 'm' // name         -> value
 	positionSpace = 'p' //              -> position
 	recordSpace   = 'r' // group, slot  -> paxos.Record
+	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
 	tallySpace    = 't' //              -> sum of every commit's token
 )
 

@@ -11,6 +11,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
 // Scrub makes one pass over the store, reading about pace bytes a second, or
@@ -103,7 +105,7 @@ func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 		slot := slotOf(it.Key())
 		g.store.filter.add(g.id, slot)
 		got.count++
-		got.digest = plus(got.digest, hashRecord(slot, it.Value()))
+		got.digest = got.digest.Plus(sketch.Hash(slot, it.Value()))
 		if !p.spend(len(it.Key()) + len(it.Value())) {
 			return nil
 		}

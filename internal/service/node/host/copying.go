@@ -13,13 +13,12 @@ import (
 const (
 	// probeInterval is how often a voting replica compares itself with each other.
 	probeInterval = 5 * time.Second
-	// reprobeDelay follows a probe that found a difference. Mostly that is a write
-	// in flight, which the next probe no longer finds.
-	reprobeDelay = 100 * time.Millisecond
-	// missesBeforeFetch is how many such probes in a row start a fetch.
-	missesBeforeFetch = 3
-	// maxReprobeDoublings slows the probes of a seat that waits for its turn to be fetched.
+	// reprobeDelay follows a probe that found a difference, if the seat must wait
+	// for its turn to be fetched. It doubles up to maxReprobeDoublings times.
+	reprobeDelay        = 100 * time.Millisecond
 	maxReprobeDoublings = 4
+	// fewEntries are quicker fetched from each seat than flushed after the first.
+	fewEntries = 16
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
 	// sourcePatience is how long a seat must be silent to be left out of a
@@ -34,7 +33,8 @@ const (
 type copying struct {
 	seats    [paxos.MaxSeats]source
 	fetching *source
-	pages    int       // of this fetch so far
+	brought  int       // the entries of this fetch so far
+	rests    time.Time // until the last fetch is flushed, and so shows in a summary
 	since    time.Time // of the first tick
 	// lossAccepted is when an operator accepted the loss of what cannot be copied.
 	lossAccepted time.Time
@@ -44,7 +44,7 @@ type copying struct {
 type source struct {
 	asked  time.Time // zero if no pull is out
 	due    time.Time
-	misses int
+	misses int // probes that found a difference, since the last end
 
 	heard    time.Time
 	joined   bool
@@ -80,6 +80,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			s.due = time.Time{} // whatever cut it off, one of the two has missed something
 		}
 	}
+	g.beginFetch(now)
 	if g.replica.CatchingUp() && !awaited {
 		g.replica.Settle()
 		if now.Sub(c.lossAccepted) < consentLasts && g.host.salvaged.Load() {
@@ -95,18 +96,13 @@ func (g *group) needs(seat paxos.Seat) bool {
 }
 
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
-	c, repair, urgent := &g.copying, g.host.repair, g.replica.CatchingUp()
+	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
 	if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
 		g.giveUp(s)
 	}
-	if s.asked.IsZero() {
-		if c.fetching == nil && s.misses >= missesBeforeFetch && repair.mayFetch(urgent) && repair.beginFetch(g.replica.Voting()) {
-			c.fetching, c.pages = s, 0
-		}
-		if c.fetching == s || !now.Before(s.due) || g.needs(seat) && s.misses == 0 {
-			g.pull(seat, now)
-		}
+	if s.asked.IsZero() && (c.fetching == s || !now.Before(s.due) || g.needs(seat) && s.misses == 0) {
+		g.pull(seat, now)
 	}
 	switch {
 	case urgent:
@@ -115,6 +111,42 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 		return reprobeDelay
 	}
 	return idleTick
+}
+
+// beginFetch fetches from the best seat that differs, if there is room.
+func (g *group) beginFetch(now time.Time) {
+	c, repair := &g.copying, g.host.repair
+	if c.fetching != nil || now.Before(c.rests) {
+		return
+	}
+	seat, found := g.bestSource()
+	if found && c.seats[seat].asked.IsZero() && repair.mayFetch(g.replica.CatchingUp()) && repair.beginFetch(g.replica.Voting()) {
+		c.fetching, c.brought = &c.seats[seat], 0
+		g.pull(seat, now)
+	}
+}
+
+// bestSource prefers a seat whose change log can be followed to one that may
+// have to be scanned. A seat that is itself being filled comes last, and a voter
+// leaves it alone: until it is full it differs in much, and has little to give.
+func (g *group) bestSource() (best paxos.Seat, found bool) {
+	const follow, scan, filling, none = 0, 1, 2, 3
+	least := none
+	for seat, cursor := range g.replica.Header().Cursors {
+		s, cost := &g.copying.seats[seat], follow
+		switch lost := !s.joined || s.standing == replica.Behind; {
+		case s.misses == 0, lost && g.replica.Voting():
+			cost = none
+		case lost:
+			cost = filling
+		case store.Scanning(cursor):
+			cost = scan
+		}
+		if cost < least {
+			best, least = paxos.Seat(seat), cost
+		}
+	}
+	return best, least < none
 }
 
 // pull probes the seat, or fetches from it if it has its turn and there is room.
@@ -132,10 +164,9 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 }
 
 func (g *group) giveUp(s *source) {
-	s.asked = time.Time{}
+	s.asked, s.misses = time.Time{}, 0
 	if g.copying.fetching == s {
 		g.stopFetching()
-		s.misses = 0
 	}
 }
 
@@ -154,7 +185,8 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)
 		repair.copied.Add(entries)
-		if !g.replica.CatchingUp() {
+		c.brought += int(entries)
+		if !g.replica.CatchingUp() && !m.Page.End {
 			repair.charge(entries-int64(learned), store.Scanning(m.Page.Next))
 		}
 	}
@@ -164,22 +196,22 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 	switch {
 	case m.Page.End:
 		g.reachedEnd(s, now)
-	case c.fetching == s:
-		c.pages++
-		g.pull(m.Seat, now)
-	case m.Page.Next != m.Pull.After && !g.replica.CatchingUp():
-		g.reachedEnd(s, now) // it held all that the seat did a moment ago
-	default:
+	case c.fetching != s:
+		s.due = now.Add(reprobeDelay << min(s.misses, maxReprobeDoublings))
 		s.misses++
-		s.due = now.Add(reprobeDelay << min(max(0, s.misses-missesBeforeFetch), maxReprobeDoublings))
-		if s.misses == 1 {
-			repair.wake()
-		}
+	case store.Scanning(m.Page.Next) && !store.Scanning(m.Pull.After):
+		g.stopFetching() // another seat may spare it the scan
+	default:
+		g.pull(m.Seat, now)
+	}
+	g.beginFetch(now)
+	if c.fetching == nil && s.misses == 1 {
+		repair.wake() // it may be idling, and this seat waits
 	}
 }
 
 func (g *group) reachedEnd(s *source, now time.Time) {
-	c := &g.copying
+	c, flusher := &g.copying, g.host.flusher
 	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
@@ -188,12 +220,8 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 		return
 	}
 	g.stopFetching()
-	if c.pages == 0 && g.replica.CatchingUp() {
-		return // so little is quicker fetched again than compared
-	}
-	for i := range c.seats {
-		if other := &c.seats[i]; other.misses > 0 {
-			other.misses, other.due = 1, now.Add(reprobeDelay)
-		}
+	if c.brought > fewEntries {
+		flusher.Wake()
+		c.rests = now.Add(reprobeDelay/2 + 2*time.Duration(flusher.took.Load()))
 	}
 }

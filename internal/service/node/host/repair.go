@@ -20,8 +20,10 @@ const (
 	// the votes that share a flush with copied records do not wait long.
 	fetchBacklog = 1 << 20
 	// wastePerSecond bounds the records that background repair fetches only to
-	// find them already here, as happens when writes never pause.
+	// find them already here, as happens when it differs by more than a sketch
+	// tells. wasteBurst lets it get from a fresh cursor to what it missed.
 	wastePerSecond = 2000
+	wasteBurst     = 200_000
 	// scanSpeedUp is how many times more a scan of a whole group may fetch, on a node
 	// with room for it. Unlike writes it has an end, and until then copies are missing.
 	scanSpeedUp = 20
@@ -35,6 +37,7 @@ type repair struct {
 	host    *host
 	wakeUp  chan struct{}
 	fetches atomic.Int64
+	crowded atomic.Bool  // some group found no place to fetch in
 	waste   atomic.Int64 // in records; drains at wastePerSecond
 	copied  atomic.Int64 // records fetched since the start
 }
@@ -82,6 +85,7 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 // beginFetch takes one of the places to fetch in, if one is free.
 func (r *repair) beginFetch(voting bool) bool {
 	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxVotingFetches {
+		r.crowded.Store(true)
 		r.fetches.Add(-1)
 		return false
 	}
@@ -90,7 +94,9 @@ func (r *repair) beginFetch(voting bool) bool {
 
 func (r *repair) endFetch() {
 	r.fetches.Add(-1)
-	r.wake()
+	if r.crowded.Swap(false) {
+		r.wake()
+	}
 }
 
 // charge counts records that were fetched only to be found here already.
@@ -108,5 +114,5 @@ func (r *repair) mayFetch(urgent bool) bool {
 		flusher.Wake()
 		return false
 	}
-	return urgent || r.waste.Load() < wastePerSecond
+	return urgent || r.waste.Load() < wasteBurst
 }

@@ -1,0 +1,112 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
+)
+
+// Each group keeps a sketch of its synced records in memory. Now and then it is
+// stored, and Open brings it up to date from the change log.
+
+// summary is what one replica tells another of its records.
+type summary struct {
+	digest sketch.Digest
+	count  uint64
+	sketch sketch.Sketch // nil in a probe
+}
+
+// Summary implements replica.Disk. Its sketch is as wide as the source asked.
+func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	head := &g.synced.log.head
+	b := wire.AppendUint(head.digest.Append(nil), head.count)
+	if !probe {
+		b = g.sketch.Fold(decodeCursor(after).width).Append(b)
+	}
+	return replica.Summary(b)
+}
+
+// decodeSummary takes what it cannot read for a replica that holds nothing.
+func decodeSummary(encoded replica.Summary) summary {
+	r := wire.NewReader([]byte(encoded))
+	s := summary{digest: sketch.ReadDigest(&r), count: r.Uint()}
+	if r.Len() > 0 {
+		s.sketch = sketch.Read(&r)
+	}
+	if r.Finish() != nil {
+		return summary{}
+	}
+	return s
+}
+
+// compare returns the synced log, and how the records at its head differ from
+// the summary's if that can be told.
+func (g *Group) compare(have summary) (log changeLog, d sketch.Difference, known bool) {
+	var ours sketch.Sketch
+	g.mu.Lock()
+	if log = g.synced.log; have.sketch != nil {
+		ours = g.sketch.Fold(have.sketch.Width())
+	}
+	g.mu.Unlock()
+	if have.digest == log.head.digest && have.count == log.head.count {
+		return log, d, true
+	}
+	if ours == nil {
+		return log, d, false
+	}
+	d, known = ours.Against(have.sketch)
+	return log, d, known && have.count+uint64(len(d.Ours)) == log.head.count+uint64(d.Theirs)
+}
+
+// edit is a change as the sketch sees it. The zero Digest stands for no record.
+type edit struct{ was, now sketch.Digest }
+
+func (e edit) applyTo(s sketch.Sketch) {
+	if e.was != (sketch.Digest{}) {
+		s.Remove(e.was)
+	}
+	s.Add(e.now)
+}
+
+// saveSketch stores a group's sketch, if enough has changed since it last did.
+func (st *stager) saveSketch(g *Group) {
+	// Only a writer changes these two, so it needs no lock to read them.
+	head, cells := &g.synced.log.head, g.sketch
+	if head.seq-g.sketched < st.store.limits.logChanges {
+		return
+	}
+	st.value = cells.Append(head.point.append(st.value[:0]))
+	set(st.batch, groupKey(st.key[:0], sketchSpace, g.id), st.value)
+	g.sketched = head.seq
+}
+
+// loadSketch reads the stored sketch, if any, and applies the changes since.
+func (g *Group) loadSketch() error {
+	var at point
+	err := g.store.get(groupKey(nil, sketchSpace, g.id), func(b []byte) error {
+		r := wire.NewReader(b)
+		at, g.sketch = readPoint(&r), sketch.Read(&r)
+		return r.Finish()
+	})
+	if err != nil {
+		return err
+	}
+	log := &g.staged.log
+	changes, err := log.since(g.store, g.id, at.seq+1, int(log.head.seq))
+	if err != nil {
+		return err
+	}
+	g.sketched = at.seq
+	for _, c := range changes {
+		edit{was: at.digest.Plus(c.hash).Minus(c.digest), now: c.hash}.applyTo(g.sketch)
+		at = c.point
+	}
+	if at != log.head.point || g.sketch.Width() != sketch.Full || !g.sketch.SumsTo(at.digest) {
+		return fmt.Errorf("%w: the sketch of group %d does not match its change log", ErrDamaged, g.id)
+	}
+	return nil
+}
