@@ -76,7 +76,10 @@ func fault(second float64, do string) workload.Fault {
 func (c *benchCluster) flood(b *testing.B, slots int, faults ...workload.Fault) {
 	w := builtIn(b, "flat-out", time.Hour)
 	w.Slots, w.Faults = slots, faults
-	checked(b, load.Config{Workload: w, Targets: c.targets, Inject: func(f workload.Fault) error { return c.Apply(f.Do, 0) }})
+	checked(b, load.Config{
+		Workload: w, Targets: c.targets, Inject: func(f workload.Fault) error { return c.Apply(f.Do, 0) },
+		Policy: load.Policy{Timeout: time.Minute}, // it only sets the scene, and is not timed
+	})
 }
 
 // outage takes the first node down for ten seconds of a load that must outlast its return.

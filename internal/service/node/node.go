@@ -126,6 +126,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Inform(topicSeating, n.informSeating)
+	n.inquiries.Inform(topicCopies, n.informCopies)
 
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -143,18 +144,19 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: n.id, NodeName: cfg.Name,
 			FS: cfg.FS, MarkDir: cfg.MarkDir, SyncMark: cfg.SyncMark, Logger: n.log,
 		},
-		TrustDisk: cfg.TrustDisk,
-		Map:       n.Map,
-		LearnMap:  n.learn,
-		NewMap:    n.gossip.seat,
-		Outbox:    n.outbox,
-		Pace:      &n.pace,
-		Up:        n.up,
-		Answering: n.answering,
-		Busy:      n.door.Busy,
-		Decided:   n.watchers.wake,
-		Log:       n.log,
-		Metrics:   cfg.Metrics,
+		TrustDisk:  cfg.TrustDisk,
+		Map:        n.Map,
+		LearnMap:   n.learn,
+		NewMap:     n.gossip.seat,
+		Outbox:     n.outbox,
+		Pace:       &n.pace,
+		Up:         n.up,
+		Answering:  n.answering,
+		FullCopies: n.fullCopies,
+		Busy:       n.door.Busy,
+		Decided:    n.watchers.wake,
+		Log:        n.log,
+		Metrics:    cfg.Metrics,
 	})
 }
 

@@ -7,9 +7,13 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-const topicSeating = "seating"
+const (
+	topicSeating = "seating"
+	topicCopies  = "copies"
+)
 
 // report is how far one node has come in taking seats over.
 type report struct {
@@ -52,4 +56,33 @@ func (n *Node) survey(ctx context.Context, nodes ...uint32) map[uint32]report {
 // answering returns those of the nodes that answer.
 func (n *Node) answering(ctx context.Context, nodes []uint32) []uint32 {
 	return slices.Collect(maps.Keys(n.survey(ctx, nodes...)))
+}
+
+// informCopies tells the version of the map, and the groups of which this node has a full copy.
+func (n *Node) informCopies([]byte) ([]byte, error) {
+	layout := n.Map()
+	b := wire.AppendUint(nil, uint64(layout.Version))
+	for _, s := range n.replicas.Status().Replicas {
+		if s.State == host.Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term {
+			b = wire.AppendUint(b, uint64(s.Group))
+		}
+	}
+	return b, nil
+}
+
+// fullCopies returns those groups for each of the nodes that answers by the same map.
+func (n *Node) fullCopies(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32 {
+	n.announce(nodes...)
+	full := map[uint32][]uint32{}
+	for id, answer := range n.inquiries.InquireAll(ctx, nodes, topicCopies) {
+		r := wire.NewReader(answer)
+		version, groups := r.Uint32(), []uint32(nil)
+		for r.Len() > 0 {
+			groups = append(groups, r.Uint32())
+		}
+		if r.Finish() == nil && version == layout.Version {
+			full[id] = groups
+		}
+	}
+	return full
 }

@@ -71,7 +71,7 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 				voting, inReach = voting.With(paxos.Seat(i)), max(inReach, status.Voters)
 			}
 			g.Trouble = cmp.Or(g.Trouble, status.Trouble)
-			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records})
+			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing})
 			holders = append(holders, holder.Node)
 		}
 	}
@@ -125,7 +125,8 @@ func (a assessment) credit(n *Node, g *Group, r Replica) {
 	if r.State == host.Voting {
 		n.Voting++
 		without--
-	} else if n.State == Up || n.State == CatchingUp {
+	}
+	if (r.State != host.Voting || r.Repairing) && (n.State == Up || n.State == CatchingUp) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records
 	}
@@ -147,6 +148,8 @@ func (o *Overview) summarise() string {
 		return "Deciding, but one more failure would stop " + share + "."
 	case o.Health == Short:
 		return "Deciding, with a replica missing in " + share + "."
+	case slices.ContainsFunc(o.Groups, Group.repairing):
+		return "Every seat votes, but some are still copying what they missed."
 	case !o.Well():
 		return "Every seat votes, but not every node is ready."
 	}

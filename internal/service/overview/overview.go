@@ -52,12 +52,18 @@ type Group struct {
 	Trouble string `json:"trouble,omitempty"`
 }
 
+func (g Group) repairing() bool {
+	return slices.ContainsFunc(g.Replicas, func(r Replica) bool { return r.Repairing })
+}
+
 // Replica is one node's part in a group.
 type Replica struct {
 	Node    string     `json:"node"`
 	Seat    int        `json:"seat"`
 	State   host.State `json:"state"`
 	Records uint64     `json:"records"`
+	// Repairing is set if it votes, but may lack decisions that were made without it.
+	Repairing bool `json:"repairing,omitempty"`
 }
 
 // NodeState sums up a node's replicas.
@@ -82,8 +88,8 @@ type Node struct {
 	Uptime   float64   `json:"uptime_seconds"`
 	Replicas int       `json:"replicas"`
 	Voting   int       `json:"voting"`
-	// Records are held here, and Missing are those by which its replicas that do
-	// not vote fall short of the fullest in their groups.
+	// Records are held here, and Missing are those by which its replicas that are
+	// catching up fall short of the fullest in their groups.
 	Records uint64  `json:"records"`
 	Missing uint64  `json:"missing_records"`
 	Traffic Traffic `json:"traffic"`
@@ -103,7 +109,7 @@ func (o *Overview) Node(name string) (Node, bool) {
 	return o.Nodes[i], true
 }
 
-// Well reports whether every node is up and every seat votes.
+// Well reports whether every node is up, and every seat votes and is a full copy.
 func (o *Overview) Well() bool {
 	return o.Health == Full && !slices.ContainsFunc(o.Nodes, func(n Node) bool { return n.State != Up })
 }

@@ -45,6 +45,14 @@ func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
 	expect(t, c, overview.Stopped, "n1 n2 n3 n4 n5")
 }
 
+func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
+	c := overviewtest.New(t, 5, 4)
+	c.Edit(4, func(s *host.ReplicaStatus) { s.Repairing, s.Records = true, overviewtest.Records/2 })
+	if view := expect(t, c, overview.Full, ""); view.Well() || !strings.Contains(view.String(), "catching-up 50%") {
+		t.Errorf("got\n%v", view)
+	}
+}
+
 func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
 	c := overviewtest.New(t, 5, 4)
 	for id := range c.Reports {

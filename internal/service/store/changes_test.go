@@ -210,7 +210,7 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 		flood := func(t *rapid.T) { // more than a narrow sketch tells, and sometimes than any
 			m, from := nodes[pick.Draw(t, "node")], rapid.IntRange(0, 40).Draw(t, "from")
 			var entries []replica.Entry
-			for i := range rapid.SampledFrom([]int{3, 10, 40, 40, 40, 500}).Draw(t, "count") {
+			for i := range rapid.SampledFrom([]int{3, 3, 10, 10, 10, 30, 30, 30, 40, 40, 40, 400}).Draw(t, "count") {
 				entries = append(entries, decision(from+i))
 			}
 			m.merge(0, entries...)

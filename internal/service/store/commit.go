@@ -81,10 +81,12 @@ type stager struct {
 
 func (st *stager) stage(g *Group, batch replica.Batch) {
 	if batch.Header != nil {
-		g.staged.saved = &savedHeader{*batch.Header, st.store.position.Flushes}
-		set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
+		st.stageHeader(g, *batch.Header)
 	}
-	st.saveSketch(g)
+	// Only a writer changes what is synced, so it needs no lock to read it.
+	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
+		st.storeSketch(g, head, g.sketch)
+	}
 	log := &g.staged.log
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
@@ -95,6 +97,11 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 		}
 	}
 	g.lastStaged.Store(log.head.seq)
+}
+
+func (st *stager) stageHeader(g *Group, header replica.Header) {
+	g.staged.saved = &savedHeader{header, st.store.position.Flushes}
+	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 }
 
 // stageRecord writes a record, and returns the change that follows c.

@@ -72,16 +72,11 @@ func (e edit) applyTo(s sketch.Sketch) {
 	s.Add(e.now)
 }
 
-// saveSketch stores a group's sketch, if enough has changed since it last did.
-func (st *stager) saveSketch(g *Group) {
-	// Only a writer changes these two, so it needs no lock to read them.
-	head, cells := &g.synced.log.head, g.sketch
-	if head.seq-g.sketched < st.store.limits.logChanges {
-		return
-	}
-	st.value = cells.Append(head.point.append(st.value[:0]))
+// storeSketch stores the sketch of a group's records at a point.
+func (st *stager) storeSketch(g *Group, at point, s sketch.Sketch) {
+	st.value = s.Append(at.append(st.value[:0]))
 	set(st.batch, groupKey(st.key[:0], sketchSpace, g.id), st.value)
-	g.sketched = head.seq
+	g.sketched = at.seq
 }
 
 // loadSketch reads the stored sketch, if any, and applies the changes since.

@@ -19,6 +19,8 @@ const (
 	maxReprobeDoublings = 4
 	// fewEntries are quicker fetched from each seat than flushed after the first.
 	fewEntries = 16
+	// levelLasts is how long a copy to the end shows a replica to be a full copy.
+	levelLasts = 3 * probeInterval
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
 	// sourcePatience is how long a seat must be silent to be left out of a
@@ -45,6 +47,8 @@ type source struct {
 	asked  time.Time // zero if no pull is out
 	due    time.Time
 	misses int // probes that found a difference, since the last end
+	// level is when it was last copied to its end, and zero if much has been missed since.
+	level time.Time
 
 	heard    time.Time
 	joined   bool
@@ -77,7 +81,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
-			s.due = time.Time{} // whatever cut it off, one of the two has missed something
+			s.due, s.level = time.Time{}, time.Time{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
@@ -93,6 +97,19 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 // needs reports whether catching up has yet to copy the seat to its end.
 func (g *group) needs(seat paxos.Seat) bool {
 	return g.replica.CatchingUp() && !g.replica.Copied().Has(seat)
+}
+
+// whole reports whether the replica has lately held all that enough voters did.
+// With it they are a majority, so one of them has a vote for each decision.
+func (g *group) whole(now time.Time) bool {
+	level := 1
+	for i := range g.copying.seats {
+		if s := &g.copying.seats[i]; s.voting() && now.Sub(s.level) < levelLasts {
+			level++
+		}
+	}
+	header := g.replica.Header()
+	return level >= paxos.Majority(header.Epoch.Size())
 }
 
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
@@ -191,6 +208,12 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 		}
 	}
 
+	if learned > fewEntries && !m.Page.End {
+		for i := range c.seats {
+			c.seats[i].level = time.Time{}
+		}
+	}
+
 	s := &c.seats[m.Seat]
 	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
 	switch {
@@ -212,7 +235,7 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.level, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}

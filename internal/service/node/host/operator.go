@@ -75,5 +75,9 @@ func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.
 	if !ok {
 		return witness, errors.New("its replica has not caught up")
 	}
-	return witness, g.disk.Scan(prefix, after, visit)
+	err := g.disk.Scan(prefix, after, visit)
+	if rs.group(group) != g {
+		return witness, ErrNoReplica // and its records may have been discarded meanwhile
+	}
+	return witness, err
 }

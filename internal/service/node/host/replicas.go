@@ -4,7 +4,7 @@
 // Start with [Replicas], the front door. A request goes through ask.go to its
 // group (group.go), whose writes the one flusher makes durable (flusher.go); messages
 // come and go through message.go. In the background, replicas copy what they have
-// missed (copying.go, repair.go, salvage.go) and follow the map (seating.go).
+// missed (copying.go, repair.go, salvage.go) and follow the map (seating.go, reclaim.go).
 //
 // There is no central loop. Whichever goroutine has an event, be it a client's, a
 // peer's or a timer's, locks the group and runs the replica itself, because each
@@ -43,6 +43,8 @@ type Node struct {
 	// Up reports whether the link to a node is up, and Answering asks nodes whether they are.
 	Up        func(node uint32) bool
 	Answering func(ctx context.Context, nodes []uint32) []uint32
+	// FullCopies asks nodes of which groups they have a full copy, by the given map.
+	FullCopies func(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32
 	// Busy reports whether many calls are in flight.
 	Busy func() bool
 	// Decided is told of each decision that a replica learns. It must not block or call back.

@@ -15,7 +15,7 @@ import (
 
 // A node runs a replica wherever its map names it, as a seat's holder or as the
 // one handing it over. To stop one is, to the protocol, a crash. Its records
-// stay on the disk.
+// stay on the disk for the time being (reclaim.go).
 
 // storedMap is the key under which the store keeps the newest map.
 const storedMap = "map"
@@ -61,8 +61,13 @@ func (h *host) followMap(ctx context.Context) {
 		if err == nil {
 			err = h.reseat(ctx, layout)
 		}
+		if err == nil {
+			err = h.reclaim(ctx, layout)
+		}
 		var retry <-chan time.Time
-		if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
+		if errors.Is(err, errSpareNeeded) {
+			retry = time.After(reclaimRetry)
+		} else if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
 			retry = time.After(reseatRetry)
 		} else if err != nil {
 			h.fail(err)
@@ -140,11 +145,10 @@ func (h *host) stopReplica(g *group) {
 	g.stopFetching()
 }
 
-// standsBy reports whether the replica is an addition to a node that has work
-// already. Such a node stays ready, or the removal of one node would take all
-// its heirs out of a load balancer at once.
+// standsBy reports whether a replica is only making ready for a seat that another
+// still holds, on a node that has work already. Such a node stays ready, or the
+// removal of one node would take all its heirs out of a load balancer at once.
 func (n *Node) standsBy(s ReplicaStatus) bool {
 	layout := n.Map()
-	seat := layout.Groups[s.Group][s.Seat]
-	return seat.Moving() && seat.Node == n.ID && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
+	return s.Heir && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
 }

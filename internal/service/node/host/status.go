@@ -37,6 +37,11 @@ type ReplicaStatus struct {
 	Term    uint32 `json:"term"`
 	State   State  `json:"state"`
 	Records uint64 `json:"records"`
+	// Repairing is set while a voter may lack decisions that were made without it.
+	// It gives no wrong answer for that, but is not a full copy.
+	Repairing bool `json:"repairing,omitempty"`
+	// Heir is set until a replica claims the seat that is being handed to it.
+	Heir bool `json:"heir,omitempty"`
 	// Voters counts the voting replicas in reach, this one included.
 	Voters int `json:"voters"`
 	// Trouble says why the replica cannot decide, and is empty if it can.
@@ -115,7 +120,9 @@ func (g *group) status() (ReplicaStatus, bool) {
 	s := ReplicaStatus{
 		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
+		Heir: header.Epoch[header.Seat].Term < header.Term,
 	}
+	s.Repairing = s.State == Voting && !g.whole(time.Now())
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		s.Trouble = reach.explain(header.Epoch.Size())
 	} else if s.State != Voting {

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/store/sketch"
+)
+
+// Discard deletes the records of a group that no replica is using. The header
+// stays, and from then on says that this disk has forgotten.
+//
+// This is the one place where records do not grow, so the change log starts
+// afresh too, and no cursor from before is honoured.
+func (g *Group) Discard() error {
+	s := g.store
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(0); err != nil {
+		return err
+	}
+	empty := sketch.New(sketch.Full)
+	err := s.write(func(st *stager) {
+		for _, space := range []byte{recordSpace, logSpace} {
+			bounds := groupBounds(space, g.id)
+			_ = st.batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil) // as for set
+		}
+		// Numbers go on rising, so that Open passes over what is left in the journal.
+		log := &g.staged.log
+		log.tail = nil
+		log.add(change{point: point{seq: log.head.seq + 1}})
+		st.chunk(g)
+		st.storeSketch(g, log.head.point, empty)
+		g.lastStaged.Store(log.head.seq)
+
+		header := g.staged.saved.Header
+		st.stageHeader(g, replica.Header{Seat: header.Seat, Term: header.Term, Epoch: header.Epoch, Standing: replica.Behind})
+	})
+	if err != nil {
+		return err
+	}
+	g.mu.Lock()
+	g.synced, g.sketch, g.written = g.staged, empty, writeCache{}
+	g.mu.Unlock()
+	return s.use(func() error {
+		_, err := s.db.AsyncFlush() // Pebble frees the space only once the deletion is in a table
+		return err
+	})
+}
