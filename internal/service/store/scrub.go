@@ -59,10 +59,14 @@ func (s *Store) tables() (map[string]int, error) {
 	sizes := map[string]int{}
 	for _, level := range levels {
 		for _, table := range level {
-			sizes[s.dir.fs.PathJoin(s.path, table.BackingSSTNum.String()+".sst")] = int(table.Size)
+			sizes[s.pathOf(table)] = int(table.Size)
 		}
 	}
 	return sizes, err
+}
+
+func (s *Store) pathOf(table pebble.SSTableInfo) string {
+	return s.dir.fs.PathJoin(s.path, table.BackingSSTNum.String()+".sst")
 }
 
 // readTable opens a table file apart from the database and its cache.

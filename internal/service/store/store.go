@@ -147,6 +147,7 @@ func start(dir *directory, marked *mark.File) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	go s.warm()
 	finding, err := s.inspect(marked)
 	if err == nil {
 		if found.live && finding.standing == replica.Behind {
