@@ -228,3 +228,19 @@ func TestAGoClientOutlivesItsTokenAndANodeThatHasNotHeardOfTheNext(t *testing.T)
 		must(t, err)
 	}
 }
+
+func TestEachChangeOfMembersIsLoggedOnceHoweverOftenItIsAskedFor(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	admin := l.token("admin", almighty, tomorrow)
+	l.start()
+	for _, name := range []string{"x", "x", "x", "y"} {
+		body := fmt.Sprintf(`{"remove": %q}`, name)
+		l.members[0].as(admin).ask(head("POST", "/v1/members", fmt.Sprint("Content-Length: ", len(body))) + body)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if log := l.log.String(); strings.Count(log, "identity=admin") != 2 || !strings.Contains(log, "remove=y") {
+		t.Errorf("want a line for x and one for y in:\n%s", log)
+	}
+}

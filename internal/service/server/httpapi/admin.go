@@ -34,10 +34,14 @@ type MemberChange struct {
 	Remove string `json:"remove,omitempty"` // NAME
 }
 
-const maxMemberChange = 4 << 10
+const (
+	membersRoute    = "POST /v1/members"
+	maxMemberChange = 4 << 10
+)
 
 func (a *API) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
+	a.logChange(r, change)
 	if err != nil {
 		reply.BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
@@ -49,6 +53,17 @@ func (a *API) serveMembers(w http.ResponseWriter, r *http.Request) {
 		reply.Unavailable.Because("%v", err).ServeHTTP(w, r)
 	default:
 		writeJSON(w, progress)
+	}
+}
+
+// logChange leaves out a repeat, since the command asks again until its change is done.
+func (a *API) logChange(r *http.Request, change topology.Change) {
+	id, _ := a.Gate.Identify(callerOf(r)) // nil without TLS; restrict has refused strangers
+	if id == nil {
+		return
+	}
+	if asked := [2]any{id.Name, change}; a.latestChange.Swap(asked) != asked {
+		a.logCommand(r, id.Name, "add", change.Add.Name, "remove", change.Remove)
 	}
 }
 

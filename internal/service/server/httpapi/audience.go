@@ -3,8 +3,6 @@ package httpapi
 import (
 	"net/http"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/service/server/gate"
 	"github.com/verdict-project/verdict/internal/service/server/port"
@@ -28,24 +26,21 @@ func (a *API) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 	if to == admins {
 		identify = a.Gate.IdentifyAdmin
 	}
-	var latest sync.Map // by identity; a command that polls is logged once
 	return func(w http.ResponseWriter, r *http.Request) {
 		id, p := identify(callerOf(r))
 		if p != nil {
 			p.ServeHTTP(w, r)
 			return
 		}
-		if to == admins && r.Method == http.MethodPost && !isRepeat(&latest, id.Name) {
-			a.Log.Info("an administrator's command", "identity", id.Name, "route", r.Pattern, "from", r.RemoteAddr)
+		if to == admins && r.Method == http.MethodPost && r.Pattern != membersRoute { // which logs for itself
+			a.logCommand(r, id.Name)
 		}
 		handler(w, r)
 	}
 }
 
-// isRepeat notes a request, and reports whether it follows hard on one by the same identity.
-func isRepeat(latest *sync.Map, identity string) bool {
-	before, seen := latest.Swap(identity, time.Now())
-	return seen && time.Since(before.(time.Time)) < time.Second
+func (a *API) logCommand(r *http.Request, identity string, more ...any) {
+	a.Log.With("identity", identity, "route", r.Pattern, "from", r.RemoteAddr).Info("an administrator's command", more...)
 }
 
 // callerOf joins repeated headers, which makes them no token at all.

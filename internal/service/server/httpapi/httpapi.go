@@ -12,6 +12,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -36,6 +37,8 @@ type API struct {
 	Log     *slog.Logger
 	// Stopping ends when the node begins to stop.
 	Stopping context.Context
+
+	latestChange atomic.Value // of members, and who asked for it
 }
 
 type route struct {
@@ -60,7 +63,7 @@ func (a *API) routes() map[string]route {
 
 		"GET /debug/pprof/{profile}": {admins, serveProfile},
 
-		"POST /v1/members": {admins, a.serveMembers},
+		membersRoute: {admins, a.serveMembers},
 
 		"POST /v1/batch":     {identified, a.serveBatch},
 		"GET " + stream.Path: {identified, a.serveStream},
