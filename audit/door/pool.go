@@ -1,0 +1,101 @@
+package door
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// pool speaks HTTP/1.1 to one node. Unlike http.Transport it never repeats a request
+// unasked, which would hide a broken connection, and it has no limit behind which one could wait.
+type pool struct {
+	address string
+	config  *tls.Config
+
+	mu   sync.Mutex
+	idle []*connection
+}
+
+type connection struct {
+	net.Conn
+	in *bufio.Reader
+}
+
+func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
+	c, err := p.take(request.Context())
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.roundTrip(request)
+	if err != nil {
+		c.Close()
+		p.discardIdle()
+		return nil, err
+	}
+	if response.Close {
+		c.Close()
+		return response, nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = append(p.idle, c)
+	return response, nil
+}
+
+func (p *pool) take(ctx context.Context) (*connection, error) {
+	p.mu.Lock()
+	if last := len(p.idle) - 1; last >= 0 {
+		defer p.mu.Unlock()
+		c := p.idle[last]
+		p.idle = p.idle[:last]
+		return c, nil
+	}
+	p.mu.Unlock()
+	dial := new(net.Dialer).DialContext
+	if p.config != nil {
+		dial = (&tls.Dialer{Config: p.config}).DialContext
+	}
+	c, err := dial(ctx, "tcp", p.address)
+	if err != nil {
+		return nil, err
+	}
+	return &connection{c, bufio.NewReader(c)}, nil
+}
+
+// discardIdle drops the connections that probably died with a broken one.
+// Kept, they would fail long after the node is back, and be held against it.
+func (p *pool) discardIdle() {
+	p.mu.Lock()
+	idle := p.idle
+	p.idle = nil
+	p.mu.Unlock()
+	go func() {
+		for _, c := range idle {
+			c.Close()
+		}
+	}()
+}
+
+func (c *connection) roundTrip(request *http.Request) (*http.Response, error) {
+	deadline, _ := request.Context().Deadline()
+	c.SetDeadline(deadline)
+	var out bytes.Buffer
+	if err := request.Write(&out); err != nil {
+		return nil, err
+	}
+	if _, err := c.Write(out.Bytes()); err != nil {
+		return nil, err
+	}
+	response, err := http.ReadResponse(c.in, request)
+	if err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(response.Body)
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, err
+}
