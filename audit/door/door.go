@@ -46,13 +46,8 @@ func NewNode(name, address string, config *tls.Config) *Node {
 	}}
 }
 
-// HTTP1 makes the call over HTTP/1.1, on a connection of its own if none is free.
-func (n *Node) HTTP1(call record.Call) record.Answer { return n.rest(n.http1, call) }
-
-// HTTP2 makes the call over HTTP/2.
-func (n *Node) HTTP2(call record.Call) record.Answer { return n.rest(n.http2, call) }
-
-func (n *Node) rest(via http.RoundTripper, call record.Call) record.Answer {
+// HTTP makes the call over HTTP/1.1, on a connection of its own if none is free.
+func (n *Node) HTTP(call record.Call) record.Answer {
 	method, path, header := http.MethodGet, "/v1/slots/"+url.PathEscape(call.Slot), http.Header{}
 	switch {
 	case call.Op == record.Ready:
@@ -65,7 +60,7 @@ func (n *Node) rest(via http.RoundTripper, call record.Call) record.Answer {
 	if call.Key != "" {
 		header.Set("Idempotency-Key", call.Key)
 	}
-	response, body, err := n.exchange(via, method, path, header, []byte(call.Value))
+	response, body, err := n.exchange(n.http1, method, path, header, []byte(call.Value))
 	if err != nil {
 		return failure(err)
 	}

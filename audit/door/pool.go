@@ -9,7 +9,10 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
+
+const maxIdle = 3 * time.Second
 
 // pool speaks HTTP/1.1 to one node. Unlike http.Transport it never repeats a request
 // unasked, which would hide a broken connection, and it has no limit behind which one could wait.
@@ -23,7 +26,8 @@ type pool struct {
 
 type connection struct {
 	net.Conn
-	in *bufio.Reader
+	in   *bufio.Reader
+	used time.Time
 }
 
 func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -41,10 +45,20 @@ func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
 		c.Close()
 		return response, nil
 	}
+	p.put(c)
+	return response, nil
+}
+
+// put keeps the connection, and closes those that a burst has left behind: sockets are limited.
+func (p *pool) put(c *connection) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	c.used = time.Now()
 	p.idle = append(p.idle, c)
-	return response, nil
+	for c.used.Sub(p.idle[0].used) > maxIdle {
+		go p.idle[0].Close()
+		p.idle = p.idle[1:]
+	}
 }
 
 func (p *pool) take(ctx context.Context) (*connection, error) {
@@ -64,7 +78,7 @@ func (p *pool) take(ctx context.Context) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &connection{c, bufio.NewReader(c)}, nil
+	return &connection{Conn: c, in: bufio.NewReader(c)}, nil
 }
 
 // discardIdle drops the connections that probably died with a broken one.

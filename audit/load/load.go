@@ -66,27 +66,24 @@ func (r *Recorder) Run(ctx context.Context) (s Summary) {
 
 func (r *Recorder) watchReady(ctx context.Context, node *door.Node) {
 	for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
-		r.try("http1", node.Name, node.HTTP1, record.Call{Op: record.Ready})
+		r.try("http", node.Name, node.HTTP, record.Call{Op: record.Ready})
 	}
 }
 
 // pursue makes a call as docs/clients.md says to: again under the same key, at another node, after a pause that grows.
 func (r *Recorder) pursue(call record.Call) {
 	share := rand.IntN(100)
-	if share < 20 && call.Wait == 0 {
+	if share < 25 && call.Wait == 0 {
 		r.try("go-client", record.AnyNode, r.Client, call)
 		return
 	}
 	for try, i := range rand.Perm(len(r.Nodes))[:min(tries, len(r.Nodes))] {
 		time.Sleep(time.Duration(try) * (100*time.Millisecond + rand.N(200*time.Millisecond)))
 		node := r.Nodes[i]
-		name, send := "http1", node.HTTP1
+		name, send := "http", node.HTTP
 		switch {
-		case share < 25:
-		case share < 30 && call.Wait == 0:
+		case share >= 95 && call.Wait == 0:
 			name, send = "batch", func(call record.Call) record.Answer { return node.Batch([]record.Call{call})[0] }
-		case share < 35:
-			name, send = "http2", node.HTTP2
 		case share < 40:
 			name, send = "grpc", node.GRPC
 		}

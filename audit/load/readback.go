@@ -21,7 +21,7 @@ func (r *Recorder) ReadBack() {
 		}
 	}
 	present := slices.DeleteFunc(slices.Clone(r.Nodes), func(node *door.Node) bool {
-		status := node.HTTP1(record.Call{Op: record.Ready}).Status
+		status := node.HTTP(record.Call{Op: record.Ready}).Status
 		return !status.Answers() && !status.Refuses()
 	})
 	var running sync.WaitGroup
