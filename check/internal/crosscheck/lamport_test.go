@@ -48,6 +48,23 @@ func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
 	}
 }
 
+// With seals the count may be higher, but no state of the specification may be missing.
+func TestSealsHideNoStateOfLamportsPaxos(t *testing.T) {
+	t.Parallel()
+	var unsealed, sealed sync.Map
+	for without, sets := range map[merge.Reductions]*sync.Map{merge.Seals: &unsealed, 0: &sealed} {
+		report, err := merge.Search(t.Context(), lamport(func(set string) { sets.Store(set, true) }), merge.Options{Without: without})
+		if err != nil || report.Outcome != check.Safe {
+			t.Fatal(report, err)
+		}
+	}
+	for set := range unsealed.Range {
+		if _, ok := sealed.Load(set); !ok {
+			t.Fatalf("with seals the monitor never sees %s", set)
+		}
+	}
+}
+
 const acceptors = 3
 
 func lamport(visit func(set string)) *check.System {
