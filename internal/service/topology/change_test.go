@@ -95,7 +95,7 @@ func TestAThirdZoneEndsAZonesMajority(t *testing.T) {
 	}
 }
 
-func TestAnyRunOfChangesEndsNearlyAsWellPlacedAsANewCluster(t *testing.T) {
+func TestAnyRunOfChangesEndsAsWellPlacedAsANewCluster(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		m := found(t, 40, 3, 3, 3)
@@ -110,7 +110,7 @@ func TestAnyRunOfChangesEndsNearlyAsWellPlacedAsANewCluster(t *testing.T) {
 			}
 			m, _ = carryOut(t, m, change)
 			fresh, _, _ := topology.New(m.Nodes, 40)
-			if got, best := shapeOf(t, m), shapeOf(t, fresh); got.inOneZone > max(2, best.inOneZone) || got.spread > max(2, best.spread+1) {
+			if got, best := shapeOf(t, m), shapeOf(t, fresh); got.inOneZone > max(2, best.inOneZone) || got.spread > max(1, best.spread) {
 				t.Fatalf("seed %d, step %d: %+v, but a new cluster has %+v", seed, step, got, best)
 			}
 		}

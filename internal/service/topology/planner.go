@@ -9,8 +9,8 @@ import (
 //
 // A seat that changes hands has no vote for a moment, so a group moves one seat
 // at a time. Each move empties a leaving node, or else breaks up a zone's
-// majority, or else evens out two loads without making such a majority. So
-// versions cannot undo each other, and every change comes to an end.
+// majority, or else evens out two loads without making such a majority, alone or
+// in a chain. So versions cannot undo each other, and every change comes to an end.
 type planner struct {
 	m       *Map
 	staying []Node
@@ -45,6 +45,9 @@ func (p *planner) plan() {
 		}
 	}
 	p.balance()
+	if !p.m.Moving() {
+		p.relay()
+	}
 }
 
 // rescue moves every seat of one node, whatever else its group is doing.
@@ -122,6 +125,46 @@ func (p *planner) feed(node uint32) (best move, found bool) {
 		}
 	}
 	return best, found
+}
+
+// relay evens out loads that zones keep from any single move: the idle node takes a
+// seat of another, which takes one of a third, and so on up to a busy one.
+func (p *planner) relay() {
+	// A node that one search has reached in vain is of no use to a busier one.
+	reached := map[uint32]bool{}
+	for _, n := range slices.SortedStableFunc(slices.Values(p.staying), func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) }) {
+		for _, m := range p.chain(n.ID, reached) {
+			p.make(m)
+		}
+	}
+}
+
+// chain returns the shortest run of moves, each in a group of its own, that
+// passes a seat on to the node from one with at least two more.
+func (p *planner) chain(node uint32, reached map[uint32]bool) []move {
+	if reached[node] {
+		return nil
+	}
+	reached[node] = true
+	chains := map[uint32][]move{}
+	for queue := []uint32{node}; len(queue) > 0; queue = queue[1:] {
+		taker := queue[0]
+		for group, seats := range p.m.Groups {
+			if slices.ContainsFunc(seats, Seat.Moving) || slices.ContainsFunc(chains[taker], func(m move) bool { return m.group == group }) {
+				continue
+			}
+			for i, seat := range seats {
+				if m := (move{group, i, taker}); !reached[seat.Node] && p.possible(m) && p.crowd(m) <= p.limit {
+					chains[seat.Node] = append(slices.Clone(chains[taker]), m)
+					if p.load[seat.Node] >= p.load[node]+2 {
+						return chains[seat.Node]
+					}
+					reached[seat.Node], queue = true, append(queue, seat.Node)
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // compareTies prefers the move that spreads zones more, and then the one that
