@@ -1,0 +1,237 @@
+//go:build long
+
+package probe
+
+import (
+	"bytes"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const module = "github.com/verdict-project/verdict"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// The programs under test: this release, a later one, and the audit.
+var verdict, nextVerdict, audit string
+
+func TestMain(m *testing.M) {
+	dir := must(os.MkdirTemp("", "probe"))
+	defer os.RemoveAll(dir)
+	verdict = build(dir+"/verdict", "/cmd/verdict")
+	nextVerdict = build(dir+"/next", "/cmd/verdict", "-ldflags=-X "+module+"/internal/service/release.version=v9.9.9")
+	audit = build(dir+"/audit", "/audit")
+	m.Run()
+}
+
+func build(path, pkg string, flags ...string) string {
+	command := exec.Command("go", append(append([]string{"build", "-o", path}, flags...), module+pkg)...)
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	must(command.Output())
+	return path
+}
+
+// cluster is five nodes a to e with TLS, and an identity "app" that may propose anywhere.
+type cluster struct {
+	*testing.T
+	dir, binary string
+	members     []string // as NAME=HOST:PORT
+	addresses   map[rune]string
+	running     map[rune]*exec.Cmd
+}
+
+func newCluster(t *testing.T, initFlags ...string) *cluster {
+	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: map[rune]string{}, running: map[rune]*exec.Cmd{}}
+	for _, node := range "abcde" {
+		c.addresses[node] = freeAddress()
+		c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
+	}
+	c.write("cluster.yaml", c.expect(0, append(append([]string{"init"}, initFlags...), c.members...)...))
+	c.expect(0, "certs")
+	c.expect(0, "certs", "--client", "app", "--propose", "")
+	t.Cleanup(func() {
+		c.stop("abcde", syscall.SIGKILL)
+		if log, _ := os.ReadFile(c.path("log")); t.Failed() {
+			t.Logf("the nodes' log ends:\n%s", log[max(0, len(log)-8000):])
+		}
+	})
+	return c
+}
+
+func startCluster(t *testing.T, initFlags ...string) *cluster {
+	c := newCluster(t, initFlags...)
+	c.start("abcde")
+	c.awaitAllWell()
+	return c
+}
+
+// freeAddress returns one whose port and the next are free, below those that the kernel hands out.
+func freeAddress() string {
+	for {
+		port, free := 10000+2*rand.IntN(3000), 0
+		for _, p := range []int{port, port + 1} {
+			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", p)); err == nil && l.Close() == nil {
+				free++
+			}
+		}
+		if _, used := taken.LoadOrStore(port, true); free == 2 && !used {
+			return fmt.Sprint("127.0.0.1:", port)
+		}
+	}
+}
+
+var taken sync.Map
+
+func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
+func (c *cluster) read(name string) string { return string(must(os.ReadFile(c.path(name)))) }
+
+// write replaces a file by renaming, as docs/security.md says to.
+func (c *cluster) write(name, content string) {
+	if os.WriteFile(c.path("new"), []byte(content), 0o600) != nil || os.Rename(c.path("new"), c.path(name)) != nil {
+		c.Fatal("cannot write", name)
+	}
+}
+
+func (c *cluster) command(args ...string) *exec.Cmd {
+	var endpoints []string
+	for _, node := range "abcde" {
+		endpoints = append(endpoints, c.addresses[node])
+	}
+	command := exec.Command(c.binary, args...)
+	command.Dir = c.dir
+	command.Env = append(os.Environ(), "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem", "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
+	return command
+}
+
+func (c *cluster) run(args ...string) (exit int, stdout, stderr string) {
+	var out, errs bytes.Buffer
+	command := c.command(args...)
+	command.Stdout, command.Stderr = &out, &errs
+	command.Run()
+	return command.ProcessState.ExitCode(), out.String(), errs.String()
+}
+
+func (c *cluster) expect(want int, args ...string) string {
+	c.Helper()
+	exit, stdout, stderr := c.run(args...)
+	if exit != want {
+		c.Fatalf("verdict %q exits %d, want %d\n%s%s", args, exit, want, stdout, stderr)
+	}
+	return stdout
+}
+
+func (c *cluster) start(nodes string) {
+	for _, node := range nodes {
+		name := string(node)
+		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--mark-dir", "mark-"+name, "--tls", "certs")
+		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+		defer log.Close()
+		c.running[node].Stderr = log
+		if err := c.running[node].Start(); err != nil {
+			c.Fatal(err)
+		}
+	}
+}
+
+func (c *cluster) stop(nodes string, signal syscall.Signal) {
+	for _, node := range nodes {
+		if command := c.running[node]; command != nil {
+			command.Process.Signal(signal)
+			if err := command.Wait(); err != nil && signal == syscall.SIGTERM {
+				c.Errorf("%c does not stop cleanly: %v", node, err)
+			}
+			delete(c.running, node)
+		}
+	}
+}
+
+func (c *cluster) remove(names ...string) {
+	for _, name := range names {
+		os.RemoveAll(c.path(name))
+	}
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("after a minute it is still not so that %s", what)
+		}
+	}
+}
+
+func (c *cluster) awaitExit(want int, args ...string) {
+	c.Helper()
+	c.eventually(fmt.Sprint(args, " exits ", want), func() bool { exit, _, _ := c.run(args...); return exit == want })
+}
+
+func (c *cluster) awaitAllWell() { c.Helper(); c.awaitExit(0, "status") }
+
+// caller is one identity, with connections of its own that stay open.
+type caller struct {
+	*cluster
+	config *tls.Config
+	http   *http.Client
+	token  string
+}
+
+// as returns a caller with the credential in that file of certs/, or with none.
+func (c *cluster) as(file string) *caller {
+	who := &caller{cluster: c, config: &tls.Config{RootCAs: x509.NewCertPool()}}
+	who.config.RootCAs.AppendCertsFromPEM([]byte(c.read("certs/ca.pem")))
+	if path := c.path("certs/" + file); strings.HasSuffix(file, ".pem") {
+		who.config.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(path, path))}
+	} else if file != "" {
+		who.token = strings.TrimSpace(c.read("certs/" + file))
+	}
+	who.http = &http.Client{Transport: &http.Transport{TLSClientConfig: who.config.Clone()}, Timeout: time.Minute}
+	return who
+}
+
+// send returns status 0 if there is no answer. It fails the test on an error that is not an uncached problem.
+func (who *caller) send(node rune, method, path, key, body string) (int, string) {
+	request := must(http.NewRequest(method, "https://"+who.addresses[node]+path, strings.NewReader(body)))
+	if key != "" {
+		request.Header.Set("Idempotency-Key", key)
+	}
+	if who.token != "" {
+		request.Header.Set("Authorization", "Bearer "+who.token)
+	}
+	response, err := who.http.Do(request)
+	if err != nil {
+		return 0, err.Error()
+	}
+	defer response.Body.Close()
+	if h := response.Header; response.StatusCode >= 400 && (h.Get("Content-Type") != "application/problem+json" || h.Get("Cache-Control") != "no-store") {
+		who.Errorf("%s %.40s: %s has the headers %v", method, path, response.Status, h)
+	}
+	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+}
+
+// ask sends the request to some node, and wants that status.
+func (who *caller) ask(want int, method, path, key, body string) string {
+	who.Helper()
+	status, answer := who.send(rune('a'+rand.IntN(5)), method, path, key, body)
+	if status != want {
+		who.Errorf("%s %.60s with key %.20q: %d %.200s, want %d", method, path, key, status, answer, want)
+	}
+	return answer
+}
