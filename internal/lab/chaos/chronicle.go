@@ -126,6 +126,7 @@ func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reac
 		for _, few := range sides {
 			if slices.Contains(few, node) {
 				r.Stranded = append(r.Stranded, c.surely(end, func(s situation) bool { return s.stranded(few) })...)
+				r.Unheard = append(r.Unheard, c.surely(end, func(s situation) bool { return s.unheard(few) })...)
 			}
 		}
 		r.Served = without(history.Outermost(r.Served), c.hiccups)
@@ -141,7 +142,7 @@ func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reac
 func (c *chronicle) smallSides(holders []int, few int) (sides [][]int) {
 	for _, f := range c.faults {
 		inside := slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !slices.Contains(f.Nodes.Numbers, node) })
-		if f.Do == "isolate" && len(inside) <= few {
+		if (f.Do == "isolate" || f.Do == "mute") && len(inside) <= few {
 			sides = append(sides, f.Nodes.Numbers)
 		}
 	}

@@ -86,6 +86,15 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 	}
 }
 
+func TestAMuteNodeIsUnheardAndThoseWhoHearNobodyAreStranded(t *testing.T) {
+	if got := longest(tell("10 mute 0", "20 heal")[0].Unheard); !slices.Equal(got, []int{11, 20}) {
+		t.Errorf("unheard %v", got)
+	}
+	if reach := tell("10 mute 2 3 4", "20 heal")[0]; !slices.Equal(longest(reach.Stranded), []int{11, 20}) || len(reach.Unheard) > 0 {
+		t.Errorf("%+v", reach)
+	}
+}
+
 func TestInALargeClusterOnlyAGroupsOwnHoldersCount(t *testing.T) {
 	holders := []int{0, 4, 8, 12, 16}
 	reach := tellOf(fault.Healthy(20, nil), holders, "10 isolate 0 1 2 3", "20 heal", "30 kill 5 6 7 9", "40 kill 4 8 12")

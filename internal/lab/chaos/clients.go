@@ -21,15 +21,17 @@ const (
 	clientPatience = 90 * time.Second
 	// loadPatience is less, so that an outage does not pile up all of the load.
 	loadPatience = 10 * time.Second
-	// loadConnections is the most that the load opens to one node. In an outage
-	// every request holds one until it is refused, and files would run out.
-	loadConnections = 1500
+	// loadConnections is the most that the load opens to ten nodes or fewer. In an
+	// outage every request holds one until it is refused, and files would run out.
+	// The rest are recorded as not sent.
+	loadConnections = 15000
 )
 
 // clients are the ways of asking the cluster, and the record of what it said.
 type clients struct {
 	history  *history.History
 	requests atomic.Int64
+	unsent   atomic.Int64
 	nodes    []*load.HTTP
 	goClient *client.Client
 	inUse    atomic.Pointer[[]int]
@@ -68,7 +70,7 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
 	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2}}
 	for line := range c.asked() {
-		cfg.Targets = append(cfg.Targets, httpLine{c, line, make(chan struct{}, loadConnections)})
+		cfg.Targets = append(cfg.Targets, httpLine{c, line, make(chan struct{}, loadConnections/min(len(c.nodes), 10))})
 	}
 	if throughGoClient {
 		cfg.Targets, cfg.Policy.Attempts = []load.Target{goLine{c}}, 1
@@ -85,12 +87,16 @@ type httpLine struct {
 }
 
 func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
+	nodes := l.asked()
+	node := nodes[len(nodes)-1-l.number%len(nodes)]
 	select {
 	case l.inFlight <- struct{}{}:
 		defer func() { <-l.inFlight }()
-		nodes := l.asked()
-		return l.ask(ctx, nodes[len(nodes)-1-l.number%len(nodes)], *r)
+		return l.ask(ctx, node, *r)
 	default:
+		now := time.Now()
+		l.unsent.Add(1)
+		l.history.Add(history.Request{Node: node, Slot: r.Slot, Start: now, End: now, Outcome: history.Unsent})
 		return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
 	}
 }

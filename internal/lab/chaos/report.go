@@ -14,6 +14,7 @@ type Report struct {
 	Seconds   float64 `json:"seconds"` // of load
 	Faults    int     `json:"faults"`
 	Requests  int64   `json:"requests"`
+	Unsent    int64   `json:"unsent"`    // for want of a connection
 	Decisions int     `json:"decisions"` // that some client was told
 	// HeldUpSeconds is for how long the machine itself kept the nodes from
 	// running or flushing. No promise about time is judged across that.
@@ -85,6 +86,9 @@ func (r *Report) String() string {
 			}
 			fmt.Fprintf(&b, "  %s\n    %s\n", where, strings.ReplaceAll(breach.What, "\n", "\n    "))
 		}
+	}
+	if r.Unsent > 0 {
+		fmt.Fprintf(&b, "\n%d more requests were not sent, as too many were waiting at their node.\n", r.Unsent)
 	}
 	if r.HeldUpSeconds > 0 {
 		fmt.Fprintf(&b, "\nThis machine was held up for %.1f s, across which no deadline was judged.\n", r.HeldUpSeconds)

@@ -221,7 +221,7 @@ func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
 	}
 	report := &Report{
 		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: r.struck,
-		Requests: r.requests.Load(), Decisions: decisions, Findings: r.findings, Effects: effects,
+		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: decisions, Findings: r.findings, Effects: effects,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
 	for _, span := range r.chronicle.hiccups {

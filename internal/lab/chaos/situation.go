@@ -122,13 +122,20 @@ func (s situation) served(client int, holders, few []int) bool {
 	return true
 }
 
-// stranded reports whether nothing passes, either way, between some nodes and
-// the rest. One that can still hear may rightly learn decisions.
+// stranded reports whether nothing passes to some nodes from the rest, and unheard
+// whether nothing passes the other way.
 func (s situation) stranded(few []int) bool {
+	return s.apart(few, func(inside, outside int) bool { return s.faults[outside].Links[inside].Cut })
+}
+
+func (s situation) unheard(few []int) bool {
+	return s.apart(few, func(inside, outside int) bool { return s.faults[inside].Links[outside].Cut })
+}
+
+func (s situation) apart(few []int, cut func(inside, outside int) bool) bool {
 	for _, a := range few {
 		for b := range s.faults {
-			linked := !s.faults[a].Links[b].Cut || !s.faults[b].Links[a].Cut
-			if linked && s.awake(a) && s.awake(b) && !slices.Contains(few, b) {
+			if !cut(a, b) && s.awake(a) && s.awake(b) && !slices.Contains(few, b) {
 				return false
 			}
 		}

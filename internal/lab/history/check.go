@@ -12,7 +12,7 @@ import (
 func (h *History) Check(reach map[int]Reach) Findings {
 	reach = maps.Clone(reach)
 	for node, r := range reach {
-		reach[node] = Reach{Outermost(r.Awake), Outermost(r.Served), Outermost(r.Stranded)}
+		reach[node] = Reach{Outermost(r.Awake), Outermost(r.Served), Outermost(r.Stranded), Outermost(r.Unheard)}
 	}
 	names := slices.Collect(maps.Keys(h.slots))
 	var parts []Findings

@@ -36,10 +36,12 @@ const (
 	Undecided
 	// Garbled: the answer was none that the contract allows for this request.
 	Garbled
+	// Unsent: too many requests were waiting at the node. Where an answer was owed, it counts as none.
+	Unsent
 )
 
 func (o Outcome) String() string {
-	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled"}[o]
+	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled", "not sent"}[o]
 }
 
 // Request is one request and its answer, as the caller saw them.

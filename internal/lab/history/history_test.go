@@ -20,7 +20,7 @@ func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Se
 func record(t *testing.T, lines []string) *History {
 	t.Helper()
 	outcomes := map[string]Outcome{
-		"silence": NoAnswer, "503": Refused, "429": Shed, "201": Won, "200": Decided, "404": Undecided, "500": Garbled,
+		"silence": NoAnswer, "503": Refused, "429": Shed, "201": Won, "200": Decided, "404": Undecided, "500": Garbled, "unsent": Unsent,
 	}
 	h := New(origin)
 	for _, line := range lines {
@@ -98,11 +98,11 @@ func TestACrowdIsJudgedWithoutRunningOutOfPatience(t *testing.T) {
 
 func TestTiming(t *testing.T) {
 	// A majority is back at 10 s, and gone again at 30 s. Node 1 is cut off from
-	// 40 s to 50 s, and frozen from 60 s on.
+	// 40 s to 50 s, mute until 55 s, and frozen from 60 s on.
 	served, awake := []Span{{seconds(10), seconds(30)}}, []Span{{0, seconds(60)}}
 	tell(t, map[int]Reach{
 		AnyNode: {Served: served},
-		1:       {Served: served, Awake: awake, Stranded: []Span{{seconds(40), seconds(50)}}},
+		1:       {Served: served, Awake: awake, Stranded: []Span{{seconds(40), seconds(50)}}, Unheard: []Span{{seconds(40), seconds(55)}}},
 	}, []story{
 		{"pending through an outage, and answered in time", "", []string{"1 16.9 -1 a=x 201 x"}},
 		{"pending through an outage, and answered late", Progress, []string{"1 17.1 -1 a=x 201 x"}},
@@ -118,6 +118,10 @@ func TestTiming(t *testing.T) {
 		{"a frozen node is late", "", []string{"59 70 1 a=x 503 -"}},
 		{"a minority decides", NoGuess, []string{"41 42 1 a=x 201 x"}},
 		{"a minority says undecided", NoGuess, []string{"41 42 1 read 404 -"}},
+		{"a mute node says undecided", NoGuess, []string{"51 52 1 read 404 -"}},
+		{"a mute node tells what it has heard", "", []string{"51 52 0 a=x 201 x", "53 54 1 read 200 x"}},
+		{"the load backs up at a node that owes answers", Progress, []string{"20 20 1 a=x unsent -"}},
+		{"the load backs up at a minority", "", []string{"41 41 1 a=x unsent -"}},
 		{"a minority tells what it knew", "", []string{"20 21 1 a=x 201 x", "41 42 1 read 200 x"}},
 	})
 }

@@ -27,8 +27,10 @@ type Reach struct {
 	// Served: it is awake and connected to one and the same majority of voters,
 	// who are connected to each other.
 	Served []Span
-	// Stranded: it is in one and the same minority, to and from which nothing passes.
+	// Stranded: it is in one and the same minority, to which nothing passes.
 	Stranded []Span
+	// Unheard: it is in one and the same minority, from which nothing passes.
+	Unheard []Span
 }
 
 // Outermost sorts spans, and drops each that lies inside another and so adds
@@ -54,9 +56,9 @@ func (s slotCheck) timing(reach map[int]Reach) {
 	for _, o := range s.ops {
 		r := reach[int(o.node)]
 		s.progress(o, meeting(r.Served, o))
-		if o.node != AnyNode {
+		if o.node != AnyNode && o.outcome != Unsent {
 			s.promptness(o, meeting(r.Awake, o))
-			s.guessing(o, meeting(r.Stranded, o))
+			s.guessing(o, meeting(r.Stranded, o), meeting(r.Unheard, o))
 		}
 	}
 }
@@ -91,13 +93,17 @@ func (s slotCheck) promptness(o op, awake []Span) {
 }
 
 // guessing allows a stranded node one kind of answer: a decision that it may
-// have learnt before it was stranded.
-func (s slotCheck) guessing(o op, stranded []Span) {
+// have learnt before it was stranded. One that is only unheard may still hear of
+// any decision, but cannot ask whether there is none.
+func (s slotCheck) guessing(o op, stranded, unheard []Span) {
 	for _, span := range stranded {
 		if span.covers(o.start, o.end) {
 			older := slices.ContainsFunc(s.ops, func(p op) bool { return p.proposes() && p.start < span.From })
 			s.judge(NoGuess, !o.answered() || o.told() && older, o)
 			return
 		}
+	}
+	if slices.ContainsFunc(unheard, func(span Span) bool { return span.covers(o.start, o.end) }) {
+		s.judge(NoGuess, o.outcome != Undecided, o)
 	}
 }
