@@ -70,7 +70,7 @@ func newCluster(t *testing.T, initFlags ...string) *cluster {
 	t.Cleanup(func() {
 		c.stop("abcde", syscall.SIGKILL)
 		if log, _ := os.ReadFile(c.path("log")); t.Failed() {
-			t.Logf("the nodes' log ends:\n%s", log[max(0, len(log)-8000):])
+			t.Logf("the nodes' log ends:\n%s", log[max(0, len(log)-3000):])
 		}
 	})
 	return c
@@ -83,10 +83,10 @@ func startCluster(t *testing.T, initFlags ...string) *cluster {
 	return c
 }
 
-// freeAddress returns one whose port and the next are free, below those that the kernel hands out.
+// freeAddress returns one whose port and the next are free, below those that the kernel and other tests use.
 func freeAddress() string {
 	for {
-		port, free := 10000+2*rand.IntN(3000), 0
+		port, free := 2000+2*rand.IntN(2500), 0
 		for _, p := range []int{port, port + 1} {
 			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", p)); err == nil && l.Close() == nil {
 				free++
