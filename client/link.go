@@ -163,6 +163,7 @@ func (l *link) write(a *attempt) {
 		a.among = l.window.used
 	}
 	l.watchAttempt(a)
+	l.conn.Space(l.writeGap())
 	l.conn.Send(a.request)
 }
 

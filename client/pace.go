@@ -15,6 +15,12 @@ const (
 	minHedgeDelay = 5 * time.Millisecond
 	// firstHedgeDelay holds until there has been an answer.
 	firstHedgeDelay = 50 * time.Millisecond
+
+	// With crowd attempts on their way to a node, writes to it are spaced by a
+	// share of the time spent queueing: up to maxGap, and not at all below minGap.
+	crowd          = 16
+	queueingPerGap = 4
+	minGap, maxGap = time.Millisecond, 8 * time.Millisecond
 )
 
 // pace learns how long some groups take to answer this client.
@@ -22,17 +28,24 @@ type pace struct {
 	// A win takes a round and a flush, and most other answers take neither. Kept
 	// together, many reads would make every proposal look late.
 	wins, others median
+	// best is the quickest win, which took distance and disks but no queue.
+	best atomic.Int64
 }
 
 func (p *pace) observe(outcome stream.Outcome, took time.Duration) {
 	if outcome == stream.Won {
 		p.wins.observe(took)
+		if best := p.best.Load(); best == 0 || int64(took) < best {
+			p.best.Store(int64(took))
+		}
 	} else {
 		p.others.observe(took)
 	}
 }
 
 func (p *pace) usual() time.Duration { return time.Duration(max(p.wins.Load(), p.others.Load())) }
+
+func (p *pace) queueing() time.Duration { return time.Duration(p.wins.Load() - p.best.Load()) }
 
 // observe counts an answer for the whole cluster, and for each replica of its slot.
 func (c *Client) observe(slot string, outcome stream.Outcome, took time.Duration) {
@@ -54,6 +67,16 @@ func (l *link) hedgeDelay() time.Duration {
 		return firstHedgeDelay
 	}
 	return max(lateMedians*usual, minHedgeDelay)
+}
+
+// writeGap returns the time to leave between writes. In a large cluster calls reach
+// each link in a trickle, and a packet costs a node more than the call in it. Where
+// they will queue anyway, they lose little by leaving together.
+func (l *link) writeGap() time.Duration {
+	if gap := l.pace.queueing() / queueingPerGap; l.window.used >= crowd && gap >= minGap {
+		return min(gap, maxGap)
+	}
+	return 0
 }
 
 // median estimates the median of recent durations, in nanoseconds, by stepping

@@ -39,6 +39,7 @@ type message interface{ append([]byte) []byte }
 //
 // It batches by itself and never waits for a batch to fill: one write takes all
 // that has been sent since the last began, be that one message or a thousand.
+// Only [Conn.Space] holds a write back.
 type Conn[Out, In message] struct {
 	socket   net.Conn
 	reader   *bufio.Reader
@@ -48,6 +49,7 @@ type Conn[Out, In message] struct {
 	// balance is messages sent less those received: the calls in flight, with a
 	// minus sign at the node's end.
 	balance atomic.Int64
+	gap     atomic.Int64 // the time to leave after each write
 
 	mu      sync.Mutex
 	backlog []byte
@@ -83,6 +85,9 @@ func (c *Conn[Out, In]) Send(m Out) {
 	c.filled.Signal()
 }
 
+// Space sets the time to leave after each write, so that more goes with the next.
+func (c *Conn[Out, In]) Space(gap time.Duration) { c.gap.Store(int64(gap)) }
+
 // AwaitRoom blocks while much is waiting to be written. A node that calls it
 // before each Receive takes no more calls from a client that takes no replies.
 func (c *Conn[Out, In]) AwaitRoom() {
@@ -106,6 +111,7 @@ func (c *Conn[Out, In]) write() {
 		if _, err := c.socket.Write(batch); err != nil {
 			return
 		}
+		time.Sleep(time.Duration(c.gap.Load()))
 	}
 }
 
