@@ -113,7 +113,11 @@ func (n *Node) Pause() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paused = true
-	return n.signal(syscall.SIGSTOP)
+	err := n.signal(syscall.SIGSTOP)
+	if err == nil && n.running() {
+		awaitStop(n.process.Pid)
+	}
+	return err
 }
 
 // Resume wakes a paused node.

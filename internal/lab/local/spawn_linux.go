@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // spawner runs functions on a thread that never ends. Linux sends Pdeathsig
@@ -27,4 +29,11 @@ func spawn(cmd *exec.Cmd) error {
 	started := make(chan error)
 	spawner() <- func() { started <- cmd.Start() }
 	return <-started
+}
+
+// awaitStop returns when every thread of a child that was sent SIGSTOP has stopped,
+// or it has exited. On a busy machine the others run on until one takes the signal.
+func awaitStop(pid int) {
+	for unix.Waitid(unix.P_PID, pid, nil, unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil) == unix.EINTR {
+	}
 }
