@@ -4,7 +4,7 @@ Commit `1b129bd`, tagged `baseline`: classic two-phase Paxos for each slot, `net
 Everything later is measured against it. Catching up was in the core from the start, because adding it later would have
 changed every message.
 
-    git worktree add ../baseline baseline && go -C ../baseline build -o verdict ./cmd/verdict
+    git worktree add ../baseline 1b129bd && go -C ../baseline build -o verdict ./cmd/verdict
     go run ./cmd/verdict bench peak --binary ../baseline/verdict
 
 Five local nodes and the load on one 8-core virtual machine, the `peak` workload over plain HTTP, three runs of 10 s.
