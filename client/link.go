@@ -100,7 +100,7 @@ func (l *link) connect() (*stream.ClientEnd, error) {
 func (l *link) opened(conn *stream.ClientEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: maxWindow}
+	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: usualWindow}
 	l.startWatch()
 	l.fault.Store(nil)
 	l.open.Store(true)

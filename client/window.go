@@ -8,9 +8,14 @@ import (
 )
 
 const (
-	// maxWindow is how many attempts may be on their way to one node. It is enough
+	// usualWindow is how many attempts may be on their way to one node. It is enough
 	// for 17,000 a second over a round trip of 60 ms.
-	maxWindow = 1024
+	usualWindow = 1024
+	// Between distant replicas that is too few to clear the backlog of an outage. So while
+	// calls queue here, and the node sheds none and answers within slowAnswer, the window
+	// opens by half in each round trip, up to maxWindow.
+	maxWindow  = 8192
+	slowAnswer = 300 * time.Millisecond
 	// minWindow is the fewest. If a node sheds even those, the cause lies elsewhere.
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
@@ -33,7 +38,8 @@ type window struct {
 	// narrowedAt is the last id written before the window last narrowed. What was
 	// then in flight says nothing about the new size.
 	narrowedAt uint64
-	servedAt   time.Time // when the node last did not shed
+	// servedAt is when the node last did not shed, and shedAt when it last did.
+	servedAt, shedAt time.Time
 }
 
 func (w *window) full() bool { return w.used >= int(w.size) }
@@ -55,14 +61,28 @@ func (l *link) release(a *attempt, shed bool, now time.Time) (again bool) {
 	w := &l.window
 	w.used--
 	if !shed {
-		w.size, w.servedAt = min(w.size+windowGrowth/w.size, maxWindow), now
+		w.servedAt = now
+		w.adapt(now.Sub(a.sentAt) < slowAnswer && now.Sub(w.shedAt) > quietLimit)
 		return false
 	}
+	w.shedAt = now
 	if a.request.ID > w.narrowedAt {
 		w.size, w.narrowedAt = max(float64(a.among)*3/4, minWindow), l.lastID
 	}
 	crowded := a.among > minWindow && now.Sub(w.servedAt) < quietLimit
 	return crowded && a.events != nil && !a.reported
+}
+
+// adapt takes note of an answer, from a node that seems to have room for more or not.
+func (w *window) adapt(room bool) {
+	switch {
+	case len(w.queue) > 0 && room:
+		w.size = min(w.size+0.5, maxWindow)
+	case w.size < usualWindow:
+		w.size += windowGrowth / w.size
+	default:
+		w.size = max(w.size-0.5, usualWindow)
+	}
 }
 
 // refill writes the attempts that are to go again and then those queued, while there

@@ -3,6 +3,7 @@
 package admission
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,9 @@ const (
 
 	// maxQueueing is how much longer than at their best calls may take on average.
 	maxQueueing = 100 * time.Millisecond
+	// maxDistance is the longest wait that is put down to links grown slower. Much
+	// beyond it, rounds are tried again before they end, and that is overload.
+	maxDistance = 300 * time.Millisecond
 	// chokedFor outlasts the wait for the next calls to time out, if they are going to.
 	chokedFor = pace.Deadline + 3*period
 	// period is how often the limit is revised.
@@ -42,12 +46,13 @@ type Door struct {
 	mu           sync.Mutex
 	calls, bytes int // in flight
 	limit        int
+	crowded      time.Time // when more than minShedding calls last were
 
 	since    time.Time // when the period began
 	shed     bool
 	answered int
 	waited   time.Duration // by those answered, in all
-	best     time.Duration // the least mean wait of any period: distance and disks, not queues
+	best     time.Duration // the mean wait that is due to distance and disks, not to queues
 	expired  int           // calls that timed out, among many, with a majority in reach
 	choked   time.Time     // when a period last had more of those than answers
 
@@ -62,6 +67,9 @@ func NewDoor() *Door { return &Door{limit: maxAdmitted, best: pace.Deadline} }
 func (d *Door) Admit(size int, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if d.calls > minShedding {
+		d.crowded = now
+	}
 	if now.Sub(d.since) >= period {
 		d.revise(now)
 	}
@@ -116,8 +124,14 @@ func (d *Door) revise(now time.Time) {
 	steady := periods < 2
 
 	limit := float64(d.limit) * (1 + periods/4)
-	if mean := d.learnWait(); steady && mean > d.best+maxQueueing {
-		limit = rate * float64(d.best+maxQueueing) / float64(period)
+	mean := d.learnWait(now)
+	switch tolerable := d.best + maxQueueing; {
+	case steady && mean > tolerable:
+		limit = rate * float64(tolerable) / float64(period)
+	case d.shed && mean > 0:
+		// A change shows only a wait later, so the room that is left is given out over that long.
+		room := float64(tolerable) / float64(mean)
+		limit = min(limit, float64(d.limit)*math.Pow(room, float64(period)/float64(mean)))
 	}
 	floor := minAdmitted
 	if d.shed {
@@ -135,12 +149,17 @@ func (d *Door) revise(now time.Time) {
 }
 
 // learnWait returns the period's mean wait, and works out how much of it was queueing.
-func (d *Door) learnWait() (mean time.Duration) {
+func (d *Door) learnWait(now time.Time) (mean time.Duration) {
 	d.queued.Store(0)
 	if d.answered == 0 {
 		return 0
 	}
 	mean = d.waited / time.Duration(d.answered)
+	if now.Sub(d.crowded) > period+mean {
+		// Shedding could not have made these calls fewer, so it is no cure for their
+		// wait. Measured against faster days, the door would stay shut for ever.
+		d.best = max(d.best, min(mean-maxQueueing/2, maxDistance))
+	}
 	d.best = min(d.best, mean)
 	if d.calls >= minChoked {
 		d.queued.Store(int64(mean - d.best))

@@ -130,6 +130,20 @@ func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
 	}
 }
 
+func TestLinksThatGrewSlowerAreNotTakenForOverload(t *testing.T) {
+	for _, distance := range []time.Duration{120, 200, 300} {
+		q := newQueueing(20, time.Millisecond)
+		q.offer(3, time.Second)
+		q.distance = distance * time.Millisecond
+		q.offer(3, time.Second)
+		q.offer(50, time.Second) // the backlog of an outage
+		q.offer(3, 3*time.Second)
+		if got := q.offer(3, 5*time.Second); got.shed > 0 {
+			t.Errorf("%v away, at a seventh of capacity: %+v", q.distance, got)
+		}
+	}
+}
+
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
 		door, admitted := NewDoor(), 0
