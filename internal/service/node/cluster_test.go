@@ -31,6 +31,7 @@ type member struct {
 	disk       *vfs.MemFS
 	fs         vfs.FS // disk, or a wrapper of it
 	markDir    string
+	trustDisk  bool
 	file       *topology.Map // its cluster file, if it is no founder
 }
 
@@ -92,7 +93,7 @@ func (c *cluster) start(nodes ...int) {
 		listener, err := net.Listen("tcp", self.PeerAddress())
 		if err == nil {
 			m.Node, err = node.Start(node.Config{
-				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir,
+				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir, TrustDisk: m.trustDisk,
 			})
 		}
 		if err != nil {

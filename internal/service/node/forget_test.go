@@ -66,6 +66,19 @@ func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
 	c.challenge(2, "slot/", 50)
 }
 
+func TestNodesThatTrustTheirDisksNeedOnlyAMajorityAfterAReboot(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 50)
+	c.stop(c.all()...)
+	c.reboot(c.all()...)
+	for _, m := range c.members {
+		m.trustDisk = true
+	}
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.challenge(0, "slot/", 50)
+}
+
 func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 200)

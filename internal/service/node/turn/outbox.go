@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
@@ -39,10 +38,11 @@ const PromptFlush = time.Millisecond
 type Outbox struct {
 	network  *peer.Network
 	queueing func() time.Duration
+	began    time.Time
 	cost     time.Duration // of one write, to the budget
 
 	mu        sync.Mutex
-	nextWrite time.Duration // when the budget allows a write again, by pace.Now
+	nextWrite time.Duration // when the budget allows a write again, since began
 	peers     []uint32      // those with messages queued
 	flusher   Flusher       // set if a flush is due
 	timer     *time.Timer
@@ -53,7 +53,7 @@ type Outbox struct {
 // for each other.
 func NewOutbox(queueing func() time.Duration) *Outbox {
 	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-	o := &Outbox{queueing: queueing, cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
+	o := &Outbox{queueing: queueing, began: time.Now(), cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
 	o.timer = time.AfterFunc(maxHold, o.expired)
 	return o
 }
@@ -63,7 +63,7 @@ func (o *Outbox) Connect(network *peer.Network) { o.network = network }
 
 // release lets t's output go, with whatever was held, or else holds it too.
 func (o *Outbox) release(t *Turn) {
-	now := pace.Now()
+	now := time.Since(o.began)
 	var flusher Flusher
 	o.mu.Lock()
 	o.collect(t)
@@ -141,7 +141,7 @@ func (o *Outbox) expired() {
 	o.mu.Lock()
 	o.holding = false
 	if len(o.peers) > 0 || o.flusher != nil {
-		o.hold(pace.Now())
+		o.hold(time.Since(o.began))
 	}
 	o.mu.Unlock()
 	t.peers = t.peers[:0]

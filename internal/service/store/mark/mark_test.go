@@ -1,18 +1,13 @@
 package mark
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 )
 
 func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
-	must := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	defer func(was string) { sharedMemory = was }(sharedMemory)
 	sharedMemory = t.TempDir()
 	dir, opts := defaultMarkDir(), Options{DataDir: t.TempDir()}
@@ -21,21 +16,54 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 		if _, err := Open(opts); err == nil || !strings.Contains(err.Error(), "only this user") {
 			t.Fatalf("%s: got %v", what, err)
 		}
-		must(os.Remove(dir))
+		must(t, os.Remove(dir))
 	}
-	must(os.Symlink(t.TempDir(), dir))
+	must(t, os.Symlink(t.TempDir(), dir))
 	refused("a link")
 
-	must(os.Mkdir(dir, 0o700))
-	must(os.Chmod(dir, 0o777))
+	must(t, os.Mkdir(dir, 0o700))
+	must(t, os.Chmod(dir, 0o777))
 	refused("open to all")
 
 	if os.Geteuid() == 0 { // only root can give a directory away
-		must(os.Mkdir(dir, 0o700))
-		must(os.Chown(dir, 1, 1))
+		must(t, os.Mkdir(dir, 0o700))
+		must(t, os.Chown(dir, 1, 1))
 		refused("another user's")
 	}
 	file, err := Open(opts)
-	must(err)
-	must(file.Close())
+	must(t, err)
+	must(t, file.Close())
+}
+
+func TestAMarkCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
+	last := Stamp{Lineage: 7, Flushes: 42}
+	for name, story := range map[string]struct {
+		synced, counts bool
+		meanwhile      func(*Options)
+	}{
+		"a restart":                   {counts: true, meanwhile: func(*Options) {}},
+		"a reboot":                    {meanwhile: func(o *Options) { o.Boot = "second" }},
+		"a reboot, with Sync":         {synced: true, counts: true, meanwhile: func(o *Options) { o.Boot = "second" }},
+		"a change of the disk format": {synced: true, meanwhile: func(o *Options) { o.Format++ }},
+	} {
+		opts := Options{Dir: t.TempDir(), DataDir: t.TempDir(), Boot: "first", Sync: story.synced}
+		file, err := Open(opts)
+		must(t, err)
+		must(t, errors.Join(file.Begin(Stamp{Lineage: 7}), file.Advance(last), file.Close()))
+
+		story.meanwhile(&opts)
+		file, err = Open(opts)
+		must(t, err)
+		if found := file.Found; (found != nil) != story.counts || found != nil && found.Stamp != last {
+			t.Errorf("after %s, found %+v", name, found)
+		}
+		must(t, file.Close())
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,0 +1,243 @@
+package node_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// standIn takes the place of a node. It speaks the peer protocol, and says only what a test tells it to.
+type standIn struct {
+	*peer.Network
+	t     testing.TB
+	heard chan []byte
+}
+
+func (c *cluster) standIn(id uint32) *standIn {
+	address := func(id uint32) (string, bool) {
+		n, ok := c.layout.Node(id)
+		return n.PeerAddress(), ok
+	}
+	own, _ := address(id)
+	listener, err := net.Listen("tcp", own)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	s := &standIn{t: c.t, heard: make(chan []byte, 1<<16)}
+	s.Network = peer.New(peer.Config{
+		Cluster: c.layout.Cluster, Fingerprint: c.layout.Fingerprint(), Self: id, Listener: listener, Address: address, Handler: s,
+	})
+	c.t.Cleanup(s.Close)
+	return s
+}
+
+func (s *standIn) Changed(uint32, bool) {}
+
+func (s *standIn) Receive(_ uint32, _ peer.Lane, messages [][]byte) {
+	for _, m := range messages {
+		s.heard <- bytes.Clone(m)
+	}
+}
+
+// tell sends messages to a member of the test's cluster.
+func (s *standIn) tell(member int, messages ...[]byte) {
+	for _, m := range messages {
+		s.Send(uint32(member+1), peer.Urgent, m)
+	}
+	s.Flush(uint32(member + 1))
+}
+
+// hears returns the next message with the tag, or nil if none comes for a while. Any
+// message may be lost, so a test that gets nil tries again.
+func (s *standIn) hears(tag byte) *wire.Reader {
+	for patience := time.After(time.Second); ; {
+		select {
+		case m := <-s.heard:
+			if m[0] == tag {
+				return new(wire.NewReader(m[1:]))
+			}
+		case <-patience:
+			return nil
+		}
+	}
+}
+
+var errUnheard = errors.New("the stand-in did not hear what it waited for")
+
+// forwarded returns the id under which a request for the slot was passed on to s.
+func (s *standIn) forwarded(slot string) (id uint64, err error) {
+	for r := s.hears(turn.TagForward); r != nil; r = s.hears(turn.TagForward) {
+		if id := r.Word(); r.Text() == slot {
+			return id, nil
+		}
+	}
+	return 0, errUnheard
+}
+
+// settle returns once the member has handled all that s has told it.
+func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
+	c.eventually(func() error {
+		if s.tell(member, append(messages, wire.AppendWord([]byte{turn.TagPing}, 1))...); s.hears(turn.TagPong) == nil {
+			return errUnheard
+		}
+		return nil
+	})
+}
+
+func decidedReply(id uint64, value string) []byte {
+	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{turn.TagReply}, id), uint64(replica.Chosen)), value)
+}
+
+// outsider is the member of a cluster of six nodes and one group that holds no seat.
+const outsider = 5
+
+// seatHolder returns the node that ranks at the given place for a slot.
+func (c *cluster) seatHolder(slot string, rank int) uint32 {
+	route := c.layout.Locate(slot)
+	return c.layout.Groups[route.Group][route.Order[rank]].Node
+}
+
+// begin starts a request, and returns where its result will be.
+func (c *cluster) begin(at int, req node.Request) <-chan node.Result {
+	result := make(chan node.Result, 1)
+	c.members[at].Submit(req, func(r node.Result) { result <- r })
+	return result
+}
+
+func TestALateReplyToAnEarlierProcessAnswersNobody(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	seat := c.standIn(1)
+	firstRequest := func(slot string) (id uint64, result <-chan node.Result, err error) {
+		c.stop(outsider)
+		c.start(outsider)
+		result = c.begin(outsider, read(slot))
+		id, err = seat.forwarded(slot)
+		return id, result, err
+	}
+	tries := 0
+	c.eventually(func() error {
+		tries++
+		early, _, err := firstRequest(c.slotAt(1, fmt.Sprint("early/", tries)))
+		if err != nil {
+			return err
+		}
+		late, result, err := firstRequest(c.slotAt(1, fmt.Sprint("late/", tries)))
+		if err != nil {
+			return err
+		}
+		seat.tell(outsider, decidedReply(early, "another slot's value"), decidedReply(late, "its own value"))
+		got := <-result
+		if got.Outcome == node.Unavailable {
+			return errors.New(got.Reason)
+		}
+		if got.Value != "its own value" {
+			t.Errorf("got %+v", got)
+		}
+		return nil
+	})
+}
+
+// slotAt returns a slot with the prefix whose home is the given node.
+func (c *cluster) slotAt(home uint32, prefix string) string {
+	for i := 0; ; i++ {
+		if slot := fmt.Sprint(prefix, "/", i); c.seatHolder(slot, 0) == home {
+			return slot
+		}
+	}
+}
+
+func TestAHomeThatLetACallDownIsAskedFirstAgainOnceItAnswersAPing(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	home, next := c.standIn(c.seatHolder("slot", 0)), c.standIn(c.seatHolder("slot", 1))
+	c.start(outsider)
+	go func() { // the next seat answers at once, so a call that goes there first never reaches the home
+		for t.Context().Err() == nil {
+			if id, err := next.forwarded("slot"); err == nil {
+				next.tell(outsider, decidedReply(id, "value"))
+			}
+		}
+	}()
+	c.expect(outsider, read("slot"), node.Decided, "value")
+
+	c.eventually(func() error {
+		ping := home.hears(turn.TagPing)
+		if ping == nil {
+			return errUnheard
+		}
+		home.tell(outsider, wire.AppendWord([]byte{turn.TagPong}, ping.Word()))
+		home.settle(c, outsider)
+		if c.expect(outsider, read("slot"), node.Decided, "value"); !home.wasAsked() {
+			return errors.New("the home is still passed over")
+		}
+		return nil
+	})
+}
+
+// wasAsked reports whether s has been passed a request, and forgets all that it has heard.
+func (s *standIn) wasAsked() (asked bool) {
+	for len(s.heard) > 0 {
+		asked = (<-s.heard)[0] == turn.TagForward || asked
+	}
+	return asked
+}
+
+// A waiting read also asks again every second, so it would end without the wake-up, only late.
+func TestANodeThatWatchesASlotIsWokenByItsDecision(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	c.start(0, 1, 2, 3, 4)
+	watcher, tries := c.standIn(outsider+1), 0
+	c.eventually(func() error {
+		tries++
+		slot := fmt.Sprint("slot/", tries)
+		watcher.settle(c, 0, wire.AppendString([]byte{turn.TagWatch}, slot))
+		c.expect(1, propose(slot, "key", "value"), node.Won, "value")
+		if woken := watcher.hears(turn.TagWake); woken == nil || woken.Text() != slot {
+			return errUnheard
+		}
+		return nil
+	})
+}
+
+func TestOnlyANewerMapOfTheSameClusterIsLearned(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	c.start(0)
+	stranger, _, err := topology.New(c.layout.Nodes, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	other := c.standIn(outsider + 1)
+	offer := func(m *topology.Map, want uint32) {
+		t.Helper()
+		const claimed = 100 // the file's own version is what counts
+		other.settle(c, 0, wire.AppendString(wire.AppendUint([]byte{turn.TagMap}, claimed), string(m.Marshal())))
+		if got := c.members[0].Map(); got.Version != want || got.Cluster != c.layout.Cluster {
+			t.Errorf("it has version %d of cluster %s, want %d of %s", got.Version, got.Cluster, want, c.layout.Cluster)
+		}
+	}
+	offer(stranger.Settle(), 0)
+	offer(c.layout.Settle().Settle(), 2)
+	offer(c.layout.Settle(), 2)
+}
+
+func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	c.start(0, 1, 2, 3, 4)
+	nonsense := [][]byte{{}}
+	for tag := range turn.TagFinding + 2 {
+		for size := range 40 {
+			nonsense = append(nonsense, append([]byte{tag}, make([]byte, size)...), append([]byte{tag}, bytes.Repeat([]byte{0xff}, size)...))
+		}
+	}
+	c.standIn(outsider+1).settle(c, 0, nonsense...)
+	c.decide(0, "slot/", 10)
+}
