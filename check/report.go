@@ -31,6 +31,9 @@ const (
 	Incomplete Outcome = "incomplete"
 	// Sampled: the runs that were tried broke no promise.
 	Sampled Outcome = "sampled"
+	// Doubtful: no run that was tried broke a promise, but [Report.Violation] breaks
+	// a [Lemma]. Either the system or its [Argument] is wrong.
+	Doubtful Outcome = "doubtful"
 	// Vacuous: no run breaks a promise, but some goal is never reached.
 	Vacuous Outcome = "vacuous"
 )
@@ -128,6 +131,8 @@ func (r Report) headline() string {
 		return "safe, and complete within these bounds"
 	case Violated:
 		return "VIOLATION of " + r.Violation.Error()
+	case Doubtful:
+		return "no promise was broken in these samples, but the argument for them FAILS at " + r.Violation.Error()
 	case Incomplete:
 		return "no violation so far, but NOT complete: " + r.Stopped
 	case Sampled:

@@ -27,7 +27,7 @@ var ErrNotEnabled = errors.New("step is not enabled")
 
 // Start returns a run in which nothing has happened yet.
 func (s *System) Start() *Run {
-	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, endings: s.Endings}
+	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, endings: s.Argument.endings(s.Endings)}
 	for id := range s.Nodes {
 		r.Nodes = append(r.Nodes, s.NewNode(id))
 	}

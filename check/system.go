@@ -31,6 +31,8 @@ type System struct {
 	Bounds []string
 	// Endings test progress. Only sampling plays them.
 	Endings []Ending
+	// Argument, if given, lets sampling find deep bugs by their first signs.
+	Argument Argument
 	// Noise, if set, picks out messages that probably change nothing that
 	// matters, such as a refusal to a node that will not try again. It can make
 	// a search much smaller. It is checked, so a wrong guess only costs time.

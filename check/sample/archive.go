@@ -11,6 +11,7 @@ type world struct {
 	states  []local.State
 	monitor local.Monitor
 	spent   local.Spent
+	doubts  doubts
 	// sent holds every message once, and pending those that are on their way.
 	sent, pending []local.Output
 	// lost holds those that this run has dropped, and that the next need not.
@@ -27,7 +28,7 @@ type move struct {
 // set makes w a copy of other, in w's own storage, with nothing lost.
 func (w *world) set(other *world) {
 	*w = world{
-		states: append(w.states[:0], other.states...), monitor: other.monitor, spent: other.spent,
+		states: append(w.states[:0], other.states...), monitor: other.monitor, spent: other.spent, doubts: other.doubts,
 		sent: append(w.sent[:0], other.sent...), lost: w.lost[:0],
 		pending: append(append(w.pending[:0], other.pending...), other.lost...),
 		path:    append(w.path[:0], other.path...),
@@ -52,6 +53,7 @@ type shelf struct {
 	way     way
 	monitor local.Monitor
 	spent   local.Spent
+	doubts  doubts
 }
 
 // situation is a rough sketch of a world.
@@ -61,16 +63,21 @@ type situation struct {
 }
 
 func (s situation) key() uint64 {
-	return mix(mix(s.sketch, uint64(s.spent)), uint64(s.monitor)<<8|uint64(s.way))
+	return mix(mix(s.sketch, uint64(s.spent)), uint64(s.monitor)<<24|uint64(s.doubts)<<8|uint64(s.way))
 }
 
 // archive keeps a landmark for each situation met.
 type archive struct {
 	start   world
 	byKey   map[uint64]*landmark
+	shelfOf map[shelf]int
+	// floors parts the landmarks by the depth of their doubts.
+	floors [maxLemmas + 1]floor
+}
+
+type floor struct {
 	all     []*landmark
 	shelves [][]*landmark
-	shelfOf map[shelf]int
 }
 
 // landmark holds one of the worlds in a situation. A short way there disturbs
@@ -101,7 +108,7 @@ func newArchive(nodes int) *archive {
 	return a
 }
 
-func (a *archive) generationSize() int64 { return int64(min(64+len(a.all)/2, 1<<15)) }
+func (a *archive) generationSize() int64 { return int64(min(64+len(a.byKey)/2, 1<<15)) }
 
 // consider returns a find if w is worth filing. A situation visited n times
 // takes one visit in n, which both samples its worlds evenly and counts them.
@@ -124,27 +131,39 @@ func (a *archive) file(f find) {
 	l := a.byKey[f.situation.key()]
 	if l == nil {
 		l = &landmark{}
+		floor := &a.floors[f.situation.doubts.depth()]
 		i, ok := a.shelfOf[f.situation.shelf]
 		if !ok {
-			i, a.shelfOf[f.situation.shelf], a.shelves = len(a.shelves), len(a.shelves), append(a.shelves, nil)
+			i, a.shelfOf[f.situation.shelf], floor.shelves = len(floor.shelves), len(floor.shelves), append(floor.shelves, nil)
 		}
-		a.byKey[f.situation.key()], a.all, a.shelves[i] = l, append(a.all, l), append(a.shelves[i], l)
+		a.byKey[f.situation.key()], floor.all, floor.shelves[i] = l, append(floor.all, l), append(floor.shelves[i], l)
 	}
 	if f.visits > 0 || len(f.world.path) < l.steps {
 		*l = landmark{f.world, len(f.world.path), min(l.visits+f.visits, mostVisits)}
 	}
 }
 
-// choose returns a world to go on from, or nil if there is none. Mostly
+// choose returns a world to go on from, or nil if there is none. It favours the
+// deepest doubts, but not only those, since a breach can be a dead end.
+func (a *archive) choose(random *rand.Rand) *world {
+	for depth := maxLemmas; depth > 0; depth-- {
+		if floor := &a.floors[depth]; len(floor.all) > 0 && random.IntN(3) > 0 {
+			return floor.choose(random)
+		}
+	}
+	return a.floors[0].choose(random)
+}
+
+// choose returns one of the floor's worlds, or nil. Mostly
 // every shelf has the same chance, or the many situations late in a run would
 // crowd out the few early ones. It leans to the seldom visited and the quickly reached.
-func (a *archive) choose(random *rand.Rand) *world {
-	among := a.all
+func (f *floor) choose(random *rand.Rand) *world {
+	among := f.all
 	if len(among) == 0 {
 		return nil
 	}
 	if random.IntN(4) > 0 {
-		among = a.shelves[random.IntN(len(a.shelves))]
+		among = f.shelves[random.IntN(len(f.shelves))]
 	}
 	l, rival := among[random.IntN(len(among))], among[random.IntN(len(among))]
 	if rival.visits < l.visits {

@@ -28,10 +28,10 @@ type player struct {
 	mood   mood
 	phase  phase
 
-	finds     []find
-	violation *check.Violation
-	tally     tally
-	inbox     table.Bits // scratch
+	result
+	tally                tally
+	nodeGists, sentGists []any
+	inbox                table.Bits // scratch
 }
 
 func newPlayer(s *search) *player {
@@ -40,9 +40,9 @@ func newPlayer(s *search) *player {
 }
 
 // play plays the nth run of the seed, and returns what it found.
-func (p *player) play(n int64) ([]find, *check.Violation) {
+func (p *player) play(n int64) result {
 	p.source.Seed(p.seed, mix(uint64(n), 0))
-	p.finds, p.violation, p.mood, p.phase.active = nil, nil, newMood(p.random), 0
+	p.result, p.mood, p.phase.active, p.sentGists = result{}, newMood(p.random), 0, p.sentGists[:0]
 	phases := maxSteps
 	if from := p.archive.choose(p.random); from != nil && p.chance(0.9) {
 		p.set(from)
@@ -60,7 +60,7 @@ func (p *player) play(n int64) ([]find, *check.Violation) {
 		p.playEnding()
 	}
 	p.count()
-	return p.finds, p.violation
+	return p.result
 }
 
 // playEnding repeats the run on real nodes, and lets the faults stop.
@@ -95,7 +95,7 @@ func (p *player) affords(b local.Budget) bool { return (p.spent + b.One()).Withi
 
 // offer shows the archive the present world, sketched in one way.
 func (p *player) offer(way way, sketch uint64) {
-	if f, ok := p.archive.consider(situation{shelf{way, p.monitor, p.spent}, sketch}, &p.world, p.random); ok && p.violation == nil {
+	if f, ok := p.archive.consider(situation{shelf{way, p.monitor, p.spent, p.doubts}, sketch}, &p.world, p.random); ok && p.violation == nil {
 		p.finds = append(p.finds, f)
 	}
 }
@@ -140,6 +140,7 @@ func (p *player) take(node int, e local.Edge) {
 			}
 		}
 	}
+	p.doubt()
 	p.offer(byStep, mix(mix(p.traits.input(node, e.Input), p.traits.effect(e.Effect)), uint64(node)))
 	p.offer(byEffect, uint64(e.Effect))
 }

@@ -40,6 +40,8 @@ type Options struct {
 // forgets everything and starts afresh, to stay within a few gigabytes.
 const mostStates = 3_000_000
 
+var First int64 //X
+
 type search struct {
 	sys     *check.System
 	seed    uint64
@@ -48,7 +50,10 @@ type search struct {
 
 	graph   *local.Graph
 	traits  *traits
+	gists   *gists
 	archive *archive
+	// firstBreach is the earliest run to break a lemma.
+	firstBreach *check.Violation
 
 	mu     sync.Mutex
 	totals tally
@@ -66,8 +71,8 @@ func newTally() tally { return tally{reached: map[string]bool{}, cut: map[string
 // Search tries schedules until one breaks a promise, opts.Runs have been tried,
 // or ctx ends. Its error wraps [check.ErrNondeterministic] if handlers are so.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
-	if len(sys.Nodes) > maxNodes {
-		return check.Report{}, fmt.Errorf("sampling takes at most %d nodes", maxNodes)
+	if len(sys.Nodes) > maxNodes || len(sys.Argument.Lemmas) > maxLemmas {
+		return check.Report{}, fmt.Errorf("sampling takes at most %d nodes and %d lemmas", maxNodes, maxLemmas)
 	}
 	s := &search{sys: sys, seed: opts.Seed, workers: cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)), began: time.Now(), totals: newTally()}
 	ctx, fail := context.WithCancelCause(ctx)
@@ -82,11 +87,14 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 			if err != nil {
 				return check.Report{}, err
 			}
-			s.graph, s.traits, s.archive = graph, &traits{graph: graph}, newArchive(len(sys.Nodes))
+			s.graph, s.traits, s.gists, s.archive = graph, &traits{graph: graph}, &gists{graph: graph}, newArchive(len(sys.Nodes))
 		}
 		size := min(s.archive.generationSize(), last-next)
 		violation = s.generation(ctx, next, size)
 		next += size
+		if s.firstBreach != nil && First == 0 {
+			First = next
+		} //X
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, check.ErrNondeterministic) {
 		return check.Report{}, cause
@@ -94,6 +102,8 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 	report := s.report()
 	if violation != nil {
 		report.Outcome, report.Violation = check.Violated, violation
+	} else if s.firstBreach != nil {
+		report.Outcome, report.Violation = check.Doubtful, s.firstBreach
 	}
 	return report, nil
 }
@@ -102,7 +112,7 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 // the lowest that has one. The archive changes only between generations, so no
 // run depends on the timing of another.
 func (s *search) generation(ctx context.Context, first, size int64) *check.Violation {
-	finds, violations := make([][]find, size), make([]*check.Violation, size)
+	results := make([]result, size)
 	calls := s.graph.Calls()
 	var next atomic.Int64
 	var violated atomic.Bool
@@ -115,7 +125,7 @@ func (s *search) generation(ctx context.Context, first, size int64) *check.Viola
 				if i >= size {
 					break
 				}
-				if finds[i], violations[i] = p.play(first + i); violations[i] != nil {
+				if results[i] = p.play(first + i); results[i].violation != nil {
 					violated.Store(true)
 				}
 			}
@@ -124,12 +134,16 @@ func (s *search) generation(ctx context.Context, first, size int64) *check.Viola
 	}
 	workers.Wait()
 	s.add(tally{handlerCalls: s.graph.Calls() - calls})
-	for _, ofRun := range finds {
-		for _, f := range ofRun {
+	for _, r := range results {
+		if r.violation != nil {
+			return r.violation
+		}
+		s.firstBreach = cmp.Or(s.firstBreach, r.breach)
+		for _, f := range r.finds {
 			s.archive.file(f)
 		}
 	}
-	return cmp.Or(violations...)
+	return nil
 }
 
 func (s *search) add(t tally) {

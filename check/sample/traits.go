@@ -15,7 +15,7 @@ import (
 // in the graph, which depend on which core came first.
 type traits struct {
 	graph                   *local.Graph
-	inputs, effects, states lazy
+	inputs, effects, states lazy[uint64]
 }
 
 // input identifies an action by its name, and a message by its kind.
@@ -54,23 +54,24 @@ func (t *traits) effect(e local.Effect) uint64 {
 // state identifies a node by the words in which it prints, leaving out numbers.
 func (t *traits) state(s local.State) uint64 {
 	return t.states.get(uint32(s), func() uint64 {
-		return hashOf(strings.Join(word.FindAllString(t.graph.Describe(s), -1), " "))
+		return hashOf(strings.Join(word.FindAllString(fmt.Sprintf("%+v", t.graph.Peek(s)), -1), " "))
 	})
 }
 
-// lazy is an array of hashes, each worked out when first asked for.
-type lazy [1 << 16]atomic.Pointer[[1 << 12]atomic.Uint64]
+// lazy is an array of values, each worked out when first asked for.
+type lazy[T any] [1 << 16]atomic.Pointer[[1 << 12]atomic.Pointer[T]]
 
-func (l *lazy) get(i uint32, compute func() uint64) uint64 {
+func (l *lazy[T]) get(i uint32, compute func() T) T {
 	chunk := &l[i>>12]
 	if chunk.Load() == nil {
-		chunk.CompareAndSwap(nil, new([1 << 12]atomic.Uint64))
+		chunk.CompareAndSwap(nil, new([1 << 12]atomic.Pointer[T]))
 	}
-	value := &chunk.Load()[i%(1<<12)]
-	if value.Load() == 0 {
-		value.Store(compute())
+	slot := &chunk.Load()[i%(1<<12)]
+	if slot.Load() == nil {
+		value := compute()
+		slot.Store(&value)
 	}
-	return value.Load()
+	return *slot.Load()
 }
 
 func hashOf(text string) uint64 {

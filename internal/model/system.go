@@ -46,6 +46,7 @@ func (s Scenario) System() *check.System {
 		Budgets:    s.budgets(),
 		Goals:      s.goals(),
 		Bounds:     s.bounds(),
+		Argument:   g.argument(),
 	}
 	for id := range s.nodes() {
 		sys.Nodes = append(sys.Nodes, nodeName(id))

@@ -168,3 +168,18 @@ func (r request) String() string {
 	}
 	return "proposal " + proposalText(r.proposal)
 }
+
+// nodeSet has a bit for each node.
+type nodeSet uint8
+
+func (s nodeSet) has(id int) bool { return s&(1<<id) != 0 }
+
+func (s nodeSet) String() string {
+	var list []string
+	for id := 0; s>>id != 0; id++ {
+		if s.has(id) {
+			list = append(list, nodeName(id))
+		}
+	}
+	return strings.Join(list, ", ")
+}

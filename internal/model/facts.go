@@ -1,0 +1,147 @@
+package model
+
+import (
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// What the lemmas look at: disks and messages, and nothing inside a replica.
+
+// speaker is a seat's life, and what it knew of the others when it spoke.
+type speaker struct {
+	node  int
+	seat  paxos.Seat
+	epoch replica.Epoch
+}
+
+func (s *speaker) life() replica.Life { return s.epoch[s.seat] }
+
+// mayJoin reports whether one quorum could count both: they are of two seats, and
+// neither knows that the other's life has ended.
+func (s *speaker) mayJoin(other *speaker) bool {
+	return s.seat != other.seat && !s.fences(other) && !other.fences(s)
+}
+
+func (s *speaker) fences(other *speaker) bool { return isBelow(other.life(), s.epoch[other.seat]) }
+
+// isBelow and isLower order lives and ballots as the argument does, whatever the code does.
+func isBelow(a, b replica.Life) bool {
+	if a.Term != b.Term {
+		return a.Term < b.Term
+	}
+	return a.Count < b.Count || a.Count == b.Count && a.Boot < b.Boot
+}
+
+func isLower(a, b paxos.Ballot) bool {
+	switch {
+	case a.Round != b.Round:
+		return a.Round < b.Round
+	case a.Seat != b.Seat:
+		return a.Seat < b.Seat
+	}
+	return a.Era < b.Era || a.Era == b.Era && a.Boot < b.Boot
+}
+
+// member is a node's disk, and whether its replica would now speak for it.
+type member struct {
+	speaker
+	votes   bool
+	records records
+}
+
+func memberOf(each check.Node) any {
+	n := each.(*node)
+	header := n.replica.Header()
+	m := &member{speaker{n.id, header.Seat, n.disk.durable.savedHeader().Epoch}, n.replica.Voting() && !n.replica.Gated(), n.disk.durable.records}
+	m.epoch[m.seat] = header.Epoch[m.seat]
+	return m
+}
+
+// word is a message that was sent.
+type word struct {
+	speaker
+	kind     replica.Kind
+	slot     int
+	ballot   paxos.Ballot
+	proposal paxos.Proposal
+}
+
+func wordOf(sent check.Message) any {
+	m, _ := replica.DecodeMessage(0, 0, []byte(sent.Body.(packet))) // its receiver will object
+	return &word{speaker{sent.From, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal}
+}
+
+// binds reports whether w is a promise or a vote.
+func (w *word) binds() bool { return w.kind == replica.Promise || w.kind == replica.Accepted }
+
+// keeps reports whether the disk holds all that the promise or vote w did.
+func (m *member) keeps(w *word) bool {
+	r := &m.records[w.slot]
+	return r.Decided || !isLower(r.Promised, w.ballot) && (w.kind == replica.Promise || !isLower(r.Voted, w.ballot))
+}
+
+// facts is a state of the whole group.
+type facts struct {
+	size        int
+	nodes, sent []any
+}
+
+func (f facts) voters(yield func(*member) bool) {
+	for _, each := range f.nodes {
+		if m := each.(*member); m.votes && !yield(m) {
+			return
+		}
+	}
+}
+
+func (f facts) words(yield func(*word) bool) {
+	for _, each := range f.sent {
+		if !yield(each.(*word)) {
+			return
+		}
+	}
+}
+
+// backers returns those who have given the kind of reply to w's ballot, and the
+// voters who are ready to.
+func (f facts) backers(kind replica.Kind, w *word, ready func(*paxos.Record) bool) (backers []*speaker) {
+	for other := range f.words {
+		if other.kind == kind && other.slot == w.slot && other.ballot == w.ballot {
+			backers = append(backers, &other.speaker)
+		}
+	}
+	for m := range f.voters {
+		if r := &m.records[w.slot]; !r.Decided && ready(r) {
+			backers = append(backers, &m.speaker)
+		}
+	}
+	return backers
+}
+
+// quorum fills begun up to a majority that could be counted together, or returns nil.
+func (f facts) quorum(begun, among []*speaker) []*speaker {
+	if len(begun) >= f.size/2+1 {
+		return begun
+	}
+next:
+	for i, s := range among {
+		for _, other := range begun {
+			if !s.mayJoin(other) {
+				continue next
+			}
+		}
+		if quorum := f.quorum(append(begun, s), among[i+1:]); quorum != nil {
+			return quorum
+		}
+	}
+	return nil
+}
+
+func namesOf(speakers []*speaker) string {
+	var nodes nodeSet
+	for _, s := range speakers {
+		nodes |= 1 << s.node
+	}
+	return nodes.String()
+}

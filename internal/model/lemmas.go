@@ -1,0 +1,178 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+)
+
+// argument is the proof of agreement, step by step: that of Paxos, and that of the
+// fence (replica/fence.go). Each lemma rests on those before it.
+func (g *group) argument() check.Argument {
+	lemma := func(name string, holds func(facts) error) check.Lemma {
+		return check.Lemma{Name: name, Check: func(nodes, sent []any) error { return holds(facts{g.Replicas, nodes, sent}) }}
+	}
+	return check.Argument{Node: memberOf, Message: wordOf, Lemmas: []check.Lemma{
+		lemma("a life votes only once a majority knows of it", g.livesAreKnown),
+		lemma("what was said is remembered or fenced", facts.wordsAreKept),
+		lemma("a ballot has one proposal", facts.ballotsAreUnique),
+		lemma("what a quorum said outlives its disks", facts.quorumsAreKept),
+		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
+		lemma("every majority holds the decision", facts.decisionsAreHeld),
+	}}
+}
+
+// livesAreKnown is what makes the next claim in a seat outrank all that have voted
+// there. A renewal keeps its term and count, and so needs nobody to know of it.
+func (g *group) livesAreKnown(f facts) error {
+	known := func(s *speaker) error {
+		life := s.life()
+		if life.Term == 0 && life.Count == 1 && !g.Forming {
+			return nil
+		}
+		life.Boot = 0
+		knowers := paxos.Seats(0).With(s.seat)
+		for w := range f.words {
+			if !isBelow(w.epoch[s.seat], life) {
+				knowers = knowers.With(w.seat)
+			}
+		}
+		if knowers.Len() <= f.size/2 {
+			return fmt.Errorf("%s votes in a life that only %d of %d seats have shown that they know", nodeName(s.node), knowers.Len(), f.size)
+		}
+		return nil
+	}
+	for m := range f.voters {
+		if err := known(&m.speaker); err != nil {
+			return err
+		}
+	}
+	for w := range f.words {
+		if w.binds() {
+			if err := known(&w.speaker); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// wordsAreKept: unless a voter's life is above the one that spoke, its disk holds
+// the promise, the vote and the epoch that were shown.
+func (f facts) wordsAreKept() error {
+	for w := range f.words {
+		m := f.nodes[w.node].(*member)
+		switch {
+		case !m.votes || isBelow(w.life(), m.life()):
+		case w.binds() && !m.keeps(w):
+			return fmt.Errorf("%s votes in no later life than its reply to ballot %s, which its disk does not hold", nodeName(m.node), ballotText(w.ballot))
+		case w.life() == m.life() && w.epoch != m.epoch && !m.knowsAllOf(&w.epoch):
+			return fmt.Errorf("%s has shown the epoch %s, which its disk does not hold", nodeName(m.node), epochText("", w.epoch))
+		}
+	}
+	return nil
+}
+
+func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
+	for seat, life := range epoch {
+		if isBelow(m.epoch[seat], life) {
+			return false
+		}
+	}
+	return true
+}
+
+// rivals yields each pair of accepts that offer one slot different proposals.
+func (f facts) rivals(yield func(a, b *word) bool) {
+	accepts := make([]*word, 0, 8)
+	for w := range f.words {
+		same := func(other *word) bool { return *other == *w }
+		if w.kind == replica.Accept && !slices.ContainsFunc(accepts, same) {
+			accepts = append(accepts, w)
+		}
+	}
+	for _, a := range accepts {
+		for _, b := range accepts {
+			if a.slot == b.slot && a.proposal != b.proposal && !yield(a, b) {
+				return
+			}
+		}
+	}
+}
+
+func (f facts) ballotsAreUnique() error {
+	for a, b := range f.rivals {
+		if a.ballot == b.ballot {
+			return fmt.Errorf("ballot %s went out with %s and with %s", ballotText(a.ballot), proposalText(a.proposal), proposalText(b.proposal))
+		}
+	}
+	return nil
+}
+
+// quorumsAreKept: a later life may lack a reply of its seat only if no quorum can count it.
+func (f facts) quorumsAreKept() error {
+	for w := range f.words {
+		if !w.binds() {
+			continue
+		}
+		for m := range f.voters {
+			if m.seat != w.seat || m.life().Term < w.life().Term || m.keeps(w) {
+				continue
+			}
+			holds := func(r *paxos.Record) bool {
+				return r.Voted == w.ballot || w.kind == replica.Promise && r.Promised == w.ballot
+			}
+			if quorum := f.quorum([]*speaker{&w.speaker}, f.backers(w.kind, w, holds)); quorum != nil {
+				return fmt.Errorf("%s are a quorum for ballot %s, yet %s votes without what its seat said", namesOf(quorum), ballotText(w.ballot), nodeName(m.node))
+			}
+		}
+	}
+	return nil
+}
+
+// acceptsAreSafe is the invariant of Paxos. A vote counts for nothing if it tells
+// the proposer that its own life has ended.
+func (f facts) acceptsAreSafe() error {
+	for low, high := range f.rivals {
+		if !isLower(low.ballot, high.ballot) {
+			continue
+		}
+		mayVote := func(r *paxos.Record) bool { return !isLower(low.ballot, r.Promised) }
+		backers := slices.DeleteFunc(f.backers(replica.Accepted, low, mayVote), func(s *speaker) bool { return s.fences(&low.speaker) })
+		if quorum := f.quorum(nil, backers); quorum != nil {
+			return fmt.Errorf("ballot %s offers %s, though %s have voted, or still may, for %s in the lower ballot %s",
+				ballotText(high.ballot), proposalText(high.proposal), namesOf(quorum), proposalText(low.proposal), ballotText(low.ballot))
+		}
+	}
+	return nil
+}
+
+// decisionsAreHeld: phase one at any majority would find what has been decided.
+func (f facts) decisionsAreHeld() error {
+	var judged [len(slotNames)]bool
+	for w := range f.words {
+		if w.kind != replica.Decided || judged[w.slot] {
+			continue
+		}
+		judged[w.slot] = true
+		for top := range f.voters {
+			highest := &top.records[w.slot]
+			if highest.Decided || highest.Proposal == w.proposal {
+				continue
+			}
+			others := make([]*speaker, 0, paxos.MaxSeats+1)
+			for m := range f.voters {
+				if r := &m.records[w.slot]; !r.Decided && !isLower(highest.Voted, r.Voted) {
+					others = append(others, &m.speaker)
+				}
+			}
+			if quorum := f.quorum([]*speaker{&top.speaker}, others); quorum != nil {
+				return fmt.Errorf("%s is decided, but among %s the highest is: %s", proposalText(w.proposal), namesOf(quorum), voteText(highest.Voted, highest.Proposal))
+			}
+		}
+	}
+	return nil
+}
