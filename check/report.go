@@ -62,6 +62,8 @@ type Report struct {
 	LocalStates int64 `json:"local_states,omitempty"`
 	// Runs is the number that a stateless or sampling search executed.
 	Runs int64 `json:"runs,omitempty"`
+	// Endings is the number that were played.
+	Endings int64 `json:"endings,omitempty"`
 	// UnreducedRuns estimates how many there would be with no reduction.
 	UnreducedRuns float64 `json:"unreduced_runs_estimate,omitempty"`
 	// HandlerCalls counts the steps that the real code executed.
@@ -154,6 +156,7 @@ func (r Report) Figures() string {
 	add(r.Frontier, "of them unexplored")
 	add(r.LocalStates, "local states")
 	add(r.Runs, "runs")
+	add(r.Endings, "endings")
 	add(r.HandlerCalls, "handler calls")
 	add(int64(r.MostInFlight), "messages in flight at most")
 	return strings.Join(append(parts, r.Elapsed.Round(time.Millisecond).String()), ", ")

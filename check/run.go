@@ -40,6 +40,19 @@ func (s *System) Start() *Run {
 	return r
 }
 
+// Try takes the steps in a new run, and returns the first violation, if any.
+func (s *System) Try(steps []Step) *Violation {
+	run := s.Start()
+	for i, step := range steps {
+		_, err := run.Do(step)
+		if violation, broken := errors.AsType[*Violation](err); broken {
+			violation.Steps = steps[:i+1]
+			return violation
+		}
+	}
+	return nil
+}
+
 // Enabled returns every step that can be taken now: the actions by node, and
 // then the deliveries in the order in which their messages were first sent.
 func (r *Run) Enabled() []Step {

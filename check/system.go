@@ -29,7 +29,7 @@ type System struct {
 	Goals []string
 	// Bounds states, for the report, any limits that the nodes apply themselves.
 	Bounds []string
-	// Endings test progress. Only sampling plays them.
+	// Endings test progress. Only packages exhaust and sample play them.
 	Endings []Ending
 	// Argument, if given, lets sampling find deep bugs by their first signs.
 	Argument Argument

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/table"
 	"github.com/verdict-project/verdict/check/internal/watch"
 )
 
@@ -149,30 +150,16 @@ func (s *search) burstsOf(w *world, node int) *bursts {
 // note records, for the report, a step that a run took or could not afford.
 func (s *search) note(e *edge, affordable bool) {
 	if !affordable {
-		remember(&s.cut, e.budget)
+		table.AddName(&s.cut, e.budget)
 		return
 	}
 	for _, goal := range e.goals {
-		remember(&s.reached, goal)
+		table.AddName(&s.reached, goal)
 	}
-}
-
-func remember(names *sync.Map, name string) {
-	if _, known := names.Load(name); !known {
-		names.Store(name, true)
-	}
-}
-
-func remembered(names *sync.Map) map[string]bool {
-	all := map[string]bool{}
-	for name := range names.Range {
-		all[name.(string)] = true
-	}
-	return all
 }
 
 func (s *search) figures() check.Report {
-	r := s.sys.NewReport("stateless DPOR, by re-execution", remembered(&s.reached), remembered(&s.cut))
+	r := s.sys.NewReport("stateless DPOR, by re-execution", table.Names(&s.reached), table.Names(&s.cut))
 	r.Reductions = []string{"bursts: a node's steps between two arrivals are one step, and those that send the same are one branch"}
 	for i, name := range []string{
 		"source sets: a burst is cut short only where a later step races with it",

@@ -16,13 +16,7 @@ type world struct {
 	sent, pending []local.Output
 	// lost holds those that this run has dropped, and that the next need not.
 	lost []local.Output
-	path []move
-}
-
-// move is a step of a node.
-type move struct {
-	node  int32
-	input local.Input
+	path []local.Move
 }
 
 // set makes w a copy of other, in w's own storage, with nothing lost.
@@ -165,6 +159,13 @@ func (f *floor) choose(random *rand.Rand) *world {
 	if random.IntN(4) > 0 {
 		among = f.shelves[random.IntN(len(f.shelves))]
 	}
+	if K("LOW",0) > 0 && len(f.shelves) > 0 {
+		for range int(K("LOW",0)) {
+			if o := f.shelves[random.IntN(len(f.shelves))]; cost(o[0].world.spent) < cost(among[0].world.spent) {
+				among = o
+			}
+		}
+	}
 	l, rival := among[random.IntN(len(among))], among[random.IntN(len(among))]
 	if rival.visits < l.visits {
 		l = rival
@@ -173,4 +174,11 @@ func (f *floor) choose(random *rand.Rand) *world {
 		l = rival
 	}
 	return l.world
+}
+
+func cost(spent local.Spent) (total int) {
+	for b := range local.Free {
+		total += spent.Of(b)
+	}
+	return total
 }

@@ -120,7 +120,7 @@ func (p *player) opening() (int, local.Edge, bool) {
 				continue
 			}
 			draw := mix(salt, uint64(b))<<32 | mix(salt, uint64(node)<<8)>>33
-			if recent && int(p.path[len(p.path)-1].node) == node {
+			if recent && int(p.path[len(p.path)-1].Node) == node {
 				draw |= 1 << 31
 			}
 			where.enter(draw, node, local.Edge{Budget: b})

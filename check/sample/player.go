@@ -1,7 +1,6 @@
 package sample
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 
@@ -27,6 +26,8 @@ type player struct {
 	random *rand.Rand
 	mood   mood
 	phase  phase
+	// retracing is set during steps that an earlier run has looked at.
+	retracing bool
 
 	result
 	tally                tally
@@ -44,9 +45,11 @@ func (p *player) play(n int64) result {
 	p.source.Seed(p.seed, mix(uint64(n), 0))
 	p.result, p.mood, p.phase.active, p.sentGists = result{}, newMood(p.random), 0, p.sentGists[:0]
 	phases := maxSteps
-	if from := p.archive.choose(p.random); from != nil && p.chance(0.9) {
-		p.set(from)
-		phases = 1 + p.random.IntN(resumedPhases)
+	if from := p.archive.choose(p.random); from != nil && p.chance(K("RES", 0.9)) {
+		if p.set(from); p.chance(K("REV", 0.4)) {
+			p.revise(from.path)
+		}
+		phases = 1 + p.random.IntN(int(K("PH", resumedPhases)))
 	} else {
 		p.set(&p.archive.start)
 	}
@@ -66,15 +69,7 @@ func (p *player) play(n int64) result {
 // playEnding repeats the run on real nodes, and lets the faults stop.
 func (p *player) playEnding() {
 	ending := p.sys.Endings[p.random.IntN(len(p.sys.Endings))]
-	steps := append(p.steps(), check.Step{Node: check.Everyone, Action: ending.Name})
-	run := p.sys.Start()
-	for _, step := range steps {
-		_, err := run.Do(step)
-		if violation, ok := errors.AsType[*check.Violation](err); ok {
-			p.violation, violation.Steps = violation, steps
-			return
-		}
-	}
+	p.violation = p.sys.Try(append(p.steps(), ending.Step()))
 }
 
 func (p *player) going() bool { return p.violation == nil && len(p.path) < maxSteps }
@@ -124,7 +119,7 @@ func (p *player) deliver(message local.Output) {
 }
 
 func (p *player) take(node int, e local.Edge) {
-	p.path = append(p.path, move{int32(node), e.Input})
+	p.path = append(p.path, local.Move{Node: int32(node), Input: e.Input})
 	p.states[node], p.spent = e.To, p.spent+e.Budget.One()
 	for _, o := range p.graph.Outputs(e.Effect) {
 		switch info := p.graph.Output(o); info.Kind {
@@ -140,9 +135,12 @@ func (p *player) take(node int, e local.Edge) {
 			}
 		}
 	}
+	if p.retracing {
+		return
+	}
 	p.doubt()
 	p.offer(byStep, mix(mix(p.traits.input(node, e.Input), p.traits.effect(e.Effect)), uint64(node)))
-	p.offer(byEffect, uint64(e.Effect))
+	if K("EFF",1) > 0 { p.offer(byEffect, uint64(e.Effect)) }
 }
 
 func (p *player) send(message local.Output) {
@@ -162,13 +160,4 @@ func (p *player) loses(message local.Output, chance float64) bool {
 	return lost
 }
 
-func (p *player) steps() (steps []check.Step) {
-	for _, m := range p.path {
-		if action, message := p.graph.Input(int(m.node), m.input); action != "" {
-			steps = append(steps, check.Step{Node: int(m.node), Action: action})
-		} else {
-			steps = append(steps, p.graph.Output(message).Message.Delivery())
-		}
-	}
-	return steps
-}
+func (p *player) steps() []check.Step { return p.graph.Steps(p.path) }

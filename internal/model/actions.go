@@ -10,10 +10,12 @@ import (
 
 // The actions that forming a group and a calm need by name.
 const (
-	beginFlush = "begin-flush"
-	endFlush   = "end-flush"
-	timeoutOn  = "timeout on "
-	pull       = "pull from the others"
+	beginFlush  = "begin-flush"
+	endFlush    = "end-flush"
+	timeoutOn   = "timeout on "
+	pull        = "pull from the others"
+	settle      = "settle for the copies made"
+	proposeLate = "propose, now that all is calm"
 )
 
 // offer is how a node lists an action: its name, its budget and what it does.
@@ -40,6 +42,7 @@ func (n *node) Act(env *check.Env, action string) {
 
 func (n *node) offers(offer offer) {
 	n.offerRequests(offer)
+	n.offerExport(offer)
 	n.offerFlush(offer)
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
@@ -84,6 +87,11 @@ func (n *node) offerRequests(offer offer) {
 				n.replica.Timeout(slot)
 			})
 		}
+	}
+	if n.calm {
+		offer(proposeLate, "", func(*check.Env) {
+			n.replica.Propose(n.open(request{slot: slotNames[0], proposal: lateProposal}), slotNames[0], lateProposal)
+		})
 	}
 	for _, r := range n.requests {
 		if g.Cancels > 0 {
@@ -145,9 +153,12 @@ func (n *node) offerCopying(offer offer) {
 	case n.replica.Retired():
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
-		offer("settle for the copies made", "", func(*check.Env) { n.replica.Settle() })
+		offer(settle, "", func(*check.Env) { n.replica.Settle() })
 		if n.group.Vouches {
 			offer("vouch for the disk", "", func(*check.Env) { n.replica.Vouch() })
+		}
+		if n.group.AcceptLoss {
+			offer("accept the loss", "", func(*check.Env) { n.replica.AcceptLoss() })
 		}
 	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
@@ -178,6 +189,12 @@ func (n *node) offerCrashes(offer offer) {
 		crash("crash and restart", crashes, replica.Current, n.settled)
 		if g.Move && n.id != 0 && !n.settled {
 			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
+		}
+		if g.Move && n.id == 0 && !n.returned {
+			offer("restart with a map that gives the seat back", crashes, func(*check.Env) {
+				n.returned = true
+				n.restart(replica.Current)
+			})
 		}
 	}
 	if g.Reboots > 0 {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/check"
@@ -15,7 +14,8 @@ import (
 )
 
 // Progress. From any state, the faults may stop with a majority connected, and
-// every proposal that waits among them must then be answered in time.
+// every proposal that waits among them must then be answered in time. A refusal is
+// an answer, so they must also all come to vote, and one must tell a decision.
 
 const progress = "progress"
 
@@ -27,51 +27,48 @@ const (
 	// A retry waits from once to twice its back-off, which doubles up to a limit.
 	firstBackOff, maxBackOff = 50 * time.Millisecond, 400 * time.Millisecond
 	pullInterval             = 100 * time.Millisecond
+	// sourcePatience is how long a replica that catches up waits for a silent seat.
+	sourcePatience = time.Second
 	// mostTold is how many steps of a calm a trace shows.
 	mostTold = 24
 )
 
 // fairness is what a calm assumes, for the report.
-var fairness = fmt.Sprintf("progress: once faults stop with a majority of voters connected, all that was in flight is lost; "+
-	"then messages and flushes take at most %v, and a timer that a replica asked for fires after a random %v to %v; answers are due in %v",
-	slowest, firstBackOff, 2*maxBackOff, patience)
+var fairness = []string{
+	fmt.Sprintf("progress: once faults stop with a majority connected, all that was in flight is lost; "+
+		"within %v every request there has its answer, every member votes, and a proposal is told the decision", patience),
+	fmt.Sprintf("fairness: messages and flushes then take at most %v, under one random and one equal series of delays; "+
+		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v",
+		slowest, firstBackOff, 2*maxBackOff, pullInterval),
+}
 
-// endings returns a calm for each majority, with delays that vary and with
-// delays that are all equal, which is what keeps a duel going.
+// endings returns a calm for each set of nodes that may be a majority, with delays
+// that vary and with delays that are all equal, which is what keeps a duel going.
 func (g *group) endings() (endings []check.Ending) {
-	for connected := range paxos.Seats(1 << g.Replicas) {
-		if connected.Len() < paxos.Majority(g.Replicas) {
+	for connected := range nodeSet(1 << g.nodes()) {
+		ids := connected.ids()
+		if len(ids) < paxos.Majority(g.Replicas) {
 			continue
 		}
 		for _, even := range []bool{false, true} {
-			name := "faults stop, with " + names(connected) + " connected"
+			name := fmt.Sprintf("faults stop, with %v connected", connected)
 			if even {
 				name += " and all delays equal"
 			}
-			endings = append(endings, check.Ending{Name: name, Play: func(run *check.Run, tell func(string)) *check.Violation {
+			endings = append(endings, check.Ending{Name: name, Nodes: ids, Play: func(run *check.Run, tell func(string)) *check.Violation {
 				c := calm{run: run, tell: tell, connected: connected, even: even, random: rand.New(rand.NewPCG(uint64(connected), 0))}
-				return c.play()
+				return c.play(g)
 			}})
 		}
 	}
 	return endings
 }
 
-func names(seats paxos.Seats) string {
-	var list []string
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if seats.Has(seat) {
-			list = append(list, nodeName(int(seat)))
-		}
-	}
-	return strings.Join(list, ", ")
-}
-
 // calm runs the connected nodes on a simulated clock.
 type calm struct {
 	run       *check.Run
 	tell      func(string)
-	connected paxos.Seats
+	connected nodeSet
 	even      bool
 	random    *rand.Rand
 
@@ -79,7 +76,9 @@ type calm struct {
 	now      time.Duration
 	agenda   []appointment // by time
 	steps    int
-	timeouts [paxos.MaxSeats]int
+	timeouts [paxos.MaxSeats + 1]int
+	// decided is set once a proposer has been told the decision.
+	decided bool
 }
 
 type appointment struct {
@@ -87,49 +86,65 @@ type appointment struct {
 	step check.Step
 }
 
-func (c *calm) play() *check.Violation {
-	voters := 0
-	for id, each := range c.run.Nodes {
-		if n := each.(*node); c.connected.Has(paxos.Seat(id)) {
-			n.calm, c.nodes = true, append(c.nodes, n)
-			c.plan(n)
-			if n.replica.Voting() {
-				voters++
-			}
+func (c *calm) play(g *group) *check.Violation {
+	for _, id := range c.connected.ids() {
+		c.nodes = append(c.nodes, c.run.Nodes[id].(*node))
+	}
+	if !g.owesProgress(c.nodes) {
+		return nil
+	}
+	for _, n := range c.nodes {
+		n.calm = true
+		c.plan(n)
+	}
+	for c.waiting() != nil || !c.decided {
+		if c.waiting() == nil {
+			c.propose()
 		}
-	}
-	if voters < paxos.Majority(len(c.run.Nodes)) {
-		return nil // a minority may refuse
-	}
-	for c.waiting() != nil && len(c.agenda) > 0 && c.agenda[0].at <= patience {
+		if len(c.agenda) == 0 || c.agenda[0].at > patience {
+			return c.verdict()
+		}
 		next := c.agenda[0]
 		c.now, c.agenda = next.at, c.agenda[1:]
 		if violation := c.take(next.step); violation != nil {
 			return violation
 		}
 	}
-	return c.verdict()
+	return nil
 }
 
-// waiting returns a connected node with a request that has no answer yet.
+// waiting returns a connected node that has yet to answer a request, or to vote.
 func (c *calm) waiting() *node {
-	if i := slices.IndexFunc(c.nodes, func(n *node) bool { return len(n.requests) > 0 }); i >= 0 {
-		return c.nodes[i]
+	for _, n := range c.nodes {
+		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() {
+			return n
+		}
 	}
 	return nil
 }
 
+// propose stands for the clients who were refused, or lost their node, and try again.
+func (c *calm) propose() {
+	for _, n := range slices.Backward(c.nodes) {
+		if n.replica.Voting() {
+			c.want(n, proposeLate, c.delay)
+			return
+		}
+	}
+}
+
 func (c *calm) verdict() *check.Violation {
-	n := c.waiting()
-	if n == nil {
-		return nil
+	what := "no proposal has been told the decision"
+	if n := c.waiting(); n != nil && len(n.requests) > 0 {
+		what = fmt.Sprintf("the %v at %s has had no answer", n.requests[0], nodeName(n.id))
+	} else if n != nil {
+		what = nodeName(n.id) + " does not vote"
 	}
 	why := fmt.Sprintf("although the replicas took %d steps and never rested", c.steps)
 	if len(c.agenda) == 0 {
-		why = fmt.Sprintf("and none ever will: since %v there has been no message, flush or timer", c.now.Round(time.Millisecond))
+		why = fmt.Sprintf("and that is for ever: since %v there has been no message, flush or timer", c.now.Round(time.Millisecond))
 	}
-	return &check.Violation{Property: progress, Detail: fmt.Sprintf("%v after the faults stopped, the %v at %s has had no answer, %s",
-		patience, n.requests[0], nodeName(n.id), why)}
+	return &check.Violation{Property: progress, Detail: fmt.Sprintf("%v after the faults stopped, %s, %s", patience, what, why)}
 }
 
 func (c *calm) take(step check.Step) *check.Violation {
@@ -143,8 +158,13 @@ func (c *calm) take(step check.Step) *check.Violation {
 		}
 	}
 	for _, m := range effects.Sent {
-		if c.connected.Has(paxos.Seat(m.To)) {
+		if c.connected.has(m.To) {
 			c.book(c.delay(), m.Delivery())
+		}
+	}
+	for _, event := range effects.Events {
+		if answer, ok := event.(told); ok && answer.read == 0 {
+			c.decided = true
 		}
 	}
 	c.plan(c.run.Nodes[step.Node].(*node))
@@ -154,24 +174,27 @@ func (c *calm) take(step check.Step) *check.Violation {
 
 // plan books what a server would do next for the node.
 func (c *calm) plan(n *node) {
-	want := func(action string, after func() time.Duration) {
-		step := check.Step{Node: n.id, Action: action}
-		if !slices.ContainsFunc(c.agenda, func(a appointment) bool { return a.step == step }) {
-			c.book(after(), step)
-		}
-	}
 	if n.disk.flushing != nil {
-		want(endFlush, c.delay)
+		c.want(n, endFlush, c.delay)
 	} else if n.replica.Urgency() != replica.Clean {
-		want(beginFlush, func() time.Duration { return 0 })
+		c.want(n, beginFlush, func() time.Duration { return 0 })
 	}
-	if !n.replica.Voting() {
-		want(pull, func() time.Duration { return pullInterval })
+	if !n.replica.Voting() && !n.replica.Retired() {
+		c.want(n, pull, func() time.Duration { return pullInterval })
+		c.want(n, settle, func() time.Duration { return sourcePatience })
 	}
 	for i, slot := range n.group.slots() {
 		if n.timers[i] && n.replica.Open(slot) {
-			want(timeoutOn+slot, func() time.Duration { return c.backOff(n.id) })
+			c.want(n, timeoutOn+slot, func() time.Duration { return c.backOff(n.id) })
 		}
+	}
+}
+
+// want books an action, unless it is booked already.
+func (c *calm) want(n *node, action string, after func() time.Duration) {
+	step := check.Step{Node: n.id, Action: action}
+	if !slices.ContainsFunc(c.agenda, func(a appointment) bool { return a.step == step }) {
+		c.book(after(), step)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -20,14 +21,17 @@ const (
 
 // proposal returns what the nth client at a node proposes for a slot. Its value
 // begins with the slot's name. Twins at different nodes share their value, and
-// twins at one node their key.
+// twins at one node their key; the third node has the first's proposals, at a later time.
 func (s *Scenario) proposal(id, slot int, nth uint8) paxos.Proposal {
 	place, number := nodeName(id), strconv.Itoa(int(nth)+1)
 	if s.Twins {
-		return paxos.Proposal{Key: place, Value: slotNames[slot] + "-" + number}
+		return paxos.Proposal{Key: nodeName(id % 2), Value: strings.Repeat(slotNames[slot], slot+int(nth)), At: uint64(id / 2)}
 	}
 	return paxos.Proposal{Key: place + number, Value: slotNames[slot] + "-" + place + number}
 }
+
+// lateProposal is made for the first slot after the faults have stopped.
+var lateProposal = paxos.Proposal{Key: "late", Value: slotNames[0] + "-late"}
 
 // wasProposed reports whether p is one of the scenario's proposals for the slot.
 // A replica has no way to come by one of those but from a client.
@@ -39,7 +43,7 @@ func (s *Scenario) wasProposed(slot int, p paxos.Proposal) bool {
 			}
 		}
 	}
-	return false
+	return slot == 0 && p == lateProposal
 }
 
 // learned is a replica's coming to know a decision. It counts as telling a
@@ -94,6 +98,8 @@ type monitor struct {
 	// late holds the reads that began after their slot's decision was told.
 	late   []string
 	doomed int
+	// witnesses are those that an export has met since the first slot was decided.
+	witnesses []replica.Witness
 }
 
 // Observe implements check.Monitor.
@@ -102,6 +108,8 @@ func (m *monitor) Observe(id int, event any) error {
 	switch e := event.(type) {
 	case doomed:
 		m.doomed++
+	case emptyHanded:
+		return m.exported(replica.Witness(e))
 	case learned:
 		return m.decided(id, e.slot, e.decision)
 	case readBegan:
@@ -128,7 +136,7 @@ func (m *monitor) answered(id int, e told) error {
 	if err := m.decided(id, e.slot, e.decision); err != nil {
 		return err
 	}
-	if (e.outcome == replica.Won) != (e.asked == e.decision) {
+	if (e.outcome == replica.Won) != (e.asked.Key == e.decision.Key && e.asked.Value == e.decision.Value) {
 		return broken(oneWinner, "%s %v, but the proposal that was decided must win, and no other", nodeName(id), e)
 	}
 	return nil

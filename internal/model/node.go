@@ -20,6 +20,8 @@ type node struct {
 	// boots numbers the process, and settled is the map that it started with.
 	boots   uint8
 	settled bool
+	// returned is set at the old holder once a later map has given it its seat back.
+	returned bool
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
 	reads    uint8
@@ -50,7 +52,10 @@ type request struct {
 }
 
 func (n *node) start(evidence replica.Standing) {
-	cfg := n.group.config(n.id, n.settled)
+	cfg := n.group.config(n.id, n.settled || n.returned)
+	if n.returned {
+		cfg.Term = 2
+	}
 	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
 	saved.evidence = max(saved.evidence, evidence)

@@ -47,6 +47,10 @@ type Scenario struct {
 	Renewal bool
 	// Vouches lets an operator vouch, truthfully, for a disk after a reboot.
 	Vouches bool
+	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
+	AcceptLoss bool
+	// Export lets an export look at the disks at any time.
+	Export bool
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
 	// standing. All its replies then pile up, which makes a search several times larger.
 	Hurried bool
@@ -54,8 +58,8 @@ type Scenario struct {
 	Anywhere bool
 	// OneReader narrows Reads to the last node.
 	OneReader bool
-	// Twins gives rival proposals the same value or the same key, and lets them
-	// meet at one replica.
+	// Twins gives rival proposals the same value, which may be empty, or the same
+	// key, and lets them meet at one replica. A third proposer retries for the first.
 	Twins bool
 	// Paged copies a record at a time, with real cursors, from a disk that may
 	// show a batch before it is durable.
@@ -65,7 +69,7 @@ type Scenario struct {
 	Prompt bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
 	Wipes bool
-	// Progress lets the faults stop at the end of each run, and requires answers in time.
+	// Progress lets the faults stop at any moment, and requires answers in time.
 	Progress bool
 }
 
@@ -96,6 +100,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
+		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
+		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
@@ -103,7 +109,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
-		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop; this is always sampled"},
+		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop, from every state"},
 	}
 }
 
@@ -155,8 +161,8 @@ func (s Scenario) Validate() error {
 		return errors.New("replicas must be 3 or 5, the sizes that a group can have")
 	case s.Proposers < 1 || s.Proposers > s.Replicas:
 		return errors.New("proposers must be from 1 to the number of replicas")
-	case s.Progress && (s.Move || s.Forming):
-		return errors.New("progress is checked only in a group that has formed and keeps its members")
+	case s.Progress && s.Move && s.Forming:
+		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
 	case s.Slots > len(slotNames):

@@ -52,7 +52,7 @@ func (s Scenario) System() *check.System {
 		sys.Nodes = append(sys.Nodes, nodeName(id))
 	}
 	if s.Progress {
-		sys.Endings, sys.Bounds = g.endings(), append(sys.Bounds, fairness)
+		sys.Endings, sys.Bounds = g.endings(), append(sys.Bounds, fairness...)
 	}
 	if s.Retries == 0 {
 		sys.Noise = isPlainRejection
@@ -137,7 +137,7 @@ func (s *Scenario) bounds() []string {
 		bounds = append(bounds, "a lost disk is emptied, never put back, and the loss is noticed")
 	}
 	if s.Move {
-		bounds = append(bounds, "one change of members: a new node takes over the first seat")
+		bounds = append(bounds, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	}
 	return bounds
 }

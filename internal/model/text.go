@@ -108,7 +108,7 @@ func proposalText(p paxos.Proposal) string {
 	if p.Key != "" && strings.HasSuffix(p.Value, "-"+p.Key) {
 		return p.Value
 	}
-	return fmt.Sprintf("%s(key %s)", p.Value, p.Key)
+	return fmt.Sprintf("%q(key %s, time %d)", p.Value, p.Key, p.At)
 }
 
 func voteText(b paxos.Ballot, p paxos.Proposal) string {
@@ -154,7 +154,8 @@ func (n *node) String() string {
 		line("in memory", "writes that wait for a flush")
 	}
 	if n.backup != nil {
-		line("backup", "["+recordsText(n.backup.records)+"]")
+		saved := n.backup.savedHeader()
+		line("backup", "["+recordsText(n.backup.records)+"], "+standingText(saved.Standing, saved.Joined))
 	}
 	for _, r := range n.requests {
 		line("waiting", r.String())
@@ -174,12 +175,19 @@ type nodeSet uint8
 
 func (s nodeSet) has(id int) bool { return s&(1<<id) != 0 }
 
-func (s nodeSet) String() string {
-	var list []string
+func (s nodeSet) ids() (ids []int) {
 	for id := 0; s>>id != 0; id++ {
 		if s.has(id) {
-			list = append(list, nodeName(id))
+			ids = append(ids, id)
 		}
+	}
+	return ids
+}
+
+func (s nodeSet) String() string {
+	var list []string
+	for _, id := range s.ids() {
+		list = append(list, nodeName(id))
 	}
 	return strings.Join(list, ", ")
 }
