@@ -159,13 +159,6 @@ func (f *floor) choose(random *rand.Rand) *world {
 	if random.IntN(4) > 0 {
 		among = f.shelves[random.IntN(len(f.shelves))]
 	}
-	if K("LOW",0) > 0 && len(f.shelves) > 0 {
-		for range int(K("LOW",0)) {
-			if o := f.shelves[random.IntN(len(f.shelves))]; cost(o[0].world.spent) < cost(among[0].world.spent) {
-				among = o
-			}
-		}
-	}
 	l, rival := among[random.IntN(len(among))], among[random.IntN(len(among))]
 	if rival.visits < l.visits {
 		l = rival
@@ -174,11 +167,4 @@ func (f *floor) choose(random *rand.Rand) *world {
 		l = rival
 	}
 	return l.world
-}
-
-func cost(spent local.Spent) (total int) {
-	for b := range local.Free {
-		total += spent.Of(b)
-	}
-	return total
 }

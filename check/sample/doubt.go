@@ -32,7 +32,7 @@ func (g *gists) message(o local.Output) any {
 // doubt holds the present world against the lemmas, and keeps the run's first breach.
 func (p *player) doubt() {
 	lemmas := p.sys.Argument.Lemmas
-	if len(lemmas) == 0 || K("LEM", 1) == 0 {
+	if len(lemmas) == 0 {
 		return
 	}
 	p.nodeGists = p.nodeGists[:0]

@@ -45,11 +45,11 @@ func (p *player) play(n int64) result {
 	p.source.Seed(p.seed, mix(uint64(n), 0))
 	p.result, p.mood, p.phase.active, p.sentGists = result{}, newMood(p.random), 0, p.sentGists[:0]
 	phases := maxSteps
-	if from := p.archive.choose(p.random); from != nil && p.chance(K("RES", 0.9)) {
-		if p.set(from); p.chance(K("REV", 0.4)) {
+	if from := p.archive.choose(p.random); from != nil && p.chance(0.9) {
+		if p.set(from); p.chance(0.4) {
 			p.revise(from.path)
 		}
-		phases = 1 + p.random.IntN(int(K("PH", resumedPhases)))
+		phases = 1 + p.random.IntN(resumedPhases)
 	} else {
 		p.set(&p.archive.start)
 	}
@@ -140,7 +140,7 @@ func (p *player) take(node int, e local.Edge) {
 	}
 	p.doubt()
 	p.offer(byStep, mix(mix(p.traits.input(node, e.Input), p.traits.effect(e.Effect)), uint64(node)))
-	if K("EFF",1) > 0 { p.offer(byEffect, uint64(e.Effect)) }
+	p.offer(byEffect, uint64(e.Effect))
 }
 
 func (p *player) send(message local.Output) {

@@ -40,8 +40,6 @@ type Options struct {
 // forgets everything and starts afresh, to stay within a few gigabytes.
 const mostStates = 3_000_000
 
-var First int64 //X
-
 type search struct {
 	sys     *check.System
 	seed    uint64
@@ -92,9 +90,6 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 		size := min(s.archive.generationSize(), last-next)
 		violation = s.generation(ctx, next, size)
 		next += size
-		if s.firstBreach != nil && First == 0 {
-			First = next
-		} //X
 	}
 	if cause := context.Cause(ctx); errors.Is(cause, check.ErrNondeterministic) {
 		return check.Report{}, cause

@@ -1,16 +1,17 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/dpor"
+	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
 	"github.com/verdict-project/verdict/check/sample"
 	"github.com/verdict-project/verdict/check/trace"
@@ -30,6 +31,8 @@ type checker struct {
 	certificate string
 	json        bool
 
+	// bounded is set if the command line names a scenario.
+	bounded bool
 	options merge.Options
 }
 
@@ -44,7 +47,9 @@ It tries smaller sizes first. With no bounds given, it climbs a ladder of small
 scenarios that between them hold every kind of fault.
 
 It exits 0 if all is safe and complete within the bounds that it prints, 3 after
-writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.`,
+writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.
+If samples break only a lemma of the proof, the trace says so; that too exits 3,
+unless the bounds that were given are then proved safe.`,
 		Example: `  verdict check
   verdict check --replicas 5 --proposers 3 --crashes 2 --certificate safe.cert
   verdict check --replicas 3 --proposers 2 --stateless
@@ -78,23 +83,24 @@ writing the trace of a violation, and 4 if it ran out of time or memory, or only
 
 // ladder returns the searches that the command line asks for.
 func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
-	bounded := c.stateless || c.samples > 0 || c.certificate != ""
+	c.bounded = c.stateless || c.samples > 0 || c.certificate != ""
 	for _, setting := range c.scenario.Settings() {
-		bounded = bounded || cmd.Flags().Changed(setting.Name)
+		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
 	}
 	switch err := c.scenario.Validate(); {
 	case err != nil:
 		return nil, err
 	case c.budget <= 0 || c.memoryGiB <= 0 || c.samples < 0:
 		return nil, errors.New("--budget, --memory and --samples must be positive")
-	case !bounded:
+	case !c.bounded:
 		return model.Ladder(), nil
-	case c.scenario.Progress:
-		return []model.Rung{{Scenario: c.scenario, Samples: cmp.Or(c.samples, model.ProgressSamples)}}, nil
 	case c.samples > 0:
 		return []model.Rung{{Scenario: c.scenario, Samples: c.samples}}, nil
+	case c.stateless:
+		return c.scenario.Approach(), nil
 	}
-	return c.scenario.Approach(), nil
+	ladder := c.scenario.Approach()
+	return slices.Insert(ladder, min(1, len(ladder)-1), c.scenario.Scouting()...), nil
 }
 
 func (c *checker) run(cmd *cobra.Command) error {
@@ -110,8 +116,16 @@ func (c *checker) run(cmd *cobra.Command) error {
 	c.options.MemoryBytes = tuneForSearch(c.memoryGiB)
 	out := newCheckOutput(cmd, c.json)
 	c.options.Progress = out.progress
+	return c.climb(ctx, ladder, out)
+}
 
-	for i, rung := range ladder {
+// mostPursuits bounds the time spent on a lemma whose breach may do no harm.
+const mostPursuits = 3
+
+func (c *checker) climb(ctx context.Context, ladder []model.Rung, out *checkOutput) error {
+	pursuits := 0
+	for i := 0; i < len(ladder); i++ {
+		rung := ladder[i]
 		system := rung.System()
 		// A bug can make a small scenario endless, and must not keep the search from the rung that shows it.
 		last, share := i == len(ladder)-1, c.budget/4
@@ -129,10 +143,17 @@ func (c *checker) run(cmd *cobra.Command) error {
 		}
 		out.add(report)
 		if report.Outcome == check.Violated {
-			return c.explain(out, system, report.Violation)
-		} else if ctx.Err() != nil && report.Outcome == check.Incomplete {
+			return c.explain(out, report)
+		} else if ctx.Err() != nil && report.Outcome != check.Safe {
 			break
 		}
+		if more := rung.Pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits < mostPursuits && !c.bounded {
+			ladder, pursuits = slices.Insert(ladder, i+1, more...), pursuits+1
+		}
+	}
+	// Within bounds that were given and proved safe, a doubt about the argument is no violation.
+	if doubt, ok := out.firstDoubt(); ok && (!c.bounded || !out.endedSafe()) {
+		return c.explain(out, doubt)
 	}
 	return out.conclude()
 }
@@ -141,6 +162,8 @@ func (c *checker) search(ctx context.Context, system *check.System, samples int6
 	switch {
 	case samples > 0:
 		return sample.Search(ctx, system, sample.Options{Options: c.options.Options, Seed: c.seed, Runs: samples})
+	case len(system.Endings) > 0:
+		return exhaust.Search(ctx, system, c.options.Options)
 	case c.stateless:
 		report, err := dpor.Search(ctx, system, dpor.Options{Options: c.options.Options})
 		if err == nil && last && report.Outcome == check.Safe {
@@ -170,13 +193,18 @@ func (c *checker) certify(ctx context.Context, system *check.System) (check.Repo
 }
 
 // explain shrinks and replays a violation, and only then reports it.
-func (c *checker) explain(out *checkOutput, system *check.System, violation *check.Violation) error {
-	shrunk, err := trace.New(system, violation)
+func (c *checker) explain(out *checkOutput, report check.Report) error {
+	scenario, err := model.Parse(report.System)
+	if err != nil {
+		return err
+	}
+	system := scenario.System()
+	shrunk, err := trace.New(system, report.Violation)
 	if err != nil {
 		return err
 	}
 	if err := shrunk.Save(system, c.trace); err != nil {
 		return err
 	}
-	return out.violation(shrunk, c.trace)
+	return out.violation(report, shrunk, c.trace)
 }

@@ -53,10 +53,23 @@ func (o *checkOutput) add(r check.Report) {
 	}
 }
 
-func (o *checkOutput) violation(shrunk *trace.Trace, path string) error {
-	last := o.reports[len(o.reports)-1]
+func (o *checkOutput) firstDoubt() (check.Report, bool) {
+	for _, r := range o.reports {
+		if r.Outcome == check.Doubtful {
+			return r, true
+		}
+	}
+	return check.Report{}, false
+}
+
+func (o *checkOutput) endedSafe() bool { return o.reports[len(o.reports)-1].Outcome == check.Safe }
+
+func (o *checkOutput) violation(r check.Report, shrunk *trace.Trace, path string) error {
 	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
-	return errors.Join(o.print(last, path, text), exit(exitNo, nil))
+	if r.Outcome == check.Doubtful {
+		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
+	}
+	return errors.Join(o.print(r, path, text), exit(exitNo, nil))
 }
 
 // conclude reports the worst of the searches, or else the last complete one.

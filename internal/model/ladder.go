@@ -10,31 +10,33 @@ type Rung struct {
 	Samples int64
 }
 
-// ProgressSamples is enough runs to test progress, each of which is slow.
-const ProgressSamples = 5000
+// The runs of a sampled rung.
+const (
+	calmSamples    = 5000 // each is slow
+	swarmSamples   = 40_000
+	pursuitSamples = 400_000
+)
 
-// Ladder returns the searches of a plain "verdict check", cheapest first. Each
-// adds one kind of trouble, and says what needs it. docs/planted-bugs.md shows
-// which rung catches what.
-func Ladder() (ladder []Rung) {
-	climb := func(samples int64, scenarios []Scenario) {
-		for _, s := range scenarios {
-			s.Hurried = s.changesEpoch() && !s.Prompt
-			ladder = append(ladder, Rung{s, samples})
-		}
+// Ladder returns the searches of a plain "verdict check", cheapest first.
+// docs/planted-bugs.md shows which rung catches what.
+func Ladder() []Rung {
+	return slices.Concat(
+		rungs(0, tiny), rungs(0, calms[:1]), // before the first rivals, whose duel could make a search endless
+		rungs(0, small), rungs(0, calms[1:]),
+		rungs(swarmSamples, swarm(3)), rungs(0, medium), rungs(swarmSamples, swarm(5)),
+		rungs(calmSamples, wideCalms), rungs(0, large),
+	)
+}
+
+func rungs(samples int64, scenarios []Scenario) (ladder []Rung) {
+	for _, s := range scenarios {
+		s.Hurried = s.changesEpoch() && (!s.Prompt || s.Stalls > 0)
+		ladder = append(ladder, Rung{s, samples})
 	}
-	climb(0, tiny)
-	climb(ProgressSamples, calms[:1]) // before the first rivals, whose duel could make a complete search endless
-	climb(0, small)
-	climb(ProgressSamples, calms[1:])
-	climb(50_000, slices.Concat(deep, broad))
-	climb(0, medium)
-	climb(0, large)
-	climb(1_500_000, deep)
 	return ladder
 }
 
-// These are searched completely.
+// These are searched completely. Each adds one kind of trouble, and says what needs it.
 var (
 	tiny = []Scenario{
 		{Replicas: 3, Proposers: 1},                          // validity, the codec
@@ -43,66 +45,112 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
 	}
 	small = []Scenario{
-		{Replicas: 3, Proposers: 2, Twins: true},                           // the rules of Paxos; two winners with one value
-		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},               // or with one key
+		{Replicas: 3, Proposers: 2},                                        // the rules of Paxos
+		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},             // the highest of several votes; who is told that they won
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},               // two winners with one key
 		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                // a ballot used again by a later process
 		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                // or by the same one
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                  // a reader that finishes a vote
 		{Replicas: 3, Proposers: 2, Crashes: 2},                            // the rest of the flush gate
 		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                  // a reply taken for a later read's
+		{Replicas: 3, Proposers: 1, Reads: 2, Retries: 1, Prompt: true},    // or a round
 		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                // counting, where two are no majority
-		{Replicas: 3, Proposers: 3, Prompt: true},                          // the highest of several votes
+		{Replicas: 3, Proposers: 3, Prompt: true},                          // three values
 		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},              // a reply counted for a later ballot
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true}, // catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                  // a change of members
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},              // the witnesses of an export
+	}
+	calms = []Scenario{
+		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Prompt: true, Progress: true},
+		{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 	}
 	medium = []Scenario{
 		{Replicas: 3, Proposers: 2, ReadErrors: 1},
 		{Replicas: 5, Proposers: 2},
-		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Retries: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                                                           // a read that meets a vote that lost
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                                           // flushing while catching up
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                                             // a restarted proposer's ballot
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true},                 // a crash while catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1},                                             // an ordinary ballot used twice
-	}
-	large = []Scenario{
 		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}, // a restarted proposer's ballot
+	}
+	large = []Scenario{
+		{Replicas: 3, Proposers: 3},
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},               // a read that meets a vote that lost
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
 	}
 )
 
-// These are sampled. The deep ones have just enough for some long chain of
-// mishaps, and the broad ones mix everything, for what nobody has thought of.
-var (
-	deep = []Scenario{
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 2, Prompt: true},                                     // a source that has forgotten too
-		{Replicas: 3, Proposers: 3, DiskLosses: 1, Prompt: true, Wipes: true},                                  // a forgotten promise
-		{Replicas: 3, Proposers: 2, Retries: 1, DiskLosses: 1, Prompt: true, Wipes: true},                      // a home's next life
-		{Replicas: 3, Proposers: 2, Retries: 1, Cancels: 1, Reboots: 1, Prompt: true, Stalls: 1},               // rounds behind an unflushed epoch
-		{Replicas: 3, Proposers: 1, Slots: 2, Reads: 1, DiskLosses: 1, Paged: true, Prompt: true, Wipes: true}, // a copy of several pages
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1, Renewal: true},                                     // a restarted home's next ballot
-		{Replicas: 3, Proposers: 3, Repairs: 1, Prompt: true},                                                  // a copied vote that meets another
-	}
-	calms = []Scenario{
-		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
-		{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
-		{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, DiskLosses: 1, Prompt: true, Progress: true},
-	}
-	broad = []Scenario{
-		{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1},
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Crashes: 1},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 2, Reads: 1, Crashes: 1, Cancels: 1, Renewal: true},
-		{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Repairs: 1, Move: true},
-		{Replicas: 3, Proposers: 2, Anywhere: true, DiskLosses: 2, Forming: true, Prompt: true},
-		{Replicas: 5, Proposers: 3, Retries: 2, Reads: 1, Crashes: 1, Reboots: 2, DiskLosses: 2, Prompt: true},
-		{Replicas: 5, Proposers: 2, Reads: 1, Reboots: 3, DiskLosses: 1, Vouches: true, Prompt: true, Wipes: true},
-	}
-)
+// wideCalms mix too much to be searched completely.
+var wideCalms = []Scenario{
+	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
+	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
+	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
+}
 
-// Approach returns complete searches that lead up to s, and end with it.
+// troubles are all that the model can do to a group, a kind at a time.
+var troubles = []func(*Scenario){
+	func(s *Scenario) { s.Proposers, s.Repairs = 3, 1 },
+	func(s *Scenario) { s.Reads, s.Export = 1, true },
+	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
+	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
+	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes = 1, true, true },
+	func(s *Scenario) { s.DiskLosses++ },
+	func(s *Scenario) { s.Slots, s.Paged = 2, true },
+	func(s *Scenario) { s.Move, s.Crashes = true, 1 },
+	func(s *Scenario) { s.Forming = true },
+}
+
+// swarm meets each trouble with rivals and a lost disk, and in a group of three also
+// with rivals and slow flushes. One scenario with all of them would seldom repeat
+// a state, and sampling lives on that.
+func swarm(replicas int) (scenarios []Scenario) {
+	settings := []Scenario{{Replicas: replicas, Proposers: 2, DiskLosses: 1, Prompt: true}}
+	if replicas == 3 {
+		settings = append(settings, Scenario{Replicas: 3, Proposers: 2, Reboots: 1, AcceptLoss: true})
+	}
+	for _, setting := range settings {
+		for _, trouble := range troubles {
+			s := setting
+			trouble(&s)
+			s.AcceptLoss = s.AcceptLoss && s.DiskLosses == 0 && !s.Move && !s.Forming
+			scenarios = append(scenarios, s)
+		}
+	}
+	return scenarios
+}
+
+// Pursuit returns the searches that try to make a broken promise of a lemma that broke
+// in r. They add a read, which shows a lost vote at once, and then two more seats,
+// since quorums of three overlap too much for some bugs to show.
+func (r Rung) Pursuit() []Rung {
+	if r.Samples == pursuitSamples {
+		return nil
+	}
+	r.Reads, r.Progress, r.Samples = max(r.Reads, 1), false, pursuitSamples
+	five := r
+	five.Replicas = 5
+	return slices.Compact([]Rung{r, five})
+}
+
+// Scouting returns samples to take before a complete search of s, if that is a long one.
+func (s Scenario) Scouting() []Rung {
+	if s.Progress || s.Retries == 0 && !s.changesEpoch() {
+		return nil
+	}
+	return []Rung{{s, 2 * swarmSamples}}
+}
+
+// Approach returns searches that lead up to a complete one of s, and end with it.
 func (s Scenario) Approach() (ladder []Rung) {
 	quiet := Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
 	least, five, three := s, s, s
