@@ -3,7 +3,6 @@ package sample
 import (
 	"math/bits"
 
-	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
 )
 
@@ -52,10 +51,4 @@ func (p *player) doubt() {
 			p.breach.Steps = append(p.steps(), lemma.Step())
 		}
 	}
-}
-
-// result is what came of one run.
-type result struct {
-	finds             []find
-	breach, violation *check.Violation
 }

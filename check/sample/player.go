@@ -30,9 +30,16 @@ type player struct {
 	retracing bool
 
 	result
-	tally                tally
+	tally tally
+	// sentGists is for the first of world.sent.
 	nodeGists, sentGists []any
 	inbox                table.Bits // scratch
+}
+
+// result is what came of one run.
+type result struct {
+	finds             []find
+	breach, violation *check.Violation
 }
 
 func newPlayer(s *search) *player {

@@ -6,6 +6,8 @@
 // (phase.go). Most runs do not start from the beginning, but from a situation
 // that an earlier run found and few have met since (archive.go). A bug that
 // needs several rare things in a row then costs their sum, not their product.
+// Some of those runs first change something in its past (revise.go), and a
+// situation in which a lemma is broken comes before all others (doubt.go).
 // journal/finding-deep-bugs.md compares this with PCT and other schedulers.
 package sample
 
@@ -67,7 +69,7 @@ type tally struct {
 func newTally() tally { return tally{reached: map[string]bool{}, cut: map[string]bool{}} }
 
 // Search tries schedules until one breaks a promise, opts.Runs have been tried,
-// or ctx ends. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// or ctx ends. A broken lemma does not end it. Its error wraps [check.ErrNondeterministic] if handlers are so.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if len(sys.Nodes) > maxNodes || len(sys.Argument.Lemmas) > maxLemmas {
 		return check.Report{}, fmt.Errorf("sampling takes at most %d nodes and %d lemmas", maxNodes, maxLemmas)

@@ -143,16 +143,20 @@ func (n *node) endFlush(*check.Env) {
 // offerCopying pulls from all seats at once. Since any message may be dropped,
 // that covers pulling from some.
 func (n *node) offerCopying(offer offer) {
-	pullAll := func(*check.Env) {
+	ask := func(probe bool) {
 		n.shown = true
 		for seat := range paxos.Seat(n.group.Replicas) {
-			n.replica.Pull(seat, false)
+			n.replica.Pull(seat, probe)
 		}
 	}
+	pullAll := func(*check.Env) { ask(false) }
 	switch {
 	case n.replica.Retired():
 	case !n.replica.Voting():
 		offer(pull, "", pullAll)
+		if n.group.Paged {
+			offer("probe the others", "", func(*check.Env) { ask(true) })
+		}
 		offer(settle, "", func(*check.Env) { n.replica.Settle() })
 		if n.group.Vouches {
 			offer("vouch for the disk", "", func(*check.Env) { n.replica.Vouch() })

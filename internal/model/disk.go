@@ -88,31 +88,41 @@ func (d *disk) Record(slot string) (paxos.Record, error) {
 	return d.visible()[slotIndex(slot)], nil
 }
 
-// Summary says nothing. A replica only passes it on to Changes, which here has
-// no use for it.
-func (d *disk) Summary(replica.Cursor, bool) replica.Summary { return "" }
+// Summary spells out the records of a paged disk. That of any other says nothing,
+// which keeps its records out of its pulls, and so the searches small.
+func (d *disk) Summary(replica.Cursor, bool) replica.Summary {
+	if !d.paged {
+		return ""
+	}
+	return replica.Summary(cursorOf(*d.visible()))
+}
 
 // Changes returns everything at once, unless the disk is paged. Then a cursor
-// spells out the records that it stands for, and a page holds one record.
-func (d *disk) Changes(after replica.Cursor, _ replica.Summary, _ bool) (replica.Changes, error) {
-	held := readCursor(after)
-	var page replica.Changes
+// spells out the records that it stands for, a page holds one record, and what the
+// summary shows passes into the cursor without being sent.
+func (d *disk) Changes(after replica.Cursor, have replica.Summary, probe bool) (replica.Changes, error) {
+	held, shown := readCursor(after), readCursor(replica.Cursor(have))
+	page := replica.Changes{End: true}
 	for i, record := range d.visible() {
-		if held[i].Merge(record) == held[i] {
-			continue
+		if held[i].Merge(record) != held[i] && shown[i].Merge(record) != shown[i] {
+			if probe || d.paged && len(page.Entries) > 0 {
+				page.End = false
+				break
+			}
+			page.Entries = append(page.Entries, replica.Entry{Slot: slotNames[i], Record: record})
 		}
-		page.Entries = append(page.Entries, replica.Entry{Slot: slotNames[i], Record: record})
-		if d.paged {
-			held[i] = held[i].Merge(record)
-			page.Next = cursorOf(held)
-			return page, nil
-		}
+		held[i] = held[i].Merge(record)
 	}
-	page.Next, page.End = after, true
+	if d.paged {
+		page.Next = cursorOf(held)
+	}
 	return page, nil
 }
 
 func cursorOf(held records) replica.Cursor {
+	if held == (records{}) {
+		return ""
+	}
 	var b []byte
 	for _, record := range held {
 		b = record.Append(b)

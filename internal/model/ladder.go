@@ -52,6 +52,7 @@ var (
 		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                // or by the same one
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                  // a reader that finishes a vote
 		{Replicas: 3, Proposers: 2, Crashes: 2},                            // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                  // two slots in one batch
 		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                  // a reply taken for a later read's
 		{Replicas: 3, Proposers: 1, Reads: 2, Retries: 1, Prompt: true},    // or a round
 		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                // counting, where two are no majority

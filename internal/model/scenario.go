@@ -61,8 +61,8 @@ type Scenario struct {
 	// Twins gives rival proposals the same value, which may be empty, or the same
 	// key, and lets them meet at one replica. A third proposer retries for the first.
 	Twins bool
-	// Paged copies a record at a time, with real cursors, from a disk that may
-	// show a batch before it is durable.
+	// Paged copies a record at a time, with real cursors, summaries and probes, from a
+	// disk that may show a batch before it is durable.
 	Paged bool
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
@@ -106,7 +106,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
-		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, from disks that may show unflushed writes"},
+		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
 		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop, from every state"},

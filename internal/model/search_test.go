@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
+	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
 	"github.com/verdict-project/verdict/internal/model"
 )
@@ -18,7 +19,7 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},
 		{Replicas: 3, Proposers: 1, Slots: 2},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1},
-		{Replicas: 3, Proposers: 1, Move: true},
+		{Replicas: 3, Proposers: 1, Move: true, Export: true},
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true},
 	}
 	if testing.Short() {
@@ -66,5 +67,32 @@ func TestASearchEndsWheneverItIsStopped(t *testing.T) {
 		if report, err := merge.Search(ctx, system, merge.Options{}); err != nil || report.Outcome != check.Incomplete {
 			t.Fatalf("%v%v", report, err)
 		}
+	}
+}
+
+func TestAMajorityMakesProgressFromEveryState(t *testing.T) {
+	scenarios := []model.Scenario{
+		{Replicas: 3, Proposers: 2},
+		{Replicas: 3, Proposers: 1, DiskLosses: 1},
+		{Replicas: 3, Proposers: 1, Move: true},
+		{Replicas: 3, Proposers: 1, Forming: true},
+	}
+	if testing.Short() {
+		scenarios = scenarios[:1]
+	}
+	for _, s := range scenarios {
+		s.Prompt, s.Progress = true, true
+		if report, err := exhaust.Search(t.Context(), s.System(), check.Options{}); err != nil || report.Outcome != check.Safe || report.Endings < report.States/2 {
+			t.Errorf("%v%v", report, err)
+		}
+	}
+}
+
+func TestAcceptingALossIsHarmlessOnlyIfThereWasNone(t *testing.T) {
+	s := model.Scenario{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 1, AcceptLoss: true, Prompt: true}
+	checktest.Safe(t, s.System())
+	s.Reboots, s.DiskLosses, s.Wipes = 0, 1, true
+	if found := checktest.Broken(t, s.System()); !strings.Contains(found.String(), "accept the loss") {
+		t.Errorf("a decision was lost without the operator's word:\n%v", found)
 	}
 }

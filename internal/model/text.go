@@ -45,6 +45,12 @@ func pullText(p replica.PullRequest) string {
 	if p.Blank {
 		text += " (blank)"
 	}
+	if p.Probe {
+		text += " (probe)"
+	}
+	if p.Have != "" {
+		text += " having [" + recordsText(readCursor(replica.Cursor(p.Have))) + "]"
+	}
 	if p.After != "" {
 		text += " after [" + recordsText(readCursor(p.After)) + "]"
 	}
@@ -57,6 +63,9 @@ func pageText(p *replica.PullReply) string {
 		held[slotIndex(entry.Slot)] = entry.Record
 	}
 	text := "[" + recordsText(held) + "]"
+	if p.Next != "" {
+		text += " up to [" + recordsText(readCursor(p.Next)) + "]"
+	}
 	if !p.End {
 		text += " and more"
 	}

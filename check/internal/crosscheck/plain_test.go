@@ -12,6 +12,7 @@ import (
 type outcomes struct {
 	goals    map[string]bool
 	monitors map[string]check.Monitor // by key
+	nodes    map[string]bool          // the keys of all nodes together
 	broken   map[string]bool          // properties
 }
 
@@ -19,7 +20,7 @@ type outcomes struct {
 // skips only a state that equals an earlier one in every respect. It reports
 // false if there are more states than the limit.
 func plainSearch(sys *check.System, limit int) (outcomes, bool) {
-	found := outcomes{goals: map[string]bool{}, monitors: map[string]check.Monitor{}, broken: map[string]bool{}}
+	found := outcomes{nodes: map[string]bool{}, goals: map[string]bool{}, monitors: map[string]check.Monitor{}, broken: map[string]bool{}}
 	seen := map[string]bool{}
 	for queue := []*check.Run{sys.Start()}; len(queue) > 0; queue = queue[1:] {
 		if len(seen) > limit {
@@ -27,6 +28,7 @@ func plainSearch(sys *check.System, limit int) (outcomes, bool) {
 		}
 		run := queue[0]
 		found.monitors[snapshot.Key(run.Monitor)] = run.Monitor
+		found.nodes[snapshot.Key(run.Nodes)] = true
 		for _, step := range run.Enabled() {
 			next, _ := snapshot.Clone(run)
 			effects, err := next.Do(step)

@@ -20,6 +20,7 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 				sys := randomSystem(random)
 				if want, small := plainSearch(sys, mostStates); small && len(want.goals) >= fewestRules {
 					requireAgreement(t, sys, want, turnOf(seed, stride))
+					requireEndingsEverywhere(t, sys, want)
 					return
 				}
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/dpor"
+	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
 	"github.com/verdict-project/verdict/check/merge"
 )
@@ -36,7 +37,9 @@ func everySearch() (searches []search) {
 			return merge.Search(ctx, sys, merge.Options{Options: options, Without: without})
 		}})
 	}
-	return searches
+	return append(searches, search{"exhaust", true, func(ctx context.Context, sys *check.System) (check.Report, error) {
+		return exhaust.Search(ctx, sys, options)
+	}})
 }
 
 // turnOf returns the searches that use all their reductions, and one in stride of
