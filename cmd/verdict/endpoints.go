@@ -74,6 +74,9 @@ func (e *endpoints) addresses() ([]string, error) {
 		return []string{loopback(devPort), loopback(devPort + 2), loopback(devPort + 4)}, nil
 	}
 	addresses := strings.Fields(strings.ReplaceAll(e.given(), ",", " "))
+	if len(addresses) == 0 {
+		return nil, usagef("%q names no endpoint; write HOST:PORT,...", e.given())
+	}
 	for i, address := range addresses {
 		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
 		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {

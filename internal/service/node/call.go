@@ -1,16 +1,20 @@
 package node
 
 import (
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
+
+// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is so
+// after an outage, when every client connects at once and the queue is longest.
+const minorityDeadline = time.Second
 
 // call takes one request to the replicas of its slot until one answers.
 //
@@ -27,11 +31,11 @@ type call struct {
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	tried    paxos.Seats  // since the last time that all had been
-	expiries int
-	target   uint32 // the node asked last; 0 if none was left
+	expiries int          // of the timer, so far
+	target   uint32       // the node asked last; 0 if none was left
 	asked    time.Time
 	timer    *time.Timer
-	forwards []uint64
+	forwards []uint64 // the ids under which other nodes were asked
 }
 
 func (c *call) start(t *turn.Turn) {
@@ -65,63 +69,11 @@ func (c *call) advance(t *turn.Turn) {
 	}
 }
 
-// choose returns the best node not yet tried.
-func (c *call) choose() (uint32, bool) {
-	n := c.node
-	seats := n.Map().Groups[c.route.Group]
-	best, bestRank := paxos.Seat(0), unfit
-	for _, seat := range c.route.Order[:c.route.Size] {
-		if c.tried.Has(seat) {
-			continue
-		}
-		if rank := c.rank(seats[seat].Node); rank < bestRank {
-			best, bestRank = seat, rank
-		}
-	}
-	if bestRank == unfit {
-		return 0, false
-	}
-	c.tried = c.tried.With(best)
-	return seats[best].Node, true
-}
-
-// The ranks of a replica for a call, from the best.
-const (
-	preferred = iota
-	healthy
-	suspected
-	unfit
-)
-
-func (c *call) rank(id uint32) int {
-	n := c.node
-	switch {
-	case id == n.id && (c.direct || !c.req.Propose):
-		return preferred // a read starts no round, so it need not go to the home
-	case id == n.id:
-		return healthy
-	case c.alone():
-		return unfit
-	case n.suspects(id):
-		return suspected
-	case n.peers.Up(id):
-		return healthy
-	}
-	return suspected // down, or not dialled yet
-}
-
-// alone reports whether this node's replica is the only one to be asked. Not so at
-// either end of a seat that is changing hands: the caller cannot know which end votes,
-// and would take a refusal for a sign that the whole node is sick.
-func (c *call) alone() bool {
-	settled := func(s topology.Seat) bool { return s.Node == c.node.id && !s.Moving() }
-	return c.direct && c.node.replicas.Has(c.route.Group) && slices.ContainsFunc(c.node.Map().Groups[c.route.Group], settled)
-}
-
+// setTimer has expired called at the next deadline, or sooner if another replica could be asked.
 func (c *call) setTimer(now time.Time) {
 	delay := minorityDeadline - now.Sub(c.began)
 	if delay <= 0 {
-		delay += deadline - minorityDeadline
+		delay += pace.Deadline - minorityDeadline
 	}
 	if !c.alone() {
 		delay = min(delay, c.node.pace.Hedge(c.expiries))
@@ -165,7 +117,7 @@ func (c *call) hopeless(now time.Time) bool {
 		return false
 	}
 	status, member := c.node.replicas.StatusOf(c.route.Group)
-	if age < deadline && (!member || status.Voters >= paxos.Majority(int(c.route.Size))) {
+	if age < pace.Deadline && (!member || status.Voters >= paxos.Majority(c.route.Size)) {
 		return false
 	}
 	c.node.door.TimedOut(member && status.Trouble == "")

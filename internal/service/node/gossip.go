@@ -30,8 +30,8 @@ const (
 
 // gossip is what a node needs to spread its map. The map itself is Node.layout.
 type gossip struct {
-	// spread and seat signal a new map, to Node.keepMap and to the replicas.
-	spread, seat chan struct{}
+	// spread and reseat signal a new map, to Node.keepMap and to the replicas.
+	spread, reseat chan struct{}
 
 	mu      sync.Mutex
 	message []byte               // the present map as it is sent; made on first use
@@ -39,7 +39,7 @@ type gossip struct {
 }
 
 func (m *gossip) init() {
-	m.spread, m.seat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
+	m.spread, m.reseat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
 }
 
 // learn takes a cluster file as the node's map, if it is newer.
@@ -60,7 +60,7 @@ func (n *Node) learn(file []byte) error {
 	if _, member := layout.Node(n.id); !member {
 		n.log.Warn("this node has been removed from the cluster, and only passes requests on; stop it for good")
 	}
-	for _, signal := range []chan struct{}{n.gossip.spread, n.gossip.seat} {
+	for _, signal := range []chan struct{}{n.gossip.spread, n.gossip.reseat} {
 		select {
 		case signal <- struct{}{}:
 		default:

@@ -1,7 +1,7 @@
 // Package node is one machine of a cluster. It takes a request for any slot to a
 // replica that can answer, here or on another node, and keeps the cluster's map.
 //
-// Start with request.go, then call.go, which chooses the replica, and forward.go.
+// Start with request.go, then call.go, choose.go and forward.go.
 // Messages from other nodes arrive in inbox.go. The map is spread by gossip.go and
 // changed by members.go. The node's own replicas run in package host.
 //
@@ -147,7 +147,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		TrustDisk:  cfg.TrustDisk,
 		Map:        n.Map,
 		LearnMap:   n.learn,
-		NewMap:     n.gossip.seat,
+		NewMap:     n.gossip.reseat,
 		Outbox:     n.outbox,
 		Pace:       &n.pace,
 		Up:         n.up,

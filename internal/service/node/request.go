@@ -10,15 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/node/host"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
-)
-
-const (
-	deadline = pace.Deadline
-	// minorityDeadline replaces it where no majority is known to vote. That is so
-	// after an outage, when every client connects at once and the queue is longest.
-	minorityDeadline = time.Second
 )
 
 // Request is a proposal or a read.

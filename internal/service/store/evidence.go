@@ -10,7 +10,7 @@ import (
 )
 
 // Why an old copy never comes out Current. Nothing is confirmed before the mark
-// names its commit, and no life confirms anything before it has moved the mark
+// names its commit, and no Open returns before it has moved the mark
 // to its own lineage. So a store that has the marked commit has all that was
 // confirmed, or else carries the doubt that an earlier Open wrote into it in
 // the same commit as its new lineage.
@@ -63,8 +63,8 @@ func (s *Store) inspect(marked *mark.File) (finding, error) {
 	return judge(s.position, len(s.groups) == 0, marked), err
 }
 
-// beginLife makes the finding durable, and only then moves the mark.
-func (s *Store) beginLife(marked *mark.File, f finding) error {
+// beginLineage makes the finding durable, and only then moves the mark.
+func (s *Store) beginLineage(marked *mark.File, f finding) error {
 	p := &s.position
 	p.Lineage = rand.Uint64()
 	p.judged = mark.Stamp{}

@@ -27,7 +27,7 @@ type Group struct {
 	staged    groupState // runs ahead of synced
 	journaled int        // how many bytes of the log's tail the journal has
 	tailBegan uint64     // the journal entry that has the first of them
-	pruned    uint64     // the seq below which this life has pruned the log
+	pruned    uint64     // the seq below which the log has been pruned since Open
 	sketched  uint64     // the seq of the stored sketch
 	edits     []edit     // those staged
 

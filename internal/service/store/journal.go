@@ -14,7 +14,7 @@ import (
 // Its keys form a ring. Before an entry is overwritten, each tail that began in
 // it becomes a chunk, so every change is in a chunk or in the ring.
 type journal struct {
-	written uint64              // entries, in this life
+	written uint64              // entries, since Open
 	began   map[uint32][]*Group // by place in the ring
 }
 

@@ -15,7 +15,7 @@ import (
 type position struct {
 	mark.Stamp
 	// judged is the mark that Open compared the store with. It is set only in
-	// the first commit of a life, which a crash may part from its own mark.
+	// the first commit after Open, since a crash may come between that commit and its own mark.
 	judged mark.Stamp
 	doubts doubts
 	// tally is the sum of a random token from each commit. Pebble adds up the

@@ -19,8 +19,8 @@ const (
 	maxReprobeDoublings = 4
 	// fewEntries are quicker fetched from each seat than flushed after the first.
 	fewEntries = 16
-	// levelLasts is how long a copy to the end shows a replica to be a full copy.
-	levelLasts = 3 * probeInterval
+	// copyCounts is how long a copy to the end shows that a replica lacks nothing.
+	copyCounts = 3 * probeInterval
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
 	// sourcePatience is how long a seat must be silent to be left out of a
@@ -30,13 +30,16 @@ const (
 	consentLasts = 10 * time.Minute
 )
 
+// Two words are used here for a pull. A probe only finds out whether a seat holds
+// anything that this replica lacks, and a fetch brings it.
+
 // copying is the pace of one replica's pulls. It probes every seat, and fetches
 // from one at a time: what the first brings, the others mostly need not.
 type copying struct {
 	seats    [paxos.MaxSeats]source
 	fetching *source
 	brought  int       // the entries of this fetch so far
-	rests    time.Time // until the last fetch is flushed, and so shows in a summary
+	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
 	since    time.Time // of the first tick
 	// lossAccepted is when an operator accepted the loss of what cannot be copied.
 	lossAccepted time.Time
@@ -47,8 +50,8 @@ type source struct {
 	asked  time.Time // zero if no pull is out
 	due    time.Time
 	misses int // probes that found a difference, since the last end
-	// level is when it was last copied to its end, and zero if much has been missed since.
-	level time.Time
+	// copied is when it was last copied to its end, and zero if much has been missed since.
+	copied time.Time
 
 	heard    time.Time
 	joined   bool
@@ -81,7 +84,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
-			s.due, s.level = time.Time{}, time.Time{} // whatever cut it off, one of the two has missed something
+			s.due, s.copied = time.Time{}, time.Time{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
@@ -102,16 +105,17 @@ func (g *group) needs(seat paxos.Seat) bool {
 // whole reports whether the replica has lately held all that enough voters did.
 // With it they are a majority, so one of them has a vote for each decision.
 func (g *group) whole(now time.Time) bool {
-	level := 1
+	compared := 1 // seats, its own included
 	for i := range g.copying.seats {
-		if s := &g.copying.seats[i]; s.voting() && now.Sub(s.level) < levelLasts {
-			level++
+		if s := &g.copying.seats[i]; s.voting() && now.Sub(s.copied) < copyCounts {
+			compared++
 		}
 	}
 	header := g.replica.Header()
-	return level >= paxos.Majority(header.Epoch.Size())
+	return compared >= paxos.Majority(header.Epoch.Size())
 }
 
+// tickSource pulls from one seat if that is due, with a result as for tick.
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
@@ -133,7 +137,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 // beginFetch fetches from the best seat that differs, if there is room.
 func (g *group) beginFetch(now time.Time) {
 	c, repair := &g.copying, g.host.repair
-	if c.fetching != nil || now.Before(c.rests) {
+	if c.fetching != nil || now.Before(c.notUntil) {
 		return
 	}
 	seat, found := g.bestSource()
@@ -210,7 +214,7 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 
 	if learned > fewEntries && !m.Page.End {
 		for i := range c.seats {
-			c.seats[i].level = time.Time{}
+			c.seats[i].copied = time.Time{}
 		}
 	}
 
@@ -233,9 +237,10 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 	}
 }
 
+// reachedEnd notes that a seat holds nothing more to copy.
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.level, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.copied, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
@@ -245,6 +250,6 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 	g.stopFetching()
 	if c.brought > fewEntries {
 		flusher.Wake()
-		c.rests = now.Add(reprobeDelay/2 + 2*time.Duration(flusher.took.Load()))
+		c.notUntil = now.Add(reprobeDelay/2 + 2*time.Duration(flusher.took.Load()))
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
@@ -33,17 +32,11 @@ type group struct {
 	copying copying
 }
 
+// ask is a request that the replica has not answered yet.
 type ask struct {
 	slot  string
 	asker turn.Asker
 	since time.Time
-}
-
-// openSlot is the retry timer of a slot that the replica has open.
-type openSlot struct {
-	timer *time.Timer
-	tries int
-	asks  []replica.RequestID
 }
 
 func newGroup(h *host, id uint32, disk *store.Group, r *replica.Replica) *group {
@@ -122,72 +115,6 @@ func (g *group) answer(t *turn.Turn, answer replica.Answer) {
 	delete(g.asks, answer.Request)
 	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
 	g.disarm(a.slot)
-}
-
-func (g *group) openSlot(slot string) *openSlot {
-	s := g.open[slot]
-	if s == nil {
-		s = &openSlot{}
-		g.open[slot] = s
-	}
-	return s
-}
-
-func (g *group) arm(slot string) {
-	if !g.replica.Open(slot) {
-		return
-	}
-	s := g.openSlot(slot)
-	delay := g.node.Pace.Retry(s.tries)
-	if s.timer == nil {
-		s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
-	} else {
-		s.timer.Reset(delay)
-	}
-}
-
-// disarm drops the slot's timer if nobody waits for the slot any more.
-func (g *group) disarm(slot string) {
-	if s := g.open[slot]; s != nil && !g.replica.Open(slot) {
-		if s.timer != nil {
-			s.timer.Stop()
-		}
-		delete(g.open, slot)
-	}
-}
-
-func (g *group) timeout(slot string, s *openSlot) {
-	t := g.node.Outbox.Begin()
-	defer t.End()
-	if !g.enter() {
-		return
-	}
-	defer g.leave(t)
-	if g.open[slot] != s {
-		return // the timer fired just as the slot was closed
-	}
-	g.expire(slot, s)
-	s.tries++
-	g.host.metrics.retries.Inc()
-	g.replica.Timeout(slot)
-	g.disarm(slot)
-}
-
-// expire cancels the requests whose callers were told Unavailable long ago. Until
-// then the round goes on, so that on very slow disks a retry finds it finished.
-func (g *group) expire(slot string, s *openSlot) {
-	live := s.asks[:0]
-	for _, id := range s.asks {
-		switch a, waiting := g.asks[id]; {
-		case !waiting:
-		case time.Since(a.since) < 2*pace.Deadline:
-			live = append(live, id)
-		default:
-			delete(g.asks, id)
-			g.replica.Cancel(id, slot)
-		}
-	}
-	s.asks = live
 }
 
 // close refuses all that waits, and every later event.

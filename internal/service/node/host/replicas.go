@@ -1,10 +1,10 @@
 // Package host runs a node's replicas against its store, its peers and the clock.
 // It carries out what package replica decides, and decides nothing about safety itself.
 //
-// Start with [Replicas], the front door. A request goes through ask.go to its
-// group (group.go), whose writes the one flusher makes durable (flusher.go); messages
-// come and go through message.go. In the background, replicas copy what they have
-// missed (copying.go, repair.go, salvage.go) and follow the map (seating.go, reclaim.go).
+// Start with [Replicas], the front door. A request goes through ask.go to its group
+// (group.go), whose writes the one flusher makes durable (flusher.go). Messages come and
+// go through message.go, and retry.go has the timers. In the background, replicas copy what
+// they have missed (copying.go, repair.go, salvage.go) and follow the map (seating.go).
 //
 // There is no central loop. Whichever goroutine has an event, be it a client's, a
 // peer's or a timer's, locks the group and runs the replica itself, because each

@@ -67,7 +67,7 @@ func (h *host) followMap(ctx context.Context) {
 		var retry <-chan time.Time
 		if errors.Is(err, errSpareNeeded) {
 			retry = time.After(reclaimRetry)
-		} else if errors.Is(err, store.ErrFull) || errors.Is(err, errNeeded) {
+		} else if errors.Is(err, store.ErrFull) || errors.Is(err, errVoterNeeded) {
 			retry = time.After(reseatRetry)
 		} else if err != nil {
 			h.fail(err)
@@ -82,7 +82,7 @@ func (h *host) followMap(ctx context.Context) {
 	}
 }
 
-var errNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
+var errVoterNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
 
 func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	// The links take a moment to show that a node has stopped, so it is asked.
@@ -99,7 +99,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		case running && wanted && has.State == Voting && !g.dispensable(answering()):
 			// It takes back a seat that it was handing over. It could not catch
 			// up now, and the group would stop with it.
-			err = errNeeded
+			err = errVoterNeeded
 			continue
 		case running:
 			surplus = append(surplus, g)
@@ -108,7 +108,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 			missing = append(missing, id)
 		}
 	}
-	// Or a flush could still change the disk under a replica's successor.
+	// Between flushes, or one could still change the disk under the replica that starts next.
 	h.flusher.between(func() {
 		for _, g := range surplus {
 			h.stopReplica(g)

@@ -1,0 +1,76 @@
+package host
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// Why a group cannot decide, in words that tell an operator what to do.
+
+// refusal is a reason that was worked out a moment ago. In an outage clients ask
+// again and again, and saying no must not take the time that catching up needs.
+type refusal struct {
+	reason string
+	at     time.Time
+}
+
+const refusalLasts = 100 * time.Millisecond
+
+// WhyUnavailable says why a request to a group went unanswered, and what an operator can do.
+func (rs *Replicas) WhyUnavailable(group uint32) string {
+	g := rs.group(group)
+	if g != nil {
+		if last := g.refusal.Load(); last != nil && time.Since(last.at) < refusalLasts {
+			return last.reason
+		}
+	}
+	trouble := "no majority of its voting replicas answered in time"
+	if s, ok := g.status(); ok && s.Trouble != "" {
+		trouble = s.Trouble
+	}
+	reason := fmt.Sprintf("group %d: %s", group, trouble)
+	if g != nil {
+		g.refusal.Store(&refusal{reason, time.Now()})
+	}
+	return reason
+}
+
+// census lists the addresses of a group's replicas in reach, by state.
+type census map[State][]string
+
+func (g *group) census() census {
+	header, reach := g.replica.Header(), census{}
+	for seat, life := range header.Epoch[:header.Epoch.Size()] {
+		holder, _ := g.node.Map().Node(life.Holder)
+		if s := &g.copying.seats[seat]; paxos.Seat(seat) == header.Seat {
+			reach[g.state()] = append(reach[g.state()], holder.Address)
+		} else if !s.heard.IsZero() && g.node.Up(life.Holder) {
+			state := stateOf(s.joined, s.standing)
+			reach[state] = append(reach[state], holder.Address)
+		}
+	}
+	return reach
+}
+
+// explain says why a group of the given size has no majority of voters, and
+// names the command to run where only an operator can end the wait.
+func (c census) explain(size int) string {
+	majority := paxos.Majority(size)
+	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
+	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
+	switch {
+	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0:
+		return text + "; a new group forms once all its nodes have started"
+	case len(lost) >= majority:
+		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
+			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
+	case voting+unknown > majority:
+		return text + "; the others are catching up"
+	case unknown > 0 && voting+unknown == majority:
+		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too few others are up to tell. "+
+			"Start another node of the group or, if that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
+	}
+	return text + "; start or reconnect the others"
+}
