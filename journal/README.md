@@ -1,7 +1,7 @@
 # Journal
 
 One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures are those of
-their day; the current ones are in [docs/](../docs).
+their day; the current ones are in [docs/](../docs). Paths are today's: before `bddecb3`, the packages of `internal/core` and `internal/service` were directly in `internal/`.
 
 **The protocol**
 - [The baseline](baseline.md)
@@ -42,3 +42,4 @@ their day; the current ones are in [docs/](../docs).
 - [Seeing a thousand nodes without a master](seeing-the-cluster.md)
 - [An export that leaves nothing out](a-complete-export.md)
 - [Reading it as a newcomer](reading-it-as-a-newcomer.md): half-closed waits, a crowd of waiting reads, and groups of three
+- [Making the folders show the architecture](making-it-readable.md)

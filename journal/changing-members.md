@@ -57,3 +57,8 @@ A removal is quickest and hurts most, presumably because all the others copy at 
 ## Left undone
 
 A node keeps the records of a seat that it has handed over. That costs space, and never an answer.
+
+## Wrong guesses
+
+One reached the code: *a replica's links show whether the others are a majority.* They take a
+second to notice a frozen node, so a voter gave up its seat while its group needed it. [The audit](auditing.md) found that.

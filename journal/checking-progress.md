@@ -31,3 +31,7 @@ equal delays in each of the three scenarios that we tried.
 The back-off belongs to the node, which is not pure, so the model states it as an assumption, with the node's figures.
 A bug in the node's own timers, in hedging or in forwarding is left to `verdict chaos`. A replica that refuses a request
 has answered it, and the caller's retry elsewhere is not simulated. Nor is a group that is forming or changing members.
+
+## Wrong guesses
+
+None was recorded.

@@ -55,3 +55,8 @@ search keeps it and starts again. So the reductions need no argument of their ow
 word, never the search's.
 
 Our guess is 60 million stored states at 5 x 3, and one to five million local ones.
+
+## Wrong guesses
+
+Added afterwards. That figure was wrong both ways: the plan as it stands here was heading for several hundred million states, and with seals, which it did not
+foresee, [the search](merging-states.md) ended at five million, two crashes included.

@@ -48,3 +48,7 @@ mark did not, because no failing write of the data directory falls in its gap; i
 - A node that runs with one mark directory, then another, then the first again on a backup from that first time.
 - Whoever can write the mark's directory can forge a mark. The default one is created for the user alone. At first its
   owner was not checked if it was already there; now a node refuses one that others could write.
+
+## Wrong guesses
+
+None was recorded about the design. One about its tests is above: the property test could not reach the gap that the judged mark closes.
