@@ -60,6 +60,10 @@ type Report struct {
 	Frontier int64 `json:"frontier,omitempty"`
 	// LocalStates is the number of different states of single nodes.
 	LocalStates int64 `json:"local_states,omitempty"`
+	// Alarms is the number of seeming violations that a proof by cases met, and
+	// Cases the number into which it split those and the goals.
+	Alarms int64 `json:"alarms,omitempty"`
+	Cases  int64 `json:"cases,omitempty"`
 	// Runs is the number that a stateless or sampling search executed.
 	Runs int64 `json:"runs,omitempty"`
 	// Endings is the number that were played.
@@ -155,6 +159,8 @@ func (r Report) Figures() string {
 	add(r.States, "states")
 	add(r.Frontier, "of them unexplored")
 	add(r.LocalStates, "local states")
+	add(r.Alarms, "alarms")
+	add(r.Cases, "cases")
 	add(r.Runs, "runs")
 	add(r.Endings, "endings")
 	add(r.HandlerCalls, "handler calls")

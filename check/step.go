@@ -32,6 +32,7 @@ type Effects struct {
 	Sent   []Message
 	Events []any
 	Goals  []string
+	Marks  []string
 	// Panic is set if the handler panicked. The step then has no other effect,
 	// and the node must not be used again.
 	Panic *Violation

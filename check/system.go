@@ -97,3 +97,9 @@ func (e *Env) Observe(event any) { e.effects.Events = append(e.effects.Events, e
 
 // Reach records that this run has reached one of [System.Goals].
 func (e *Env) Reach(goal string) { e.effects.Goals = append(e.effects.Goals, goal) }
+
+// Mark names a step after which the node says things that it must never have heard
+// before, such as the start of a new incarnation. It is a hint for the proof by cases,
+// which then keeps the runs before that step apart from those after. No verdict
+// depends on it.
+func (e *Env) Mark(name string) { e.effects.Marks = append(e.effects.Marks, name) }

@@ -1,8 +1,9 @@
 // Package certificate checks, without searching, a certificate that package
-// merge wrote. docs/checker.md says what that proves and what it trusts.
+// merge or cases wrote. docs/checker.md says what that proves and what it trusts.
 package certificate
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
 )
@@ -33,24 +35,56 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 	began := time.Now()
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	p, err := proof.Read(from, func(name string) (*local.Graph, error) {
+	graphOf := func(name string) (*local.Graph, error) {
 		system, err := open(name)
 		if err != nil {
 			return nil, err
 		}
 		return local.New(system, fail)
-	})
-	if err == nil {
-		if flaws := p.Check(ctx, 0); len(flaws) > 0 {
-			err = flaws[0]
-		}
 	}
+	buffered, verify := bufio.NewReader(from), verifyBoxes
+	if head, _ := buffered.Peek(len(deduce.Magic)); string(head) == deduce.Magic {
+		verify = verifyCases
+	}
+	graph, states, err := verify(ctx, buffered, graphOf)
 	if ctx.Err() != nil {
 		return Verified{}, context.Cause(ctx)
-	} else if flaw, ok := errors.AsType[*proof.Flaw](err); ok {
-		return Verified{}, fmt.Errorf("%w: %v", ErrRejected, flaw)
 	} else if err != nil {
 		return Verified{}, err
 	}
-	return Verified{p.Graph.System, int64(p.Boxes.Len()), p.Graph.States(), p.Graph.Calls(), time.Since(began)}, nil
+	return Verified{graph.System, states, graph.States(), graph.Calls(), time.Since(began)}, nil
 }
+
+// opener returns the graph of the system with a name.
+type opener = func(name string) (*local.Graph, error)
+
+func verifyBoxes(ctx context.Context, from *bufio.Reader, open opener) (_ *local.Graph, states int64, _ error) {
+	p, err := proof.Read(from, open)
+	if flaw, ok := errors.AsType[*proof.Flaw](err); ok {
+		return nil, 0, rejected(flaw)
+	} else if err != nil {
+		return nil, 0, err
+	}
+	if flaws := p.Check(ctx, 0); len(flaws) > 0 {
+		return nil, 0, rejected(flaws[0])
+	}
+	return p.Graph, int64(p.Boxes.Len()), nil
+}
+
+func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (_ *local.Graph, states int64, _ error) {
+	p, err := deduce.Read(from)
+	if err != nil {
+		return nil, 0, rejected(fmt.Errorf("it is corrupt: %w", err))
+	}
+	graph, err := open(p.System)
+	if err != nil {
+		return nil, 0, err
+	}
+	survey := &deduce.Survey{Graph: graph}
+	if err := p.Check(ctx, survey); err != nil {
+		return nil, 0, rejected(err)
+	}
+	return graph, survey.Found.Load(), nil
+}
+
+func rejected(why error) error { return fmt.Errorf("%w: %v", ErrRejected, why) }

@@ -67,21 +67,13 @@ func (s *search) unfold(last move) (steps []check.Step) {
 		ways := w.effects[l.exit.effect].all
 		i := slices.IndexFunc(ways, func(way step) bool { return way.to == to })
 		for way := ways[i].way; way.from >= 0; way = w.ways[way.from] {
-			steps = append(steps, s.stepOf(target.node, way.input))
+			steps = append(steps, s.graph.StepOf(target.node, way.input))
 			needed[target.node] = w.reached.Points[way.from]
 		}
 		w.release()
 	}
 	slices.Reverse(steps)
 	return steps
-}
-
-func (s *search) stepOf(node int, in local.Input) check.Step {
-	action, message := s.graph.Input(node, in)
-	if action != "" {
-		return check.Step{Node: node, Action: action}
-	}
-	return s.graph.Output(message).Message.Delivery()
 }
 
 // mostInFlight runs the real handlers, with no cache, to one of the deepest boxes,

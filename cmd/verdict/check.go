@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/cases"
 	"github.com/verdict-project/verdict/check/dpor"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
@@ -22,6 +24,7 @@ import (
 type checker struct {
 	scenario    model.Scenario
 	stateless   bool
+	cases       bool
 	samples     int64
 	seed        uint64
 	budget      time.Duration
@@ -67,6 +70,7 @@ unless the bounds that were given are then proved safe.`,
 		}
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
+	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which reaches further with lost disks but may end in doubt")
 	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
@@ -77,13 +81,14 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
-	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without", "cases")
+	cmd.MarkFlagsMutuallyExclusive("progress", "cases")
 	return cmd
 }
 
 // ladder returns the searches that the command line asks for.
 func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
-	c.bounded = c.stateless || c.samples > 0 || c.certificate != ""
+	c.bounded = c.stateless || c.cases || c.samples > 0 || c.certificate != ""
 	for _, setting := range c.scenario.Settings() {
 		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
 	}
@@ -173,7 +178,17 @@ func (c *checker) search(ctx context.Context, system *check.System, samples int6
 	case last && c.certificate != "":
 		return c.certify(ctx, system)
 	}
-	return merge.Search(ctx, system, c.options)
+	return c.prove(ctx, system, nil)
+}
+
+// prove runs one of the searches that can write a certificate.
+func (c *checker) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
+	if c.cases {
+		return cases.Search(ctx, system, cases.Options{Options: c.options.Options, Certificate: certificate})
+	}
+	options := c.options
+	options.Certificate = certificate
+	return merge.Search(ctx, system, options)
 }
 
 // certify leaves a certificate only if the system is safe.
@@ -182,9 +197,7 @@ func (c *checker) certify(ctx context.Context, system *check.System) (check.Repo
 	if err != nil {
 		return check.Report{}, err
 	}
-	options := c.options
-	options.Certificate = file
-	report, err := merge.Search(ctx, system, options)
+	report, err := c.prove(ctx, system, file)
 	err = errors.Join(err, file.Close())
 	if written, _ := os.Lstat(c.certificate); written != nil && written.Mode().IsRegular() && (err != nil || report.Outcome != check.Safe) {
 		err = errors.Join(err, os.Remove(c.certificate))

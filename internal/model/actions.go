@@ -135,9 +135,21 @@ func (n *node) beginFlush(env *check.Env) {
 	}
 }
 
-func (n *node) endFlush(*check.Env) {
-	n.disk.endFlush(true)
+func (n *node) endFlush(env *check.Env) {
+	n.land(env)
 	n.replica.EndFlush()
+}
+
+// land makes the batch durable. If it holds a new life, others may now hear of that.
+// A replica that heard of its own next life would claim a greater one, and so on for ever.
+func (n *node) land(env *check.Env) {
+	before := n.disk.durable
+	if n.disk.endFlush(true); n.disk.durable.header == before.header {
+		return
+	}
+	if header := n.disk.durable.savedHeader(); header.Epoch[header.Seat] != before.savedHeader().Epoch[header.Seat] {
+		env.Mark(fmt.Sprintf("life %v", header.Epoch[header.Seat]))
+	}
 }
 
 // offerCopying pulls from all seats at once. Since any message may be dropped,
@@ -181,8 +193,8 @@ func (n *node) offerCrashes(offer offer) {
 			n.restart(evidence)
 		})
 		if n.disk.flushing != nil {
-			offer(name+", the batch having landed", budget, func(*check.Env) {
-				n.disk.endFlush(true)
+			offer(name+", the batch having landed", budget, func(env *check.Env) {
+				n.land(env)
 				n.settled = settled
 				n.restart(evidence)
 			})

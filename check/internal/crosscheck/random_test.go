@@ -12,19 +12,29 @@ import (
 var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
+	var count tally
+	t.Cleanup(func() {
+		answers, doubts := count.answers.Load(), count.doubts.Load()
+		if t.Logf("proofs by cases: %d answers, %d doubts", answers, doubts); doubts > answers/10 {
+			t.Error("too many ended in doubt")
+		}
+	})
 	for seed := range randomPrograms {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(uint64(seed), 0))
-			for {
-				sys := randomSystem(random)
-				if want, small := plainSearch(sys, mostStates); small && len(want.goals) >= fewestRules {
-					requireAgreement(t, sys, want, turnOf(seed, stride))
-					requireEndingsEverywhere(t, sys, want)
-					return
-				}
-			}
+			sys, want := smallProgram(rand.New(rand.NewPCG(uint64(seed), 0)))
+			requireAgreement(t, sys, want, append(turnOf(seed, stride), byCases(t, &count)))
+			requireEndingsEverywhere(t, sys, want)
 		})
+	}
+}
+
+func smallProgram(random *rand.Rand) (*check.System, outcomes) {
+	for {
+		sys := randomSystem(random)
+		if want, small := plainSearch(sys, mostStates); small && len(want.goals) >= fewestRules {
+			return sys, want
+		}
 	}
 }
 

@@ -24,6 +24,16 @@ func sees(order ...string) func() check.Monitor {
 	})
 }
 
+// eitherOrder has a node that broadcasts p and q, and ends in state 3 or 4 by their order.
+func eitherOrder(failing int) program {
+	p, q := []send{{b, "p"}, {c, "p"}}, []send{{b, "q"}, {c, "q"}}
+	return program{a: {
+		{in: 0, action: "p", to: 1, send: p}, {in: 1, action: "q", to: 3, send: q},
+		{in: 0, action: "q", to: 2, send: q}, {in: 2, action: "p", to: 4, send: p},
+		{in: failing, action: "fail", panics: true},
+	}, b: nil, c: nil}
+}
+
 // traps are programs on which a careless reduction misses the one run that fails.
 var traps = []struct {
 	name    string
@@ -100,6 +110,15 @@ var traps = []struct {
 		b: {{action: "go", to: 1, send: []send{{c, "q"}}}},
 		c: {{on: "q", to: 1, send: []send{{a, "r"}}}},
 	}},
+	{name: "an event that meant nothing the first time matters the second", monitor: sees("w", "x", "y"), program: program{
+		a: {
+			{in: 0, action: "go", to: 1, show: "x", send: []send{{b, "p"}}},
+			{in: 1, action: "again", to: 2, show: "x"}, {in: 2, action: "end", to: 3, show: "y"},
+		},
+		b: {{on: "p", to: 1, show: "w"}},
+	}},
+	{name: "two orders of the same broadcasts leave different states, of which one fails", program: eitherOrder(3)},
+	{name: "or the other does", program: eitherOrder(4)},
 	{name: "a sleep set hides the step that would show a race", program: program{
 		a: {
 			{in: 0, action: "go", to: 1, send: []send{{c, "x"}}}, {in: 1, on: "p", to: 2, send: []send{{b, "y"}}},
@@ -118,7 +137,7 @@ func TestNoSearchFallsIntoATrap(t *testing.T) {
 			if len(want.broken) == 0 {
 				t.Fatal("the trap has no failing run")
 			}
-			requireAgreement(t, sys, want, everySearch())
+			requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally))))
 		})
 	}
 }
@@ -137,13 +156,13 @@ func TestABoundedSearchFindsJustWhatLiesWithinItsBound(t *testing.T) {
 		if broken := len(want.broken) > 0; broken != (crashes >= 3) {
 			t.Fatalf("with %d crashes, the plain search broke %v", crashes, want.broken)
 		}
-		requireAgreement(t, sys, want, everySearch())
+		requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally))))
 	}
 }
 
 func TestASearchThatGetsNowhereIsNoPass(t *testing.T) {
 	sys := program{a: {{action: "crash", budget: "crashes", to: 1}}}.system("stuck", map[string]int{"crashes": 0}, nil)
-	for _, s := range everySearch() {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		report, err := s.run(t.Context(), sys)
 		if err != nil || report.Outcome != check.Vacuous || !report.Budgets[0].Cut {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
@@ -154,7 +173,7 @@ func TestASearchThatGetsNowhereIsNoPass(t *testing.T) {
 func TestASearchThatIsStoppedIsNoPass(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, s := range everySearch() {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		report, err := s.run(ctx, lamport(func(string) {}))
 		if err != nil || report.Outcome != check.Incomplete || !strings.Contains(report.String(), "NOT complete") {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
@@ -181,7 +200,7 @@ func (n *clockReader) Receive(*check.Env, int, any) {}
 func TestNondeterministicHandlersAreAnErrorAndNoVerdict(t *testing.T) {
 	var clock atomic.Int64
 	sys := &check.System{Nodes: []string{"a"}, NewNode: func(int) check.Node { return &clockReader{clock: &clock} }}
-	for _, s := range everySearch() {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		if report, err := s.run(t.Context(), sys); !errors.Is(err, check.ErrNondeterministic) {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
 		}

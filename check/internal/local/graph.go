@@ -150,6 +150,15 @@ func (g *Graph) Input(node int, in Input) (action string, message Output) {
 	return i.action, i.message
 }
 
+// StepOf returns the step of a plain run that gives a node an input.
+func (g *Graph) StepOf(node int, in Input) check.Step {
+	action, message := g.Input(node, in)
+	if action != "" {
+		return check.Step{Node: node, Action: action}
+	}
+	return g.Output(message).Message.Delivery()
+}
+
 // Action returns the input for an action.
 func (g *Graph) Action(node int, name string) Input {
 	return Input(g.inputs[node].Intern(inputKey{action: name}, func(_ uint32, in *input) { in.action = name }))
@@ -161,16 +170,16 @@ func (g *Graph) Action(node int, name string) Input {
 func (g *Graph) Edges(s State, inbox table.Bits, spent Spent) (edges []Edge, offered uint16) {
 	st := g.states.At(uint32(s))
 	m := st.known.Load()
-	if m == nil || !inbox.Within(m.delivered) || g.affordable(m.offered&^m.acted, spent) != 0 {
+	if m == nil || !inbox.Within(m.delivered) || Affordable(m.offered&^m.acted, spent, g.Limit) != 0 {
 		m = g.expand(s, inbox, spent)
 	}
 	return m.edges, m.offered
 }
 
-// affordable returns those of the budgets that have something left after spent.
-func (g *Graph) affordable(budgets uint16, spent Spent) uint16 {
+// Affordable returns those of the budgets that have something left after spent.
+func Affordable(budgets uint16, spent, limit Spent) uint16 {
 	for b := Budget(0); budgets>>b != 0; b++ {
-		if !(spent + b.One()).Within(g.Limit) {
+		if !(spent + b.One()).Within(limit) {
 			budgets &^= 1 << b
 		}
 	}
@@ -183,7 +192,7 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 	st.expanding.Lock()
 	defer st.expanding.Unlock()
 	old := cmp.Or(st.known.Load(), &moves{offered: 1 << Free})
-	wanted := g.affordable((1<<(Free+1)-1)&^old.acted, spent)
+	wanted := Affordable((1<<(Free+1)-1)&^old.acted, spent, g.Limit)
 	if inbox.Within(old.delivered) && wanted&old.offered == 0 {
 		return old
 	}

@@ -18,7 +18,7 @@ type Kind uint8
 const (
 	Message Kind = iota // Message, Input
 	Events              // Node, Events: all those of one step
-	Goal                // Goal
+	Goal                // Goal; or else Node, Mark, which no system has as a goal
 	Panic               // Panic
 )
 
@@ -29,6 +29,7 @@ type OutputInfo struct {
 	Node    int
 	Events  []any
 	Goal    string
+	Mark    string
 	Panic   *check.Violation
 
 	// Input is the message's number at its receiver.
@@ -49,6 +50,9 @@ const NoEffect Effect = 0
 
 // Output describes an output.
 func (g *Graph) Output(o Output) *OutputInfo { return g.outputs.At(uint32(o)) }
+
+// Maker returns the node whose output a message, a mark or some events are.
+func (g *Graph) Maker(o Output) int { return g.Node(g.Output(o).Origin.From) }
 
 // FindOutput returns the output with that hash, if any step has had it.
 func (g *Graph) FindOutput(hash snapshot.Hash) (Output, bool) {
@@ -100,6 +104,9 @@ func (g *Graph) record(step Step, effects check.Effects) Effect {
 	}
 	for _, goal := range effects.Goals {
 		add(OutputInfo{Kind: Goal, Goal: goal})
+	}
+	for _, mark := range effects.Marks {
+		add(OutputInfo{Kind: Goal, Node: g.Node(step.From), Mark: mark})
 	}
 	if effects.Panic != nil {
 		add(OutputInfo{Kind: Panic, Panic: effects.Panic})

@@ -68,6 +68,18 @@ func (s *Set) Add(p Point) bool {
 	return true
 }
 
+// Cheapest returns the place of a point that stands for p, or -1. Which point that
+// is does not depend on the order in which they were added.
+func (s *Set) Cheapest(p Point) int {
+	best := -1
+	for at := range s.Find(p.State) {
+		if spent := s.Points[at].Spent; spent.Within(p.Spent) && (best < 0 || spent < s.Points[best].Spent) {
+			best = at
+		}
+	}
+	return best
+}
+
 func (s *Set) place(at int) {
 	i := s.home(s.Points[at].State)
 	for s.slots[i] != 0 {

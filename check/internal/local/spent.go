@@ -45,3 +45,11 @@ func (s Spent) Max(other Spent) (greater Spent) {
 	}
 	return greater
 }
+
+// Min returns the lesser of each count.
+func (s Spent) Min(other Spent) Spent {
+	if s.Within(other) {
+		return s
+	}
+	return s + other - s.Max(other)
+}

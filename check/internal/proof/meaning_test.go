@@ -12,13 +12,14 @@ import (
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
 	"github.com/verdict-project/verdict/check/internal/table"
+	"github.com/verdict-project/verdict/check/internal/toy"
 )
 
 // A certificate has slack, so some changes to it leave a proof. What the verifier
 // accepts must then still mean what a proof means: its boxes hold every state of every run.
 // That is checked here from the definition of a box, with nothing of the verifier's.
 func TestACertificateThatHoldsWithABitChangedStillCoversEveryRun(t *testing.T) {
-	graph, err := local.New(ballots(false), func(err error) { t.Error(err) })
+	graph, err := local.New(toy.Ballots(false), func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -14,13 +14,14 @@ import (
 	"github.com/verdict-project/verdict/check/certificate"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
+	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/merge"
 )
 
 func certify(t testing.TB, without merge.Reductions) []byte {
 	t.Helper()
 	var file bytes.Buffer
-	report, err := merge.Search(t.Context(), ballots(false), merge.Options{Without: without, Certificate: &file})
+	report, err := merge.Search(t.Context(), toy.Ballots(false), merge.Options{Without: without, Certificate: &file})
 	if err != nil || report.Outcome != check.Safe {
 		t.Fatal(report, err)
 	}
@@ -35,7 +36,7 @@ func verify(t testing.TB, file []byte, system *check.System) error {
 func read(t *testing.T, file []byte) *proof.Proof {
 	t.Helper()
 	p, err := proof.Read(bytes.NewReader(file), func(string) (*local.Graph, error) {
-		return local.New(ballots(false), func(err error) { t.Error(err) })
+		return local.New(toy.Ballots(false), func(err error) { t.Error(err) })
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -44,18 +45,18 @@ func read(t *testing.T, file []byte) *proof.Proof {
 }
 
 func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
-	if report, _ := merge.Search(t.Context(), ballots(true), merge.Options{}); report.Outcome != check.Violated {
+	if report, _ := merge.Search(t.Context(), toy.Ballots(true), merge.Options{}); report.Outcome != check.Violated {
 		t.Fatalf("the forgetful members should break agreement: %v", report)
 	}
 	for _, without := range []merge.Reductions{0, merge.Seals, merge.Covers | merge.Detours, merge.Sets | merge.Twins} {
 		file := certify(t, without)
-		if err := verify(t, file, ballots(false)); err != nil {
+		if err := verify(t, file, toy.Ballots(false)); err != nil {
 			t.Errorf("without %b: %v", without, err)
 		}
-		if err := verify(t, file, ballots(true)); !errors.Is(err, certificate.ErrRejected) {
+		if err := verify(t, file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("without %b, for forgetful members: %v", without, err)
 		}
-		more := ballots(false)
+		more := toy.Ballots(false)
 		more.Budgets["crashes"]++
 		if err := verify(t, file, more); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("without %b, for a larger budget: %v", without, err)
@@ -134,11 +135,11 @@ func TestADamagedFileIsCalledCorrupt(t *testing.T) {
 	flipped := slices.Clone(file)
 	flipped[len(file)/2] ^= 1
 	for _, damaged := range [][]byte{file[:len(file)-1], flipped} {
-		if err := verify(t, damaged, ballots(false)); !errors.Is(err, certificate.ErrRejected) || !strings.Contains(err.Error(), "corrupt") {
+		if err := verify(t, damaged, toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) || !strings.Contains(err.Error(), "corrupt") {
 			t.Errorf("got %v", err)
 		}
 	}
-	if err := verify(t, []byte("trace, version 1\n"), ballots(false)); !errors.Is(err, proof.ErrNotCertificate) {
+	if err := verify(t, []byte("trace, version 1\n"), toy.Ballots(false)); !errors.Is(err, proof.ErrNotCertificate) {
 		t.Errorf("for a trace, got %v", err)
 	}
 }
@@ -166,10 +167,10 @@ func FuzzForgery(f *testing.F) {
 		if _, err := zipper.Write(forged); errors.Join(err, zipper.Close()) != nil {
 			t.Fatal(err)
 		}
-		if err := verify(t, file.Bytes(), ballots(false)); err != nil && !errors.Is(err, certificate.ErrRejected) {
+		if err := verify(t, file.Bytes(), toy.Ballots(false)); err != nil && !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("got %v", err)
 		}
-		if verify(t, file.Bytes(), ballots(true)) == nil {
+		if verify(t, file.Bytes(), toy.Ballots(true)) == nil {
 			t.Error("the forgery proves what is false")
 		}
 	})

@@ -1,4 +1,5 @@
-package proof_test
+// Package toy holds a small protocol for the tests of the verifiers.
+package toy
 
 import (
 	"fmt"
@@ -6,10 +7,10 @@ import (
 	"github.com/verdict-project/verdict/check"
 )
 
-// ballots is a small Paxos, large enough to need every kind of box. Two of its
+// Ballots is a small Paxos, large enough to need every kind of box. Two of its
 // three members propose their own id, each with that id plus one as its ballot.
 // With forgetful set, a crash loses a member's vote, and it is not safe.
-func ballots(forgetful bool) *check.System {
+func Ballots(forgetful bool) *check.System {
 	return &check.System{
 		Name: "ballots", Nodes: []string{"a", "b", "c"}, Budgets: map[string]int{"crashes": 1},
 		NewNode:    func(id int) check.Node { return &member{id: id, forgetful: forgetful} },

@@ -1,0 +1,196 @@
+package deduce
+
+import (
+	"context"
+	"slices"
+
+	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/table"
+)
+
+// Paths is a set of the paths that one node might take in a whole run: those from
+// vertex 0 to a final one. It is never changed once made, and nil if it is empty.
+type Paths struct {
+	Vertices []Vertex
+	arcs     []Arc
+}
+
+// Vertex is a state of the node, together with something of its past.
+type Vertex struct {
+	// Spent is no more than it takes to get here.
+	Spent local.Spent
+	Final bool
+	// end is where its arcs end.
+	end uint32
+}
+
+// Arc is a step of the node.
+type Arc struct {
+	To     uint32
+	Effect local.Effect
+	Input  local.Input
+	// Delivery is set if the input is a message; otherwise it spends from Budget.
+	Delivery bool
+	Budget   local.Budget
+	// Turn, unless it is 0, is the step's place from 1 among the outline's turns.
+	// The last step of the run comes after those.
+	Turn uint8
+}
+
+// Arcs returns the steps from a vertex.
+func (p *Paths) Arcs(v uint32) []Arc {
+	if v == 0 {
+		return p.arcs[:p.Vertices[0].end]
+	}
+	return p.arcs[p.Vertices[v-1].end:p.Vertices[v].end]
+}
+
+// Size returns the number of arcs.
+func (p *Paths) Size() int { return len(p.arcs) }
+
+// add appends a vertex, whose arcs are those appended since the one before.
+func (p *Paths) add(spent local.Spent, final bool) {
+	p.Vertices = append(p.Vertices, Vertex{spent, final, uint32(len(p.arcs))})
+}
+
+// allPaths returns the paths of a node that keep within what an outline might
+// have. If there are last effects, a path must go on with a step that has one.
+func allPaths(ctx context.Context, g *local.Graph, o *Outline, node int, last table.Bits) *Paths {
+	allowed := effectsWhere(g, func(outputs []local.Output) bool { return table.BitsOf(outputs).Within(o.Might) })
+	inbox := inbox(g, o.Might, node)
+	steps := func(from local.Point, yield func(local.Edge, local.Point)) {
+		edges, _ := g.Edges(from.State, inbox, from.Spent)
+		for _, e := range edges {
+			if to, ok := follow(from, e, inbox, o.Limits[node]); ok {
+				yield(e, to)
+			}
+		}
+	}
+	var points local.Set
+	points.Add(local.Point{State: local.State(node)})
+	for at := 0; at < len(points.Points); at++ {
+		if ctx.Err() != nil {
+			return nil
+		}
+		steps(points.Points[at], func(e local.Edge, to local.Point) { _ = allowed(e.Effect) && points.Add(to) })
+	}
+	// The last steps lead to vertices after those of the points, one for each cost.
+	p, costs := new(Paths), []local.Spent(nil)
+	for _, from := range points.Points {
+		steps(from, func(e local.Edge, to local.Point) {
+			if allowed(e.Effect) {
+				p.arcs = append(p.arcs, Arc{uint32(points.Cheapest(to)), e.Effect, e.Input, e.Delivery, e.Budget, 0})
+			}
+			if last.Has(uint32(e.Effect)) {
+				if !slices.Contains(costs, to.Spent) {
+					costs = append(costs, to.Spent)
+				}
+				end := len(points.Points) + slices.Index(costs, to.Spent)
+				p.arcs = append(p.arcs, Arc{uint32(end), local.NoEffect, e.Input, e.Delivery, e.Budget, uint8(len(o.Turns) + 1)})
+			}
+		})
+		p.add(from.Spent, last == nil)
+	}
+	for _, spent := range costs {
+		p.add(spent, true)
+	}
+	return p.trimmed()
+}
+
+// effectsWhere returns a test of effects by their outputs, which runs once for each.
+func effectsWhere(g *local.Graph, test func([]local.Output) bool) func(local.Effect) bool {
+	var tested, passed table.Bits
+	return func(e local.Effect) bool {
+		if !tested.Has(uint32(e)) {
+			if tested.Add(uint32(e)); test(g.Outputs(e)) {
+				passed.Add(uint32(e))
+			}
+		}
+		return passed.Has(uint32(e))
+	}
+}
+
+func effectsWith(g *local.Graph, o local.Output) func(local.Effect) bool {
+	return effectsWhere(g, func(outputs []local.Output) bool { return slices.Contains(outputs, o) })
+}
+
+// having returns the paths that have an output, and have it as a turn unless that is 0.
+// Each vertex becomes two: one before the output, and one after.
+func (p *Paths) having(g *local.Graph, o local.Output, turn uint8) *Paths {
+	type copied struct{ vertex, after uint32 }
+	has, numbers, queue := effectsWith(g, o), make([][2]uint32, len(p.Vertices)), []copied{{}}
+	numbers[0][0] = 1
+	result := &Paths{make([]Vertex, 0, len(p.Vertices)), make([]Arc, 0, len(p.arcs))}
+	add := func(arc Arc, after uint32) {
+		if numbers[arc.To][after] == 0 {
+			queue = append(queue, copied{arc.To, after})
+			numbers[arc.To][after] = uint32(len(queue))
+		}
+		arc.To = numbers[arc.To][after] - 1
+		result.arcs = append(result.arcs, arc)
+	}
+	for at := 0; at < len(queue); at++ {
+		from := queue[at]
+		for _, arc := range p.Arcs(from.vertex) {
+			crosses := from.after == 0 && has(arc.Effect)
+			if !crosses || turn != 0 { // an event can be a turn at one time, and none at another
+				add(arc, from.after)
+			}
+			if crosses && (turn == 0 || arc.Turn == 0) {
+				arc.Turn = max(arc.Turn, turn)
+				add(arc, 1)
+			}
+		}
+		result.add(p.Vertices[from.vertex].Spent, from.after == 1 && p.Vertices[from.vertex].Final)
+	}
+	return result.trimmed()
+}
+
+func (p *Paths) trimmed() *Paths { return p.Only(nil, func(Arc) bool { return true }) }
+
+// Only returns the paths that keep to some arcs, and to some vertices unless that
+// is nil. It leaves out the vertices from which no path goes on to its end, and
+// returns p itself if nothing is left out.
+func (p *Paths) Only(vertices []bool, keeps func(Arc) bool) *Paths {
+	live := make([]bool, len(p.Vertices))
+	leadsOn := func(arc Arc) bool { return live[arc.To] && keeps(arc) }
+	for grew := true; grew; {
+		grew = false
+		for v, vertex := range slices.Backward(p.Vertices) {
+			if !live[v] && (vertices == nil || vertices[v]) && (vertex.Final || slices.ContainsFunc(p.Arcs(uint32(v)), leadsOn)) {
+				live[v], grew = true, true
+			}
+		}
+	}
+	if !live[0] {
+		return nil
+	}
+	numbers, count, arcs := make([]uint32, len(live)), uint32(0), 0
+	for v := range p.Vertices {
+		if numbers[v] = count; live[v] {
+			count++
+			for _, arc := range p.Arcs(uint32(v)) {
+				if leadsOn(arc) {
+					arcs++
+				}
+			}
+		}
+	}
+	if int(count) == len(live) && arcs == len(p.arcs) {
+		return p
+	}
+	result := &Paths{make([]Vertex, 0, count), make([]Arc, 0, arcs)}
+	for v, vertex := range p.Vertices {
+		if !live[v] {
+			continue
+		}
+		for _, arc := range p.Arcs(uint32(v)) {
+			if leadsOn(arc) {
+				arc.To = numbers[arc.To]
+				result.arcs = append(result.arcs, arc)
+			}
+		}
+		result.add(vertex.Spent, vertex.Final)
+	}
+	return result.trimmed()
+}
