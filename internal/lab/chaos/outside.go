@@ -168,7 +168,7 @@ func (o *outside) cohorts(h *history.History) (cohorts []cohort) {
 }
 
 // effects says what each fault did to the proposals on its nodes' groups.
-func (o *outside) effects(cohorts []cohort) (effects []Effect) {
+func (o *outside) effects(cohorts []cohort, awake [][]history.Span) (effects []Effect) {
 	for i, nodes := range concerned(o.log) {
 		f := o.log[i]
 		struck := func(node int) bool { return slices.Contains(nodes, node) }
@@ -179,10 +179,14 @@ func (o *outside) effects(cohorts []cohort) (effects []Effect) {
 			}
 		}
 		span := history.Span{From: f.span.From, To: f.span.To + history.Settling}
+		bystander := func(node int) bool {
+			return node != history.AnyNode && !struck(node) &&
+				slices.ContainsFunc(awake[node], func(s history.Span) bool { return s.Covers(span.From, span.To) })
+		}
 		e := Effect{
 			Fault: describe(f.Fault), AtSeconds: f.span.From.Seconds(),
 			GoClient: history.WaitsIn(span, affected, func(node int) bool { return node == history.AnyNode }),
-			HTTP:     history.WaitsIn(span, affected, func(node int) bool { return node != history.AnyNode && !struck(node) }),
+			HTTP:     history.WaitsIn(span, affected, bystander),
 		}
 		if returning, mends := map[string][]int{"start": nodes, "resume": nodes, "heal": nodes, "add": nodes, "replace": f.To}[f.Do]; mends {
 			e.ReadyAfter = o.readyAfter(f.span.From, returning)

@@ -30,7 +30,7 @@ type Effect struct {
 	Fault     string           `json:"fault"`
 	AtSeconds float64          `json:"at_s"`
 	GoClient  history.Interval `json:"go_client"`
-	HTTP      history.Interval `json:"http"` // through the other nodes
+	HTTP      history.Interval `json:"http"` // through the other nodes that run
 	// ReadyAfter is how long the nodes that it brought back took to vote.
 	ReadyAfter time.Duration `json:"ready_after_ns,omitempty"`
 }

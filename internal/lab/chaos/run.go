@@ -208,10 +208,12 @@ func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
 	var effects []Effect
 	if o := r.outside; o != nil {
 		cohorts = o.cohorts(r.history)
-		effects = o.effects(cohorts)
-		for _, node := range last.everyNode() {
-			o.judgeExits(node, r.chronicle.surely(end, func(s situation) bool { return s.awake(node) }), r.findings)
+		awake := make([][]history.Span, len(r.Endpoints))
+		for node := range awake {
+			awake[node] = r.chronicle.surely(forever, func(s situation) bool { return s.awake(node) })
+			o.judgeExits(node, awake[node], r.findings)
 		}
+		effects = o.effects(cohorts, awake)
 	}
 	var served []history.Span
 	for _, c := range cohorts {

@@ -17,7 +17,8 @@ const (
 // Span is a stretch of a run.
 type Span struct{ From, To time.Duration }
 
-func (s Span) covers(from, to time.Duration) bool { return s.From <= from && to <= s.To }
+// Covers reports whether the span lasts from one time to another.
+func (s Span) Covers(from, to time.Duration) bool { return s.From <= from && to <= s.To }
 
 // Reach says what is known for certain about one node's place in the cluster,
 // or about the Go client's. Spans may overlap, and other times are not judged.
@@ -87,7 +88,7 @@ func (s slotCheck) progress(o op, served []Span) {
 
 func (s slotCheck) promptness(o op, awake []Span) {
 	due := o.start + o.wait() + Patience
-	if slices.ContainsFunc(awake, func(span Span) bool { return span.covers(o.start, min(o.end, due)) }) {
+	if slices.ContainsFunc(awake, func(span Span) bool { return span.Covers(o.start, min(o.end, due)) }) {
 		s.judge(Prompt, o.end <= due, o)
 	}
 }
@@ -97,13 +98,13 @@ func (s slotCheck) promptness(o op, awake []Span) {
 // any decision, but cannot ask whether there is none.
 func (s slotCheck) guessing(o op, stranded, unheard []Span) {
 	for _, span := range stranded {
-		if span.covers(o.start, o.end) {
+		if span.Covers(o.start, o.end) {
 			older := slices.ContainsFunc(s.ops, func(p op) bool { return p.proposes() && p.start < span.From })
 			s.judge(NoGuess, !o.answered() || o.told() && older, o)
 			return
 		}
 	}
-	if slices.ContainsFunc(unheard, func(span Span) bool { return span.covers(o.start, o.end) }) {
+	if slices.ContainsFunc(unheard, func(span Span) bool { return span.Covers(o.start, o.end) }) {
 		s.judge(NoGuess, o.outcome != Undecided, o)
 	}
 }
