@@ -9,6 +9,11 @@ import (
 	"sync/atomic"
 )
 
+// For those who change this package: a call (call.go) makes attempts (attempt.go) on
+// links (link.go), which the map puts in order for its slot (links.go). Each link notices
+// what is late (watch.go, pace.go), judges its node (health.go), and holds calls back in
+// an overload (window.go, throttle.go).
+
 const defaultMaxConnections = 1000
 
 // Client is a connection to one cluster. It is safe for concurrent use, and a

@@ -13,11 +13,15 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
+type serveOptions struct {
+	cfg                    server.Config
+	clusterFile, logFormat string
+	logLevel               slog.Level
+}
+
 // newServeCommand returns the command that runs a node with its data on fs.
 func newServeCommand(fs vfs.FS) *cobra.Command {
-	cfg := server.Config{Node: node.Config{FS: fs}}
-	var clusterFile, logFormat string
-	var logLevel slog.Level
+	o := &serveOptions{cfg: server.Config{Node: node.Config{FS: fs}}}
 	cmd := &cobra.Command{
 		Use:   "serve --cluster FILE --node NAME --data DIR",
 		Short: "Run one node of a cluster",
@@ -29,49 +33,58 @@ A group first forms once all its members have started.`,
 		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --tls /etc/verdict`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			if clusterFile == "" || cfg.Node.Name == "" || cfg.Node.Dir == "" {
-				return usagef("--cluster, --node and --data are all required")
-			}
-			log, err := newLogger(cmd.ErrOrStderr(), logFormat, logLevel)
-			if err != nil {
-				return err
-			}
-			defer runtime.KeepAlive(tuneRuntime())
-			if cfg.Node.Map, err = topology.Load(clusterFile); err != nil {
-				return err
-			}
-			cfg.Node.Logger = log.With("node", cfg.Node.Name)
-			go shrinkAtRest(cmd.Context())
-			return server.Run(cmd.Context(), cfg)
-		},
+		RunE:              func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
+	o.addFlags(cmd)
+	o.addCompletions(cmd)
+	return cmd
+}
+
+func (o *serveOptions) run(cmd *cobra.Command) error {
+	if o.clusterFile == "" || o.cfg.Node.Name == "" || o.cfg.Node.Dir == "" {
+		return usagef("--cluster, --node and --data are all required")
+	}
+	log, err := newLogger(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
+	if err != nil {
+		return err
+	}
+	defer runtime.KeepAlive(tuneRuntime())
+	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
+		return err
+	}
+	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
+	go shrinkAtRest(cmd.Context())
+	return server.Run(cmd.Context(), o.cfg)
+}
+
+func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&clusterFile, "cluster", "", "the cluster `FILE` that 'verdict init' printed")
-	flags.StringVar(&cfg.Node.Name, "node", "", "this node's `NAME` in the cluster file")
-	flags.StringVar(&cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
-	flags.StringVar(&cfg.TLSDir, "tls", "", "require TLS and credentials, with this node's files from 'verdict certs' in `DIR`")
-	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
-	flags.StringVar(&cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
-	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
-	flags.StringVar(&cfg.Node.MarkDir, "mark-dir", "", "the `DIR` for the mark that shows the data to be current; never back it up or restore it")
-	flags.BoolVar(&cfg.Node.SyncMark, "sync-mark", false, "sync the mark with every flush, so that it holds after a reboot too; put --mark-dir on a second device")
-	flags.BoolVar(&cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
-	flags.StringVar(&logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
-	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
-
-	cmd.MarkFlagFilename("cluster", "yaml", "yml")
+	flags.StringVar(&o.clusterFile, "cluster", "", "the cluster `FILE` that 'verdict init' printed")
+	flags.StringVar(&o.cfg.Node.Name, "node", "", "this node's `NAME` in the cluster file")
+	flags.StringVar(&o.cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
+	flags.StringVar(&o.cfg.TLSDir, "tls", "", "require TLS and credentials, with this node's files from 'verdict certs' in `DIR`")
+	flags.BoolVar(&o.cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
+	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
+	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
+	flags.StringVar(&o.cfg.Node.MarkDir, "mark-dir", "", "the `DIR` for the mark that shows the data to be current; never back it up or restore it")
+	flags.BoolVar(&o.cfg.Node.SyncMark, "sync-mark", false, "sync the mark with every flush, so that it holds after a reboot too; put --mark-dir on a second device")
+	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
+	flags.StringVar(&o.logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
+	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
 	cmd.MarkFlagsMutuallyExclusive("tls", "insecure")
+}
+
+func (o *serveOptions) addCompletions(cmd *cobra.Command) {
+	cmd.MarkFlagFilename("cluster", "yaml", "yml")
 	cmd.MarkFlagDirname("tls")
 	cmd.MarkFlagDirname("data")
 	cmd.MarkFlagDirname("mark-dir")
 	cmd.RegisterFlagCompletionFunc("node", func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
-		return nodeNames(clusterFile), cobra.ShellCompDirectiveNoFileComp
+		return nodeNames(o.clusterFile), cobra.ShellCompDirectiveNoFileComp
 	})
 	cmd.RegisterFlagCompletionFunc("log-format", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
 	cmd.RegisterFlagCompletionFunc("log-level", cobra.FixedCompletions([]string{"debug", "info", "warn", "error"}, cobra.ShellCompDirectiveNoFileComp))
-	return cmd
 }
 
 func newLogger(w io.Writer, format string, level slog.Level) (*slog.Logger, error) {

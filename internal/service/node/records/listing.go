@@ -55,20 +55,11 @@ func (rd *Reader) List(ctx context.Context, r Range) (Listing, error) {
 // gather returns excerpts of the range from a majority of its group. It asks no
 // more replicas than that unless some fail or are slow.
 func (rd *Reader) gather(ctx context.Context, r Range) ([]excerpt, error) {
-	type reply struct {
-		excerpt
-		from uint32
-		err  error
-	}
 	unasked := rd.byNearness(rd.holders(r.Group))
 	replies, pending := make(chan reply, len(unasked)), 0
 	ask := func(count int) {
 		for ; count > 0 && len(unasked) > 0; count-- {
-			go func(to uint32) {
-				answer, err := rd.node.Inquiries.Inquire(ctx, to, topicExcerpt, r.encode())
-				e, malformed := decodeExcerpt(answer)
-				replies <- reply{e, to, cmp.Or(err, malformed)}
-			}(unasked[0])
+			go func(to uint32) { replies <- rd.excerptAt(ctx, to, r) }(unasked[0])
 			unasked, pending = unasked[1:], pending+1
 		}
 	}
@@ -95,6 +86,19 @@ func (rd *Reader) gather(ctx context.Context, r Range) ([]excerpt, error) {
 		}
 	}
 	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", r.Group, &failures)
+}
+
+// reply is one replica's excerpt, or why there is none.
+type reply struct {
+	excerpt
+	from uint32
+	err  error
+}
+
+func (rd *Reader) excerptAt(ctx context.Context, holder uint32, r Range) reply {
+	answer, err := rd.node.Inquiries.Inquire(ctx, holder, topicExcerpt, r.encode())
+	e, malformed := decodeExcerpt(answer)
+	return reply{e, holder, cmp.Or(err, malformed)}
 }
 
 // mergeExcerpts returns the clients' slots up to next, which is as far as every
