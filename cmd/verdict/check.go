@@ -145,6 +145,9 @@ func (c *checker) climb(ctx context.Context, ladder []model.Rung, out *checkOutp
 		}
 		if rung.Samples > 0 && report.Outcome == check.Sampled && report.Runs < rung.Samples {
 			report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
+			if errors.Is(rungCtx.Err(), context.DeadlineExceeded) {
+				report.Stopped = "the time budget was spent before all samples were taken"
+			}
 		}
 		out.add(report)
 		if report.Outcome == check.Violated {
