@@ -7,7 +7,9 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/audit/record"
@@ -57,13 +59,34 @@ func Judge(entries []*record.Entry, faults io.Reader) (r *Report, err error) {
 	if r.faults, err = timeline.Load(faults, r.nodes, r.begin, r.end); err != nil {
 		return nil, err
 	}
-	for _, s := range r.slots {
-		r.judgeSlot(s)
-	}
-	for _, e := range entries {
-		r.judgeRequest(e)
-	}
+	inParallel(r, slices.Collect(maps.Values(r.slots)), (*Report).judgeSlot)
+	inParallel(r, entries, (*Report).judgeRequest)
 	return r, nil
+}
+
+// inParallel gives each processor a share of the items, and a count of its own.
+func inParallel[T any](r *Report, items []T, judge func(*Report, T)) {
+	var parts []*Report
+	var running sync.WaitGroup
+	for share := range slices.Chunk(items, 1+len(items)/runtime.GOMAXPROCS(0)) {
+		part := *r
+		part.Judged, part.Breaches = map[Rule]int{}, map[Rule][]*record.Entry{}
+		parts = append(parts, &part)
+		running.Go(func() {
+			for _, item := range share {
+				judge(&part, item)
+			}
+		})
+	}
+	running.Wait()
+	for _, part := range parts {
+		for rule, count := range part.Judged {
+			r.Judged[rule] += count
+		}
+		for rule, breaches := range part.Breaches {
+			r.Breaches[rule] = append(r.Breaches[rule], breaches...)
+		}
+	}
 }
 
 func index(entries []*record.Entry) *Report {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,9 +15,9 @@ const batchSize = 1000
 // A node that is not there is left out: the judge knows from the timeline whether it should have been.
 func (r *Recorder) ReadBack() {
 	var reads, retries []record.Call
-	for slot, winner := range r.told {
+	for _, slot := range slices.Sorted(maps.Keys(r.told)) {
 		reads = append(reads, record.Call{Op: record.Read, Slot: slot})
-		if winner.Key != "" {
+		if winner := r.told[slot]; winner.Key != "" {
 			retries = append(retries, winner)
 		}
 	}
