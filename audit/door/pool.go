@@ -5,9 +5,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"time"
 )
@@ -38,7 +40,9 @@ func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := c.roundTrip(request)
 	if err != nil {
 		c.Close()
-		p.discardIdle()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			p.discardIdle()
+		}
 		return nil, err
 	}
 	if response.Close {

@@ -42,9 +42,24 @@ func (c *call) start(t *turn.Turn) {
 	if c.req.Propose && c.req.Proposal.At == 0 {
 		c.req.Proposal.At = uint64(c.began.UnixMilli())
 	}
-	if !c.node.replicas.AskIfDecided(t, c.route.Group, &c.req, c) {
+	switch {
+	case c.node.replicas.AskIfDecided(t, c.route.Group, &c.req, c):
+	case c.futile():
+		c.finish(c.unavailable())
+	default:
 		c.advance(t)
 	}
+}
+
+// futile reports whether the call would only join a crowd that waits to be refused.
+// Over HTTP each of those holds a connection, so in an outage clients would open
+// thousands, and the node would still be busy with them when its majority is back.
+func (c *call) futile() bool {
+	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
+		return false
+	}
+	status, member := c.node.replicas.StatusOf(c.route.Group)
+	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
 }
 
 // advance asks the next replica, if any is left, and sets the timer.
@@ -113,11 +128,14 @@ func (c *call) expired() {
 // hopeless reports whether the call has had its time, and if so tells the door.
 func (c *call) hopeless(now time.Time) bool {
 	age := now.Sub(c.began)
-	if age < minorityDeadline {
+	if age < minorityDeadline && !c.node.door.Crowded() {
 		return false
 	}
 	status, member := c.node.replicas.StatusOf(c.route.Group)
-	if age < pace.Deadline && (!member || status.Voters >= paxos.Majority(c.route.Size)) {
+	// An heir may not have heard from the others yet, so it does not hurry.
+	if member && status.Voters < paxos.Majority(c.route.Size) && (age >= minorityDeadline || !status.Heir) {
+		c.node.outage.Store(new(now))
+	} else if age < pace.Deadline {
 		return false
 	}
 	c.node.door.TimedOut(member && status.Trouble == "")

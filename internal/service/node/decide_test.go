@@ -97,6 +97,27 @@ func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {
 	c.challenge(4, "two-down/", 50)
 }
 
+func TestInAnOutageACrowdIsRefusedAtOnceAndServedAsSoonAsItEnds(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.expect(0, propose("known", "key", "value"), node.Won, "value")
+	c.stop(2, 3, 4)
+	c.eventually(func() error {
+		var last <-chan node.Result
+		for i := range 100 {
+			last = c.begin(0, propose(fmt.Sprint("crowd/", i), "key", "value"))
+		}
+		if len(last) == 0 || (<-last).Outcome != node.Unavailable {
+			return errors.New("the last of a crowd was not refused at once")
+		}
+		return nil
+	})
+	if result := c.do(0, propose("known", "key", "value")); result.Outcome != node.Won {
+		t.Errorf("a known decision is answered with %+v", result)
+	}
+	c.start(4)
+	c.decide(0, "crowd-after/", 200)
+}
+
 func TestAGroupFormsOnlyWithAllItsMembers(t *testing.T) {
 	c := newCluster(t, 5, 2)
 	c.start(0, 1, 2, 3)

@@ -16,6 +16,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -65,6 +66,7 @@ type Node struct {
 	replicas *host.Replicas
 
 	door      *admission.Door
+	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	pace      pace.Pace
 	forwards  forwards
 	watchers  watchers

@@ -113,6 +113,13 @@ func (d *Door) Busy() bool {
 	return d.calls >= minChoked
 }
 
+// Crowded reports whether more calls are in flight than a node takes on while it sheds.
+func (d *Door) Crowded() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.calls > minShedding
+}
+
 // Queueing returns how long calls have lately waited for each other.
 func (d *Door) Queueing() time.Duration { return time.Duration(d.queued.Load()) }
 

@@ -13,6 +13,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"time"
@@ -60,12 +61,16 @@ type Port struct {
 	cfg          Config
 	http1, http2 *inbox
 	tokens       chan struct{} // holds one for each open connection
+	handshakes   turnstile
 }
 
 // New returns a port, which takes no connection before Accept.
 func New(cfg Config) *Port {
 	addr := cfg.Listener.Addr()
-	return &Port{cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns)}
+	return &Port{
+		cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns),
+		handshakes: turnstile{free: max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)},
+	}
 }
 
 // HTTP1 returns the listener for the connections that the fast path has given up.

@@ -31,10 +31,12 @@ func (p *Port) handshake(conn net.Conn) (net.Conn, error) {
 		return conn, nil
 	}
 	outlet := socket.NewOutlet(conn)
-	c := &secureConn{Conn: tls.Server(outlet, p.cfg.TLS), outlet: outlet}
+	taker := &turnTaker{Conn: outlet, turnstile: &p.handshakes}
+	c := &secureConn{Conn: tls.Server(taker, p.cfg.TLS), outlet: outlet}
 	conn.SetDeadline(time.Now().Add(RequestTimeout))
 	defer conn.SetDeadline(time.Time{})
 	err := c.Handshake()
+	taker.finish()
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		conn.Write(errNeedsTLS.HTTP.Last())
 		_ = Linger(conn)
