@@ -2,4 +2,4 @@
 
 package crosscheck
 
-func init() { randomPrograms, stride = 5000, 5 }
+func init() { randomPrograms, stride = 5000, 1 }

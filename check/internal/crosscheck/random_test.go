@@ -8,7 +8,7 @@ import (
 	"github.com/verdict-project/verdict/check"
 )
 
-// The build tag "long" changes these, so that each mix meets a thousand programs.
+// The build tag "long" changes these, so that each mix meets every program.
 var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
