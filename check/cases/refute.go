@@ -25,7 +25,13 @@ type refuter struct {
 // a node's effects, or false. It runs the real handlers through any that seems to.
 func (s *search) refute(o *deduce.Outline, node int, effects table.Bits, reached func() bool) (*deduce.Split, bool) {
 	r := refuter{search: s, reached: reached}
-	return r.split(o.Ending(s.ctx, s.graph, node, effects), table.BitsOf(o.Broadcasts))
+	c := o.Ending(s.ctx, s.graph, node, effects)
+	if c != nil {
+		for id, paths := range c.Paths {
+			c.Paths[id] = paths.Merged(alike(paths))
+		}
+	}
+	return r.split(c, table.BitsOf(o.Broadcasts))
 }
 
 // split refutes a case, in all of whose runs the certain messages are sent.

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,31 +105,49 @@ type Survey struct {
 // That is by induction. A step keeps a run in its outline, which is closed under
 // such steps, or takes it to one of a higher rank, among whose roots it then is.
 func (s *Survey) Run(ctx context.Context, workers int, visit func(*Outline)) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
 	s.waiting = map[int]map[string]*Outline{}
 	var starts [][]local.Point
 	for node := range s.Graph.System.Nodes {
 		starts = append(starts, []local.Point{{State: local.State(node)}})
 	}
 	s.enter(&Outline{}, starts)
-	for len(s.waiting) > 0 && ctx.Err() == nil {
-		rank := slices.Min(slices.Collect(maps.Keys(s.waiting)))
-		level := slices.Collect(maps.Values(s.waiting[rank]))
-		delete(s.waiting, rank)
-		if slices.ContainsFunc(level, func(o *Outline) bool { return o.isEndless(s.Graph) }) {
-			return ErrEndless
-		}
-		table.Parallel(ctx, workers, 0, len(level), func() func(uint32) {
-			f := filler{Survey: s, broadcasts: map[local.Effect][]local.Output{}}
-			return func(i uint32) {
-				if f.begin(level[i]) && f.fill(ctx) {
-					visit(level[i])
+	idle := make(chan *filler, cmp.Or(workers, runtime.GOMAXPROCS(0)))
+	for range cap(idle) {
+		idle <- &filler{Survey: s, broadcasts: map[local.Effect][]local.Output{}}
+	}
+	// A rank must be filled before the next begins, but need not have been visited.
+	var filling, visiting sync.WaitGroup
+	for ; len(s.waiting) > 0 && ctx.Err() == nil; filling.Wait() {
+		for _, o := range s.takeLowest() {
+			if o.isEndless(s.Graph) {
+				stop(ErrEndless)
+			}
+			f := <-idle
+			if ctx.Err() != nil {
+				break
+			}
+			filling.Add(1)
+			visiting.Go(func() {
+				filled := f.begin(o) && f.fill(ctx)
+				if filling.Done(); filled {
+					visit(o)
 				}
 				s.Visited.Add(1)
-				level[i] = nil
-			}
-		})
+				idle <- f
+			})
+		}
 	}
+	visiting.Wait()
 	return context.Cause(ctx)
+}
+
+// takeLowest removes the waiting outlines of the lowest rank.
+func (s *Survey) takeLowest() map[string]*Outline {
+	rank := slices.Min(slices.Collect(maps.Keys(s.waiting)))
+	defer delete(s.waiting, rank)
+	return s.waiting[rank]
 }
 
 // enter adds a way into the outline that has o's broadcasts and turns.

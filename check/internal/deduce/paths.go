@@ -194,3 +194,26 @@ func (p *Paths) Only(vertices []bool, keeps func(Arc) bool) *Paths {
 	}
 	return result.trimmed()
 }
+
+// Merged makes one vertex of all that have the same number in classes, where the
+// first must have 0. Whichever they are, that can only add paths.
+func (p *Paths) Merged(classes []uint32) *Paths {
+	members := make([][]uint32, slices.Max(classes)+1)
+	for v, class := range classes {
+		members[class] = append(members[class], uint32(v))
+	}
+	result := new(Paths)
+	for _, vertices := range members {
+		spent, final, first := p.Vertices[vertices[0]].Spent, false, len(result.arcs)
+		for _, v := range vertices {
+			spent, final = spent.Min(p.Vertices[v].Spent), final || p.Vertices[v].Final
+			for _, arc := range p.Arcs(v) {
+				if arc.To = classes[arc.To]; !slices.Contains(result.arcs[first:], arc) {
+					result.arcs = append(result.arcs, arc)
+				}
+			}
+		}
+		result.add(spent, final)
+	}
+	return result
+}
