@@ -70,7 +70,7 @@ unless the bounds that were given are then proved safe.`,
 		}
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
-	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which reaches further with lost disks but may end in doubt")
+	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
 	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
@@ -91,6 +91,10 @@ func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
 	c.bounded = c.stateless || c.cases || c.samples > 0 || c.certificate != ""
 	for _, setting := range c.scenario.Settings() {
 		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
+	}
+	// No search of merged states ends at this size.
+	if !cmd.Flags().Changed("cases") && c.without == nil {
+		c.cases = c.scenario.Replicas == 5 && c.scenario.DiskLosses > 0
 	}
 	switch err := c.scenario.Validate(); {
 	case err != nil:

@@ -210,7 +210,7 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 		}
 	}
 	if wanted&old.offered != 0 {
-		for _, action := range t.original.Actions() {
+		for _, action := range t.node.Actions() {
 			if budget, ok := g.budget(action.Budget); ok {
 				if m.offered |= 1 << budget; wanted&(1<<budget) != 0 {
 					try(Edge{Input: g.Action(st.node, action.Name), Budget: budget})
@@ -218,7 +218,7 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 			}
 		}
 	}
-	g.calls.Add(t.calls)
+	t.end()
 	m.edges = slices.Clone(m.edges)
 	st.known.Store(m)
 	return m

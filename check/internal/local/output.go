@@ -119,7 +119,8 @@ func (g *Graph) record(step Step, effects check.Effects) Effect {
 
 func (g *Graph) internOutput(info *OutputInfo) Output {
 	return Output(g.outputs.Intern(info.Hash, func(id uint32, stored *OutputInfo) {
-		if *stored = *info; info.Kind == Message {
+		// What was sent may share memory with the node, which undoing will overwrite.
+		if *stored, _ = snapshot.Clone(*info); info.Kind == Message {
 			stored.Noise = g.System.Noise != nil && g.System.Noise(info.Message.Body)
 			inputs := &g.inputs[info.Message.To]
 			stored.Input = Input(inputs.Intern(inputKey{message: info.Hash}, func(_ uint32, in *input) { in.message = Output(id) }))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"hash/maphash"
 	"reflect"
 	"runtime"
 	"slices"
@@ -22,6 +23,22 @@ func Sum(v any) Hash {
 	return Hash(sum[:16])
 }
 
+// Fingerprint is like Sum and much faster, but means nothing to another process:
+// it is two hashes of 64 bits, with seeds drawn at random.
+func Fingerprint(v any) (h Hash) {
+	e := encoders.Get().(*encoder)
+	defer encoders.Put(e)
+	e.padded = true
+	encoded := e.encode(v)
+	e.padded = false
+	key := unsafe.String(&encoded[0], len(encoded)) // hashed in one piece, where Bytes takes 128 at a time
+	binary.LittleEndian.PutUint64(h[:8], maphash.Comparable(seeds[0], key))
+	binary.LittleEndian.PutUint64(h[8:], maphash.Comparable(seeds[1], key))
+	return h
+}
+
+var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
 // Key returns an encoding of all that can be reached from v. Two values have
 // the same key if they hold the same data and their pointers are shared in the
 // same way. The order of a map, the capacity of a slice, and the difference
@@ -32,11 +49,15 @@ func Key(v any) string {
 	return string(e.encode(v))
 }
 
-var encoders = sync.Pool{New: func() any { return new(encoder) }}
+var encoders = sync.Pool{New: func() any { return &encoder{holders: map[*part][2]reflect.Value{}} }}
 
 type encoder struct {
 	out  []byte
 	seen []target
+	// padded writes all the plain bytes of a value at once, with zeros between.
+	padded bool
+	// holders has a spare key and value for each kind of map.
+	holders map[*part][2]reflect.Value
 }
 
 func (e *encoder) encode(v any) []byte {
@@ -53,8 +74,13 @@ func (e *encoder) text(s string) {
 }
 
 func (e *encoder) value(p *plan, base unsafe.Pointer) {
-	for i := range p.parts {
-		part := &p.parts[i]
+	parts := p.parts
+	if e.padded && p.mask != nil {
+		e.masked(p.mask, base)
+		parts = p.others
+	}
+	for i := range parts {
+		part := &parts[i]
 		at := unsafe.Add(base, part.offset)
 		switch part.kind {
 		case reflect.Uint8:
@@ -80,6 +106,15 @@ func (e *encoder) value(p *plan, base unsafe.Pointer) {
 				panic("check: cannot compare a " + part.typ.String() + "; if it holds no state, tag its field `check:\"-\"`")
 			}
 		}
+	}
+}
+
+func (e *encoder) masked(mask []uint64, base unsafe.Pointer) {
+	start, words := len(e.out), unsafe.Slice((*uint64)(base), len(mask))
+	e.out = slices.Grow(e.out, 8*len(mask))[:start+8*len(mask)]
+	out := unsafe.Slice((*[8]byte)(e.out[start:]), len(mask))
+	for i, keep := range mask {
+		binary.LittleEndian.PutUint64(out[i][:], words[i]&keep)
 	}
 }
 
@@ -116,6 +151,9 @@ func (e *encoder) entries(p *part, m reflect.Value) {
 	e.number(m.Len())
 	if m.Len() == 0 {
 		return
+	} else if m.Len() == 1 {
+		e.onlyEntry(p, m)
+		return
 	}
 	type entry struct {
 		key   []byte
@@ -136,4 +174,22 @@ func (e *encoder) entries(p *part, m reflect.Value) {
 		e.out = append(e.out, entry.key...)
 		e.value(p.elem, address(entry.value))
 	}
+}
+
+// onlyEntry writes the same as entries does, without allocating.
+func (e *encoder) onlyEntry(p *part, m reflect.Value) {
+	holder := e.holders[p]
+	if e.holders[p] = [2]reflect.Value{}; !holder[0].IsValid() { // the value may hold another such map
+		holder = [2]reflect.Value{reflect.New(p.key.typ).Elem(), reflect.New(p.elem.typ).Elem()}
+	}
+	var it reflect.MapIter
+	it.Reset(m)
+	it.Next()
+	holder[0].SetIterKey(&it)
+	holder[1].SetIterValue(&it)
+	seen := len(e.seen)
+	e.value(p.key, address(holder[0]))
+	e.seen = e.seen[:seen]
+	e.value(p.elem, address(holder[1]))
+	e.holders[p] = holder
 }

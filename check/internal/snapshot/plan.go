@@ -7,6 +7,7 @@
 package snapshot
 
 import (
+	"bytes"
 	"reflect"
 	"sync"
 	"unsafe"
@@ -14,10 +15,15 @@ import (
 
 // plan is the layout of a type, with its structs and arrays flattened.
 type plan struct {
-	typ reflect.Type
+	typ     reflect.Type
+	pointer pointerType
 	// parts are the pieces that are compared, and deep those among them that a
 	// shallow copy would share.
 	parts, deep []part
+	// mask, if the type is made of whole words, picks out its plain bytes from
+	// them. Others are the parts that it leaves out.
+	mask   []uint64
+	others []part
 }
 
 // part is a piece of a value. Its kind is Uint8 for any run of plain bytes.
@@ -25,6 +31,7 @@ type part struct {
 	kind         reflect.Kind
 	offset, size uintptr
 	typ          reflect.Type
+	pointer      pointerType
 	key, elem    *plan
 }
 
@@ -54,10 +61,25 @@ func (c compiler) compile(typ reflect.Type) *plan {
 	if p, ok := c[typ]; ok {
 		return p
 	}
-	p := &plan{typ: typ}
+	p := &plan{typ: typ, pointer: pointerTo(typ)}
 	c[typ] = p
 	c.flatten(p, typ, 0)
+	if typ.Align() == 8 && typ.Size() > 0 {
+		p.makeMask()
+	}
 	return p
+}
+
+func (p *plan) makeMask() {
+	p.mask = make([]uint64, p.typ.Size()/8)
+	mask := unsafe.Slice((*byte)(unsafe.Pointer(&p.mask[0])), p.typ.Size())
+	for _, part := range p.parts {
+		if part.kind == reflect.Uint8 {
+			copy(mask[part.offset:], bytes.Repeat([]byte{0xff}, int(part.size)))
+		} else {
+			p.others = append(p.others, part)
+		}
+	}
 }
 
 func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr) {
@@ -82,6 +104,7 @@ func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr) {
 		next.elem = c.compile(typ.Elem())
 		fallthrough
 	case reflect.Interface, reflect.Func, reflect.Chan, reflect.UnsafePointer:
+		next.pointer = pointerTo(typ)
 		p.parts, p.deep = append(p.parts, next), append(p.deep, next)
 	default:
 		p.addBytes(offset, typ.Size())
@@ -99,7 +122,20 @@ func (p *plan) addBytes(offset, size uintptr) {
 }
 
 // value returns the part, which lies at address at, as a settable value.
-func (p *part) value(at unsafe.Pointer) reflect.Value { return reflect.NewAt(p.typ, at).Elem() }
+func (p *part) value(at unsafe.Pointer) reflect.Value { return p.pointer.at(at) }
+
+// pointerType is a nil pointer to some type. It does what reflect.NewAt does,
+// without looking up the pointer's type each time.
+type pointerType struct{ nil any }
+
+func pointerTo(typ reflect.Type) pointerType {
+	return pointerType{reflect.Zero(reflect.PointerTo(typ)).Interface()}
+}
+
+func (p pointerType) at(address unsafe.Pointer) reflect.Value {
+	(*[2]unsafe.Pointer)(unsafe.Pointer(&p.nil))[1] = address // an interface is a type and then a pointer
+	return reflect.ValueOf(p.nil).Elem()
+}
 
 // sliceHeader is how Go lays out a slice.
 type sliceHeader struct {
@@ -114,7 +150,7 @@ func addressable(v reflect.Value) reflect.Value {
 	return box
 }
 
-func address(v reflect.Value) unsafe.Pointer { return v.Addr().UnsafePointer() }
+func address(v reflect.Value) unsafe.Pointer { return unsafe.Pointer(v.UnsafeAddr()) }
 
 // target identifies what a pointer points to. The type matters because a
 // struct and its first field have the same address.

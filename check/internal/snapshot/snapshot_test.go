@@ -18,6 +18,7 @@ type sample struct {
 	name    string
 	list    []ring
 	table   map[string]*ring
+	only    map[int]int
 	loop    *ring
 	alias   *ring
 	dynamic any
@@ -25,26 +26,50 @@ type sample struct {
 }
 
 func newSample() *sample {
-	s := &sample{name: "a", list: []ring{{n: 1}}, loop: &ring{n: 2}, dynamic: &ring{n: 3}, logger: new(int)}
+	s := &sample{name: "a", only: map[int]int{7: 1}, list: []ring{{n: 1}}, loop: &ring{n: 2}, dynamic: &ring{n: 3}, logger: new(int)}
 	s.table = map[string]*ring{"x": {n: 4}, "y": {n: 5}, "z": s.loop}
 	s.loop.next, s.alias = s.loop, s.loop
 	return s
 }
 
-func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
-	changes := map[string]func(*sample){
-		"bool":           func(s *sample) { s.flag = true },
-		"array":          func(s *sample) { s.words[1]++ },
-		"string":         func(s *sample) { s.name = "b" },
-		"slice element":  func(s *sample) { s.list[0].n++ },
-		"slice length":   func(s *sample) { s.list = append(s.list, ring{}) },
-		"map value":      func(s *sample) { s.table["x"].n++ },
-		"map key":        func(s *sample) { delete(s.table, "y") },
-		"cycle":          func(s *sample) { s.loop.next.n++ },
-		"sharing":        func(s *sample) { s.alias = &ring{n: 2, next: s.loop} },
-		"interface":      func(s *sample) { s.dynamic.(*ring).n++ },
-		"interface type": func(s *sample) { s.dynamic = ring{n: 3} },
+var changes = map[string]func(*sample){
+	"bool":           func(s *sample) { s.flag = true },
+	"array":          func(s *sample) { s.words[1]++ },
+	"string":         func(s *sample) { s.name = "b" },
+	"slice element":  func(s *sample) { s.list[0].n++ },
+	"slice length":   func(s *sample) { s.list = append(s.list, ring{}) },
+	"map value":      func(s *sample) { s.table["x"].n++ },
+	"map key":        func(s *sample) { delete(s.table, "y") },
+	"map entry":      func(s *sample) { s.table["y"] = &ring{n: 6} },
+	"only entry":     func(s *sample) { s.only[7]++ },
+	"only key":       func(s *sample) { s.only[8] = s.only[7]; delete(s.only, 7) },
+	"cycle":          func(s *sample) { s.loop.next.n++ },
+	"sharing":        func(s *sample) { s.alias = &ring{n: 2, next: s.loop} },
+	"interface":      func(s *sample) { s.dynamic.(*ring).n++ },
+	"interface type": func(s *sample) { s.dynamic = ring{n: 3} },
+}
+
+func TestEveryChangeIsNoticedAndCanBeUndone(t *testing.T) {
+	var mark snapshot.Mark
+	want := snapshot.Fingerprint(newSample())
+	for name, change := range changes {
+		s := newSample()
+		if !mark.Set(s) || mark.Touched() || snapshot.Fingerprint(s) != want {
+			t.Fatalf("%s: it differs before any change", name)
+		}
+		if change(s); !mark.Touched() || snapshot.Fingerprint(s) == want {
+			t.Errorf("%s went unnoticed", name)
+		}
+		if mark.Undo(); mark.Touched() || snapshot.Key(s) != snapshot.Key(newSample()) {
+			t.Errorf("%s was not undone", name)
+		}
 	}
+	if mark.Set(&struct{ tick func() }{func() {}}) {
+		t.Error("it claims to see behind a func")
+	}
+}
+
+func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
 	want := snapshot.Key(newSample())
 	for name, change := range changes {
 		original := newSample()
@@ -64,7 +89,7 @@ func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
 
 func TestKeyIgnoresWhatCarriesNoMeaning(t *testing.T) {
 	empty := &sample{list: make([]ring, 0, 8), table: map[string]*ring{}, logger: new(int)}
-	if snapshot.Key(empty) != snapshot.Key(&sample{}) {
+	if snapshot.Key(empty) != snapshot.Key(&sample{}) || snapshot.Fingerprint(empty) != snapshot.Fingerprint(&sample{}) {
 		t.Error("empty differs from nil, or a tagged field was compared")
 	}
 }
