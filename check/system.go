@@ -37,6 +37,10 @@ type System struct {
 	// matters, such as a refusal to a node that will not try again. It can make
 	// a search much smaller. It is checked, so a wrong guess only costs time.
 	Noise func(message any) bool
+	// Leads, if set, picks out the few messages that begin something, such as a
+	// ballot or its second phase, as opposed to replies. A search of one node at a
+	// time keeps apart the runs that differ in those. No choice makes a proof wrong.
+	Leads func(message any) bool
 }
 
 // Node is one process, together with whatever outlives its crashes.

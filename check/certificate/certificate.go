@@ -1,5 +1,5 @@
 // Package certificate checks, without searching, a certificate that package
-// merge or cases wrote. docs/checker.md says what that proves and what it trusts.
+// merge, cases or modular wrote. docs/checker.md says what that proves and trusts.
 package certificate
 
 import (
@@ -11,8 +11,10 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/contract"
 	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/machine"
 	"github.com/verdict-project/verdict/check/internal/proof"
 )
 
@@ -45,46 +47,76 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 	buffered, verify := bufio.NewReader(from), verifyBoxes
 	if head, _ := buffered.Peek(len(deduce.Magic)); string(head) == deduce.Magic {
 		verify = verifyCases
+	} else if head, _ := buffered.Peek(len(contract.Magic)); string(head) == contract.Magic {
+		verify = func(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
+			return verifyContract(ctx, from, open, fail)
+		}
 	}
-	graph, states, err := verify(ctx, buffered, graphOf)
+	verified, err := verify(ctx, buffered, graphOf)
 	if ctx.Err() != nil {
 		return Verified{}, context.Cause(ctx)
 	} else if err != nil {
 		return Verified{}, err
 	}
-	return Verified{graph.System, states, graph.States(), graph.Calls(), time.Since(began)}, nil
+	verified.Elapsed = time.Since(began)
+	return verified, nil
 }
 
 // opener returns the graph of the system with a name.
 type opener = func(name string) (*local.Graph, error)
 
-func verifyBoxes(ctx context.Context, from *bufio.Reader, open opener) (_ *local.Graph, states int64, _ error) {
+func verifyBoxes(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
 	p, err := proof.Read(from, open)
 	if flaw, ok := errors.AsType[*proof.Flaw](err); ok {
-		return nil, 0, rejected(flaw)
+		return Verified{}, rejected(flaw)
 	} else if err != nil {
-		return nil, 0, err
+		return Verified{}, err
 	}
 	if flaws := p.Check(ctx, 0); len(flaws) > 0 {
-		return nil, 0, rejected(flaws[0])
+		return Verified{}, rejected(flaws[0])
 	}
-	return p.Graph, int64(p.Boxes.Len()), nil
+	return figures(p.Graph, int64(p.Boxes.Len())), nil
 }
 
-func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (_ *local.Graph, states int64, _ error) {
+func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
 	p, err := deduce.Read(from)
 	if err != nil {
-		return nil, 0, rejected(fmt.Errorf("it is corrupt: %w", err))
+		return Verified{}, rejected(fmt.Errorf("it is corrupt: %w", err))
 	}
 	graph, err := open(p.System)
 	if err != nil {
-		return nil, 0, err
+		return Verified{}, err
 	}
 	survey := &deduce.Survey{Graph: graph}
 	if err := p.Check(ctx, survey); err != nil {
-		return nil, 0, rejected(err)
+		return Verified{}, rejected(err)
 	}
-	return graph, survey.Found.Load(), nil
+	return figures(graph, survey.Found.Load()), nil
+}
+
+func verifyContract(ctx context.Context, from *bufio.Reader, open opener, fail func(error)) (Verified, error) {
+	file, err := contract.Read(from)
+	if err != nil {
+		return Verified{}, rejected(fmt.Errorf("it is corrupt: %w", err))
+	}
+	graph, err := open(file.System)
+	if err != nil {
+		return Verified{}, err
+	}
+	c, err := file.Contract(graph)
+	if err != nil {
+		return Verified{}, rejected(err)
+	}
+	machines := machine.All(graph, 0, fail)
+	if err := c.Verify(ctx, machines); err != nil {
+		return Verified{}, rejected(err)
+	}
+	states, calls := machine.Totals(machines)
+	return Verified{System: graph.System, States: int64(c.Stages()), LocalStates: states, HandlerCalls: calls}, nil
+}
+
+func figures(graph *local.Graph, states int64) Verified {
+	return Verified{System: graph.System, States: states, LocalStates: graph.States(), HandlerCalls: graph.Calls()}
 }
 
 func rejected(why error) error { return fmt.Errorf("%w: %v", ErrRejected, why) }

@@ -15,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/check/dpor"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/check/sample"
 	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/model"
@@ -25,6 +26,7 @@ type checker struct {
 	scenario    model.Scenario
 	stateless   bool
 	cases       bool
+	modular     bool
 	samples     int64
 	seed        uint64
 	budget      time.Duration
@@ -71,6 +73,7 @@ unless the bounds that were given are then proved safe.`,
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
+	flags.BoolVar(&c.modular, "modular", false, "prove one node at a time, which reaches further with retries")
 	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
@@ -81,14 +84,14 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
-	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without", "cases")
-	cmd.MarkFlagsMutuallyExclusive("progress", "cases")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without", "cases", "modular")
+	cmd.MarkFlagsMutuallyExclusive("progress", "cases", "modular")
 	return cmd
 }
 
 // ladder returns the searches that the command line asks for.
 func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
-	c.bounded = c.stateless || c.cases || c.samples > 0 || c.certificate != ""
+	c.bounded = c.stateless || c.cases || c.modular || c.samples > 0 || c.certificate != ""
 	for _, setting := range c.scenario.Settings() {
 		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
 	}
@@ -192,6 +195,8 @@ func (c *checker) search(ctx context.Context, system *check.System, samples int6
 func (c *checker) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
 	if c.cases {
 		return cases.Search(ctx, system, cases.Options{Options: c.options.Options, Certificate: certificate})
+	} else if c.modular {
+		return modular.Search(ctx, system, modular.Options{Options: c.options.Options, Certificate: certificate})
 	}
 	options := c.options
 	options.Certificate = certificate

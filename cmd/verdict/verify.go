@@ -14,7 +14,8 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	return &cobra.Command{
+	var memoryGiB float64
+	cmd := &cobra.Command{
 		Use:   "verify FILE",
 		Short: "Confirm a certificate from 'verdict check' against this binary's handlers",
 		Long: `Verify confirms, without searching, that the certificate's set of states holds the
@@ -29,7 +30,7 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 				return err
 			}
 			defer file.Close()
-			tuneForSearch(defaultSearchGiB())
+			tuneForSearch(memoryGiB)
 			v, err := certificate.Verify(cmd.Context(), file, openScenario)
 			if errors.Is(err, certificate.ErrRejected) {
 				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
@@ -46,6 +47,8 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 			return nil
 		},
 	}
+	cmd.Flags().Float64Var(&memoryGiB, "memory", defaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
+	return cmd
 }
 
 func openScenario(name string) (*check.System, error) {

@@ -61,7 +61,7 @@ func (n *node) offerRequests(offer offer) {
 		// the point is who is told that they won.
 		again := g.Retries > 0 && (g.Twins || !n.replica.Open(slot))
 		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || again) {
-			p, budget := g.proposal(n.id, i, n.proposed[i]), retries
+			p, budget := g.proposal(n.id, i, n.proposed[i]), g.retriesAt(n.id)
 			if first {
 				budget = proposals
 			}
@@ -78,7 +78,7 @@ func (n *node) offerRequests(offer offer) {
 			})
 		}
 		if (g.Retries > 0 || n.calm) && n.replica.Open(slot) {
-			budget := retries
+			budget := g.retriesAt(n.id)
 			if n.calm {
 				budget = ""
 			}
@@ -132,6 +132,12 @@ func (n *node) beginFlush(env *check.Env) {
 	batch := n.replica.BeginFlush()
 	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes) > 1 {
 		env.Reach(goalShared)
+	}
+	if n.group.Early {
+		n.disk.durable = *n.disk.flushing
+		for i := range batch.Writes {
+			batch.Writes[i].Was = paxos.Record{} // only the disk has a use for it
+		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package model
 
 import (
+	"fmt"
+	"sync"
+
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -13,6 +16,9 @@ type group struct {
 	// to a voter. A new node repeats them, so that it starts in a state that the
 	// real code reached by itself.
 	formation [][]func(*node)
+	// decoded remembers what the codec made of each packet, since a large search
+	// delivers each a million times. It is all that changes here.
+	decoded sync.Map
 }
 
 func newGroup(s Scenario) *group {
@@ -73,6 +79,21 @@ func (g *group) newNode(id int) *node {
 		n.restart(replica.Current)
 	}
 	return n
+}
+
+// decode returns the message in a packet, without its sender and receiver.
+func (g *group) decode(body any) replica.Message {
+	if m, ok := g.decoded.Load(body); ok {
+		return *m.(*replica.Message)
+	}
+	m, err := replica.DecodeMessage(0, 0, []byte(body.(packet)))
+	if err != nil {
+		panic(fmt.Sprintf("a peer's message does not decode: %v", err))
+	}
+	if kept := m; m.Page == nil { // a page would be shared with the replica
+		g.decoded.Store(body, &kept)
+	}
+	return m
 }
 
 // config returns what the cluster map tells a node. Once a move has settled,

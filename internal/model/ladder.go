@@ -154,7 +154,9 @@ func (s Scenario) Scouting() []Rung {
 // Approach returns searches that lead up to a complete one of s, and end with it.
 func (s Scenario) Approach() (ladder []Rung) {
 	quiet := Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
-	least, five, three := s, s, s
+	tame := s
+	tame.Retries, tame.Each = min(s.Retries, 1), false
+	least, five, three := tame, tame, tame
 	least.Replicas, least.Proposers = 3, quiet.Proposers
 	five.Proposers = quiet.Proposers
 	three.Replicas, three.Proposers = 3, min(s.Proposers, 3)

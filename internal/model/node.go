@@ -100,13 +100,11 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
-	if !n.group.Hurried && !n.calm && n.savingHeader() {
+	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}
-	m, err := replica.DecodeMessage(nodeID(from), nodeID(n.id), []byte(message.(packet)))
-	if err != nil {
-		panic(fmt.Sprintf("a peer's message does not decode: %v", err))
-	}
+	m := n.group.decode(message)
+	m.From, m.To = nodeID(from), nodeID(n.id)
 	n.handle(env, func() { n.replica.Receive(&m) })
 }
 
@@ -154,7 +152,7 @@ func (n *node) send(env *check.Env, m *replica.Message) {
 	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
 		env.Reach(goalAdopted)
 	}
-	env.Send(int(m.To)-1, packet(m.Append(nil)))
+	env.Send(int(m.To)-1, packet(m.Append(make([]byte, 0, 256))))
 }
 
 func (n *node) answer(env *check.Env, r request, answer replica.Answer) {

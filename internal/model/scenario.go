@@ -38,6 +38,8 @@ type Scenario struct {
 	// Stalls make a Prompt disk flush in steps again.
 	Stalls int
 
+	// Each gives every proposer its own Retries.
+	Each bool
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
 	// Forming starts from empty disks, instead of from a group that has formed.
@@ -67,6 +69,11 @@ type Scenario struct {
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
 	Prompt bool
+	// Early puts a batch on the disk as its flush begins, though the replica still
+	// hears of that at any later time. What the batch replaces is then gone, which
+	// spares most of a node's states. Without crashes that is one way for a real
+	// disk to behave, and a replica that reads its own writes cannot tell it from any other.
+	Early bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
 	Wipes bool
 	// Progress lets the faults stop at any moment, and requires answers in time.
@@ -96,6 +103,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "stalls", Count: &s.Stalls, Help: "with --prompt: disks that turn slow, and flush in steps again"},
+		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
@@ -108,6 +116,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
+		{Name: "early", Flag: &s.Early, Help: "put a batch on the disk as its flush begins, however late that ends"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
 		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop, from every state"},
 	}
@@ -165,6 +174,8 @@ func (s Scenario) Validate() error {
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
+	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
+		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
 	case s.Slots > len(slotNames):
 		return fmt.Errorf("slots must be at most %d", len(slotNames))
 	}
@@ -187,6 +198,9 @@ func (s *Scenario) nodes() int {
 func (s *Scenario) changesEpoch() bool {
 	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal
 }
+
+// waits reports whether messages wait while their receiver flushes a new epoch.
+func (s *Scenario) waits() bool { return s.changesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool { return id < len(s.slots()) || id == s.Replicas }

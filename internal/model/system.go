@@ -47,6 +47,7 @@ func (s Scenario) System() *check.System {
 		Goals:      s.goals(),
 		Bounds:     s.bounds(),
 		Argument:   g.argument(),
+		Leads:      leads,
 	}
 	for id := range s.nodes() {
 		sys.Nodes = append(sys.Nodes, nodeName(id))
@@ -67,6 +68,12 @@ func isPlainRejection(message any) bool {
 	return err == nil && m.Kind == replica.Reject && epochText("", m.Epoch) == ""
 }
 
+// leads picks out the messages that begin a phase of a ballot.
+func leads(message any) bool {
+	m, err := replica.DecodeMessage(0, 0, []byte(message.(packet)))
+	return err == nil && (m.Kind == replica.Prepare || m.Kind == replica.Accept)
+}
+
 func nodeName(id int) string { return string(rune('a' + id)) }
 
 func (s *Scenario) budgets() map[string]int {
@@ -81,7 +88,21 @@ func (s *Scenario) budgets() map[string]int {
 			budgets[name] = limit
 		}
 	}
+	if s.Each {
+		delete(budgets, retries)
+		for id := range s.Proposers {
+			budgets[s.retriesAt(id)] = s.Retries
+		}
+	}
 	return budgets
+}
+
+// retriesAt returns the budget from which a node's retries are spent.
+func (s *Scenario) retriesAt(id int) string {
+	if s.Each {
+		return retries + " at " + nodeName(id)
+	}
+	return retries
 }
 
 func (s *Scenario) goals() []string {
@@ -106,6 +127,9 @@ func (s *Scenario) bounds() []string {
 		where = "any nodes"
 	}
 	flushes := "a flush begins and ends at any time; a crash keeps or loses its batch whole"
+	if s.Early {
+		flushes = "a flush begins and ends at any time; its batch is on the disk from when it begins"
+	}
 	if s.Prompt {
 		flushes = "every write is flushed at once, unless its disk has stalled"
 	}
@@ -130,7 +154,7 @@ func (s *Scenario) bounds() []string {
 	if len(none) > 0 {
 		bounds = append(bounds, "no "+strings.Join(none, ", "))
 	}
-	if s.changesEpoch() && !s.Hurried {
+	if s.waits() {
 		bounds = append(bounds, "while a replica flushes a new epoch or standing, messages to it wait")
 	}
 	if s.Wipes {

@@ -211,7 +211,7 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 	}
 	if wanted&old.offered != 0 {
 		for _, action := range t.node.Actions() {
-			if budget, ok := g.budget(action.Budget); ok {
+			if budget, ok := g.Budget(action.Budget); ok {
 				if m.offered |= 1 << budget; wanted&(1<<budget) != 0 {
 					try(Edge{Input: g.Action(st.node, action.Name), Budget: budget})
 				}
@@ -224,7 +224,9 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 	return m
 }
 
-func (g *Graph) budget(name string) (Budget, bool) {
+// Budget returns the number of the budget that an action names, or false if there
+// is none to spend from.
+func (g *Graph) Budget(name string) (Budget, bool) {
 	if name == "" {
 		return Free, true
 	}

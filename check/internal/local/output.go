@@ -36,6 +36,8 @@ type OutputInfo struct {
 	Input Input `check:"-"`
 	// Noise is the system's guess about the message.
 	Noise bool `check:"-"`
+	// Leads is whether the system takes it for a leading message.
+	Leads bool `check:"-"`
 	// Hash identifies the content, in any process.
 	Hash snapshot.Hash `check:"-"`
 	// Origin is the first step that was seen to have this output.
@@ -53,6 +55,9 @@ func (g *Graph) Output(o Output) *OutputInfo { return g.outputs.At(uint32(o)) }
 
 // Maker returns the node whose output a message, a mark or some events are.
 func (g *Graph) Maker(o Output) int { return g.Node(g.Output(o).Origin.From) }
+
+// OutputCount returns the number of outputs that steps have had.
+func (g *Graph) OutputCount() int { return g.outputs.Len() }
 
 // FindOutput returns the output with that hash, if any step has had it.
 func (g *Graph) FindOutput(hash snapshot.Hash) (Output, bool) {
@@ -89,6 +94,12 @@ func AppendKey[T ~uint32](key []byte, list []T) []byte {
 	return key
 }
 
+// Record returns the effect of a step that a node took in a state that the graph
+// does not hold. Outputs that are new get no useful Origin.
+func (g *Graph) Record(node int, effects check.Effects) Effect {
+	return g.record(Step{From: State(node)}, effects)
+}
+
 // record returns the effect of a step that a real handler took.
 func (g *Graph) record(step Step, effects check.Effects) Effect {
 	var outputs []Output
@@ -122,6 +133,7 @@ func (g *Graph) internOutput(info *OutputInfo) Output {
 		// What was sent may share memory with the node, which undoing will overwrite.
 		if *stored, _ = snapshot.Clone(*info); info.Kind == Message {
 			stored.Noise = g.System.Noise != nil && g.System.Noise(info.Message.Body)
+			stored.Leads = g.System.Leads != nil && g.System.Leads(info.Message.Body)
 			inputs := &g.inputs[info.Message.To]
 			stored.Input = Input(inputs.Intern(inputKey{message: info.Hash}, func(_ uint32, in *input) { in.message = Output(id) }))
 		}

@@ -19,12 +19,28 @@ func (b *Bits) Add(i uint32) {
 	(*b)[i/64] |= 1 << (i % 64)
 }
 
+// Remove takes i out of the set.
+func (b Bits) Remove(i uint32) {
+	if b.Has(i) {
+		b[i/64] &^= 1 << (i % 64)
+	}
+}
+
 // AddAll puts the members of other in the set.
 func (b *Bits) AddAll(other Bits) {
 	*b = append(*b, make(Bits, max(len(other)-len(*b), 0))...)
 	for i, word := range other {
 		(*b)[i] |= word
 	}
+}
+
+// Without returns the members that other lacks.
+func (b Bits) Without(other Bits) Bits {
+	rest := append(Bits(nil), b...)
+	for i := range min(len(rest), len(other)) {
+		rest[i] &^= other[i]
+	}
+	return rest
 }
 
 // Within reports whether b is a subset of other.

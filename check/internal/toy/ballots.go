@@ -15,6 +15,7 @@ func Ballots(forgetful bool) *check.System {
 		Name: "ballots", Nodes: []string{"a", "b", "c"}, Budgets: map[string]int{"crashes": 1},
 		NewNode:    func(id int) check.Node { return &member{id: id, forgetful: forgetful} },
 		NewMonitor: func() check.Monitor { return new(agreement) },
+		Leads:      func(message any) bool { return message.(note).Kind == "prepare" || message.(note).Kind == "accept" },
 	}
 }
 

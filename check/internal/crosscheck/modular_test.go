@@ -1,0 +1,87 @@
+package crosscheck
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/certificate"
+	"github.com/verdict-project/verdict/check/modular"
+)
+
+var oneNodeAtATime = search{name: "modular", run: func(ctx context.Context, sys *check.System) (check.Report, error) {
+	return modular.Search(ctx, sys, modular.Options{Options: check.Options{Workers: 2}})
+}}
+
+// The search of one node at a time hands over to another when it has no proof, so
+// all that it can get wrong is to prove too much. These programs can each announce
+// either of two values, and promise never to announce both. With no goals, no sample
+// comes first to spare it the question.
+func TestOneNodeAtATimeProvesOnlyWhatIsSo(t *testing.T) {
+	var proved, unproved atomic.Int64
+	t.Cleanup(func() {
+		if t.Logf("%d safe programs proved, %d not", proved.Load(), unproved.Load()); proved.Load() <= unproved.Load() {
+			t.Error("it hands over too often for this test to mean much")
+		}
+	})
+	for seed := range 3 * randomPrograms {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sys, safe := divided(rand.New(rand.NewPCG(uint64(seed), 1)))
+			if !safe {
+				oneNodeAtATime.mustFind(t, sys, map[string]bool{check.Invariant: true})
+				return
+			}
+			var written bytes.Buffer
+			report, err := modular.Search(t.Context(), sys, modular.Options{Options: check.Options{Workers: 2}, Certificate: &written})
+			if err != nil || report.Outcome != check.Safe {
+				t.Fatal(report, err)
+			}
+			if _, err := certificate.Verify(t.Context(), &written, func(string) (*check.System, error) { return sys, nil }); err != nil {
+				t.Errorf("%s: %v", sys.Name, err)
+			}
+			map[bool]*atomic.Int64{true: &proved, false: &unproved}[report.Search == modular.Name].Add(1)
+		})
+	}
+}
+
+// divided returns a random program that has runs for both values, and whether no
+// one run has both.
+func divided(random *rand.Rand) (sys *check.System, safe bool) {
+	for {
+		sys = forking(random)
+		if want, small := plainSearch(sys, mostStates/10); small && len(want.monitors) == 3 {
+			return sys, len(want.broken) == 0
+		}
+	}
+}
+
+// forking returns a program with many dead ends, so that what a node does rules out
+// much else.
+func forking(random *rand.Rand) *check.System {
+	s := shape{Rand: random, nodes: 2 + random.IntN(2), states: 4, reacts: 0.6, sends: 0.55, shows: 0.25, loops: 0.05}
+	p := make(program, s.nodes)
+	for id := range p {
+		p[id] = s.rules()
+		for i, r := range p[id] {
+			if r.to > r.in && s.chance(0.4) {
+				p[id][i].to = s.states + i
+			}
+		}
+	}
+	agreement := monitorOf(func(known int, event string) int {
+		if value := 1 + int(event[0]%2); known == 0 || known == value {
+			return value
+		}
+		return -1
+	})
+	sys := p.system(fmt.Sprintf("%+v", p), map[string]int{"crashes": random.IntN(3), "timeouts": random.IntN(2)}, agreement)
+	leads := bodies[:random.IntN(len(bodies)+1)]
+	sys.Goals, sys.Leads = nil, func(body any) bool { return strings.Contains(leads, body.(string)) }
+	return sys
+}
