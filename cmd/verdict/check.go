@@ -73,7 +73,7 @@ unless the bounds that were given are then proved safe.`,
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
-	flags.BoolVar(&c.modular, "modular", false, "prove one node at a time, which reaches further with retries")
+	flags.BoolVar(&c.modular, "modular", false, "prove one node at a time, which suits many ballots (the default for 5 replicas with retries)")
 	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
@@ -95,9 +95,9 @@ func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
 	for _, setting := range c.scenario.Settings() {
 		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
 	}
-	// No search of merged states ends at this size.
-	if !cmd.Flags().Changed("cases") && c.without == nil {
-		c.cases = c.scenario.Replicas == 5 && c.scenario.DiskLosses > 0
+	// No search of merged states ends at these sizes.
+	if s := c.scenario; s.Replicas == 5 && !cmd.Flags().Changed("cases") && !cmd.Flags().Changed("modular") && c.without == nil {
+		c.cases, c.modular = s.DiskLosses > 0, s.OnlyBallots() && s.Retries > 0
 	}
 	switch err := c.scenario.Validate(); {
 	case err != nil:

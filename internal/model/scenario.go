@@ -199,6 +199,10 @@ func (s *Scenario) changesEpoch() bool {
 	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal
 }
 
+// OnlyBallots reports whether nobody reads or claims a life, so that every promise
+// rests on quorums of votes alone, and none on the order of events.
+func (s Scenario) OnlyBallots() bool { return s.Reads == 0 && !s.Export && !s.changesEpoch() }
+
 // waits reports whether messages wait while their receiver flushes a new epoch.
 func (s *Scenario) waits() bool { return s.changesEpoch() && !s.Hurried }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/check/checktest"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -27,6 +28,14 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 	}
 	for _, s := range scenarios {
 		t.Run(s.String(), func(t *testing.T) { checktest.Safe(t, s.System()) })
+	}
+}
+
+func TestRetriesAndACrashAreProvedOneNodeAtATime(t *testing.T) {
+	system := model.Scenario{Replicas: 3, Proposers: 2, Retries: 1, Each: true, Crashes: 1, Prompt: true}.System()
+	report, err := modular.Search(t.Context(), system, modular.Options{})
+	if err != nil || report.Outcome != check.Safe || report.Search != modular.Name {
+		t.Errorf("%v%v", report, err)
 	}
 }
 
