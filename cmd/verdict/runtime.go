@@ -24,6 +24,7 @@ const (
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
 	restPeriod    = 5 * time.Second
+	fewGoroutines = 16
 )
 
 // tuneRuntime sets Go's runtime up for a node, unless the environment does.
@@ -46,21 +47,33 @@ func tuneRuntime() (ballast []byte) {
 // With so much room for garbage, a quiet node would otherwise keep all that its
 // start and its last busy spell had left, and that grows with the cluster.
 func shrinkAtRest(ctx context.Context) {
-	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
-	var before, shrunk uint64 // all that had been allocated a period ago, and at the last shrinking
+	var before, shrunk usage
 	for ticks := time.Tick(restPeriod); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		metrics.Read(sample)
-		now := sample[0].Value.Uint64()
-		if now-before < littleGarbage && now-shrunk >= littleGarbage {
+		now := readUsage()
+		atRest := now.allocated-before.allocated < littleGarbage
+		// Connections that close leave garbage without allocating any.
+		littered := now.allocated-shrunk.allocated >= littleGarbage || now.goroutines+fewGoroutines <= shrunk.goroutines
+		if atRest && littered {
 			runtime.GC() // pools take two collections to empty
 			debug.FreeOSMemory()
 			shrunk = now
 		}
 		before = now
 	}
+}
+
+type usage struct {
+	allocated  uint64 // bytes, since the start
+	goroutines int
+}
+
+func readUsage() usage {
+	sample := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(sample)
+	return usage{sample[0].Value.Uint64(), runtime.NumGoroutine()}
 }
