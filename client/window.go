@@ -11,11 +11,9 @@ const (
 	// usualWindow is how many attempts may be on their way to one node. It is enough
 	// for 17,000 a second over a round trip of 60 ms.
 	usualWindow = 1024
-	// Between distant replicas that is too few to clear the backlog of an outage. So while
-	// calls queue here, and the node sheds none and answers within slowAnswer, the window
-	// opens by half in each round trip, up to maxWindow.
-	maxWindow  = 8192
-	slowAnswer = 300 * time.Millisecond
+	// maxWindow is for the backlog of an outage between distant replicas, which the
+	// usual window would not clear in the time that is promised.
+	maxWindow = 8192
 	// minWindow is the fewest. If a node sheds even those, the cause lies elsewhere.
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
@@ -40,6 +38,8 @@ type window struct {
 	narrowedAt uint64
 	// servedAt is when the node last did not shed, and shedAt when it last did.
 	servedAt, shedAt time.Time
+	// wait is the mean of recent answers, and usualWait what it last was within usualWindow.
+	wait, usualWait time.Duration
 }
 
 func (w *window) full() bool { return w.used >= int(w.size) }
@@ -62,7 +62,7 @@ func (l *link) release(a *attempt, shed bool, now time.Time) (again bool) {
 	w.used--
 	if !shed {
 		w.servedAt = now
-		w.adapt(now.Sub(a.sentAt) < slowAnswer && now.Sub(w.shedAt) > quietLimit)
+		w.adapt(a, now)
 		return false
 	}
 	w.shedAt = now
@@ -73,8 +73,15 @@ func (l *link) release(a *attempt, shed bool, now time.Time) (again bool) {
 	return crowded && a.events != nil && !a.reported
 }
 
-// adapt takes note of an answer, from a node that seems to have room for more or not.
-func (w *window) adapt(room bool) {
+// adapt takes note of an answer. While calls queue here and the node has room for more,
+// the window opens by half in each round trip. It has room if it sheds nothing, and
+// more attempts at once do not make each much slower.
+func (w *window) adapt(a *attempt, now time.Time) {
+	w.wait += (now.Sub(a.sentAt) - w.wait) / 128
+	if a.among <= usualWindow {
+		w.usualWait = w.wait
+	}
+	room := now.Sub(w.shedAt) > quietLimit && w.wait <= w.usualWait*5/4
 	switch {
 	case len(w.queue) > 0 && room:
 		w.size = min(w.size+0.5, maxWindow)

@@ -5,30 +5,32 @@ import (
 	"time"
 )
 
-// roundTrips fills a link's window and has it answered, again and again, and
-// returns how many attempts fitted the last time.
-func roundTrips(l *link, now *time.Time, count int, took time.Duration) (fitted int) {
-	for range count {
-		sentAt := *now
-		fitted, *now = int(l.window.size), now.Add(took)
-		l.window.used = fitted
+// widest fills a link's window and has it answered, twenty times, and returns the
+// most attempts that fitted.
+func widest(w window, wait func(attempts int) time.Duration) (most int) {
+	now, l := time.Now(), &link{window: w}
+	for range 20 {
+		sentAt, fitted := now, int(l.window.size)
+		now, most, l.window.used = now.Add(wait(fitted)), max(most, fitted), fitted
 		for range fitted {
-			l.release(&attempt{sentAt: sentAt}, false, *now)
+			l.release(&attempt{sentAt: sentAt, among: fitted}, false, now)
 		}
 	}
-	return fitted
+	return most
 }
 
-func TestTheWindowOpensForABacklogOnlyWhileAnswersArePrompt(t *testing.T) {
-	now, l := time.Now(), &link{window: window{size: usualWindow}}
-	if got := roundTrips(l, &now, 10, 200*time.Millisecond); got != usualWindow {
-		t.Errorf("with no backlog, it holds %d", got)
+func TestTheWindowOpensForABacklogOnlyIfThatDoesNotSlowTheNode(t *testing.T) {
+	distant := func(int) time.Duration { return 200 * time.Millisecond }
+	busy := func(attempts int) time.Duration { return time.Duration(attempts) * 100 * time.Microsecond }
+	backlog := []*attempt{{}}
+
+	if got := widest(window{size: usualWindow}, distant); got != usualWindow {
+		t.Errorf("with no backlog, it opens to %d", got)
 	}
-	l.window.queue = []*attempt{{}}
-	if got := roundTrips(l, &now, 10, 200*time.Millisecond); got != maxWindow {
-		t.Errorf("two seconds into a backlog, it holds %d", got)
+	if got := widest(window{size: minWindow, queue: backlog}, distant); got != maxWindow {
+		t.Errorf("between distant replicas, it opens only to %d", got)
 	}
-	if got := roundTrips(l, &now, 5, 400*time.Millisecond); got != usualWindow {
-		t.Errorf("after two seconds of slow answers, it holds %d", got)
+	if got := widest(window{size: usualWindow, queue: backlog}, busy); got > 2*usualWindow {
+		t.Errorf("for a node that is at its limit, it opens to %d", got)
 	}
 }
