@@ -59,10 +59,23 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A node with damaged files refused connections for 7 s at 2 million records and 30 s at 5 million, and was not voting after a minute | It salvaged its files before it opened its port, and then copied everything from its peers anyway. | Salvage in the background, and only when three disks are lost (3b84fed). |
 | A blackout just after a wiped node had caught up took 78 s, at 4.7 million records | Two nodes copied over a million records each, and the others 30,000: probably a full scan for want of cursors, slowed by the client above. | None but the client's. Such a return still costs what is stored. |
 | A node wiped at 5.6 million records took 61 s, with links of 18 ms each way | 16 fetches of 256 records a round trip: 105,000 a second. | 48 fetches (4afe1ac). A million records then took 8 s, not 15, in one run each. |
-| Refusals within 2 ms under a settled majority, during a change of members | So quick a refusal should be a `429`; the record does not keep the status. A guess: admission compares waits with the best ever seen, and takes longer links or a moving seat for a queue. | **Not shown.** f5e3817 stops one time-out from choking admission, but no long run was made on it; seed 1002 met the breach in its fourth minute both times. The contract allows `429`, but the check counts it and was not loosened. |
+| `429` within 2 ms under a settled majority, during a change of members | A node that was handing a seat over let the Go client's calls time out, until they filled its admission. See below. | c364069 |
+| `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](shedding-load.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
 
 For the 77 s, the first guess was slow copying, since the nodes' logs showed 10,000 records a second. `top` showed the
 nodes nearly idle.
+
+### The refusals while members changed
+
+These outlasted two wrong guesses, both about admission, because the record did not tell a `429` from a `503` and we reasoned where we should have looked.
+One line of logging in admission showed it in a single run: a leaving node held 1,023 calls, and answered none of them for 1.5 s. Admission was right to shed.
+
+The Go client asks a seat's new holder, which is still copying and refuses. The client took each such node for sick, and when a node is removed *every* other
+node is a new holder of something. So all calls went to the one node left, the leaving one, marked "do not forward". That node had a replica, so it did
+not forward; and the map no longer named it, so it did not ask its own replica either. Now neither end of a moving seat goes by that mark.
+
+With four additions and removals in 105 s over slow links, the leaving nodes that we looked at had each held over 1,000 stuck calls before. After, no node held 700.
+The first of those runs broke no promise, since the client retried in time: it takes a plain request at the same node in the same second to show it.
 
 ## Aimed episodes, not scattered faults
 

@@ -106,3 +106,21 @@ On five one-core machines near their limit, one run of `peak-pause` in three had
 By reading: a busy cluster makes suspects of healthy nodes too, calls then go to a suspect as a last resort, and a scout cannot convict a node twice. So those
 calls left one at a time. Now all late calls leave a node that has been silent for a second while others answer. A unit test shows the old behaviour and the
 new; the run was not repeated.
+
+## Nodes that are only half sick
+
+A frozen node is easy to convict. We also tried nodes that keep answering: the peak for 14 s, five nodes and the load on one 8-core virtual machine with a
+fast disk, one run each, just before 4253347. Proposal p99 in ms over the whole run, and then the longest wait.
+
+| node 0 | Go client | plain HTTP, to a random node |
+|---|---|---|
+| healthy | 1.1; 4 | 1.2; 9 |
+| frozen for 100 ms of every 500 | 1.6; 8 | 67; 105 |
+| frozen for 50 ms of every 100 | 1.6; 8 | 45; 54 |
+| its links lose 2% of packets (`peak-bad-link`) | 1.9; 8 | 520; 1,002 |
+| its links take 5 ms each way (the same) | 2.1; 14 | 22; 27 |
+| killed, then replaced (`peak-replace`) | 1.4; 7 | 1.5; 6 |
+| replaced while it runs | 1.2; 7 | 1.4; 10 |
+
+The client hides them all. Plain HTTP cannot: a fifth of its requests enter by the sick node itself. With slow links, steering the other nodes' requests
+away from that home might halve the 22 ms. We did not build it, because rivals would then disagree about the home wherever replicas are far apart by design.

@@ -32,12 +32,43 @@ Runs found three mistakes in that first version (6f9d472):
 3. **The floor of 1,024 calls** is there so that a closed loop of 1,024 clients is never shed, but it made admitted calls wait 350 ms. A floor of 256 gave
    the same throughput (13,600 against 13,200, medians of four) at 120 ms. The floor is now 1,024 until something is shed, and 256 while that goes on.
 
-A fourth came from two 30-minute fault runs, in which 8 and 336 of some 7 million requests were refused at once, at an ordinary load, while members
-changed. The record did not keep the status, so the cause is inferred: **one time-out was enough** to cut the bound to what is answered in 100 ms, and
-between distant replicas that many are always in flight. A simulated queue shows it. Now more calls must time out than are answered.
+A fourth was found by reading: **one time-out was enough** to cut the bound to what is answered in 100 ms, and between distant replicas that
+many are always in flight. Now more calls must time out than are answered. We took this for the cause of the refusals in the long fault runs,
+and were wrong: see [fault-testing.md](fault-testing.md#the-refusals-while-members-changed).
 
 Tried and dropped: holding a connection's next request for 100 ms after a 429. With 12,000 closed-loop clients it gave 22,000, 29,600 and 32,300 decisions a second, against 27,000,
 33,700 and 21,800 without: nothing that could be told from noise.
+
+## Distance is not a queue
+
+"At their best" meant the best ever seen. We suspected that links which grow slower would then pass for overload, but the simulated queue showed it only
+at 350 ms, and we nearly left it. Real processes settled it. `verdict chaos far-outage` slows every link to 25, 35 and 50 ms each way, and each time
+leaves a 5 s backlog to a bare majority. At 35 ms the bound fell to its floor of 256, which at 128 ms a call is less than the ordinary load, and
+**it stayed there for as long as the links were slow**. The simulated calls had escaped because they moved in lockstep, and left periods with no answer.
+
+| `far-outage`, requests owed an answer that had none in time | plain HTTP | Go client |
+|---|---|---|
+| before | 74,164 of 464,660 | 43,746 of 543,875 |
+| after (4253347) | 0 | 0 |
+
+- *A floor of 1,024 throughout* would have passed this run, and failed at four times the load. It was not built.
+- *Pings* measure distance directly, but share a connection with the queue that they are to be told from. Not built either.
+- *What was kept:* shedding cannot make the calls fewer than the floor, so a wait seen with that few in flight is not one that it can cure, and the
+  baseline rises to within 50 ms of it. The price is paid by a cluster that is truly slow and overloaded: in the simulation its admitted calls
+  wait under 200 ms, where they waited 128. Judging "few" by the present count, and not over the calls' whole wait, made that 543 ms.
+
+The Go client's late answers had another cause: 1,024 calls a node cannot clear such a backlog in seven seconds when each takes 200 ms. Its window now
+opens further while calls queue in it. The first rule, "while answers take under 300 ms" (4253347), also opened it for a node that was merely full.
+The second opens it only while answers stay within a quarter of what they took in the usual window (c23f424). Useful decisions a second in an overload, in thousands,
+with `verdict bench no-racers --go-client --rate R --timeout 1s`, in turn against old and new nodes:
+
+| | client before either rule | with the rule | the same, held to 1,024 |
+|---|---|---|---|
+| first rule: nodes on four cores, capacity 43, offered 90 | 25, 20, 53, 43, 40, 45 | 36, 14, 25, 35, 36, 33 | 49, 33, 32, 30, 47, 36 |
+| second rule: on two cores, capacity 20, offered 50 | 11, 12, 15, 7, 12, 18 | 10, 17, 18, 14, 17, 22 | 12, 15, 15, 10, 15, 18 |
+
+These runs are rough: the generator was itself 0.1 to 1.4 s late at p99. They show that the second rule costs nothing, and not that it gains. Turning calls away
+twice as early before their deadline was worse (10 to 13).
 
 ## Where it stands
 
