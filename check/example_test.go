@@ -1,12 +1,17 @@
 package check_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/certificate"
 	"github.com/verdict-project/verdict/check/dpor"
+	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/sample"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
@@ -87,4 +92,55 @@ func ExampleRun() {
 	effects, _ = run.Do(effects.Sent[0].Delivery())
 	fmt.Println(effects.Events)
 	// Output: [takes the money]
+}
+
+// The merging search can leave a proof, which is checked without searching.
+func Example_certificate() {
+	ctx, system := context.Background(), payments(0)
+	var proof bytes.Buffer
+	report, err := merge.Search(ctx, system, merge.Options{Certificate: &proof})
+	fmt.Println(report.Outcome, err)
+
+	_, err = certificate.Verify(ctx, &proof, func(string) (*check.System, error) { return system, nil })
+	fmt.Println("verified:", err == nil)
+	// Output:
+	// safe <nil>
+	// verified: true
+}
+
+// A trace is text. It replays on other code too, and then says what has changed.
+func Example_replay() {
+	report, _ := sample.Search(context.Background(), payments(1), sample.Options{})
+	found, _ := trace.New(payments(1), report.Violation)
+	saved, _ := trace.Parse(strings.NewReader(found.String()))
+
+	result, _ := saved.Replay(payments(0))
+	fmt.Println(result)
+	// Output:
+	// The violation is gone: these 4 steps no longer break "invariant".
+	// Step 3 can no longer happen:
+	//   bank: crash
+}
+
+// meter stands for a type of somebody else's, with a counter that no handler looks at.
+type meter struct{ calls int }
+
+type meteredBank struct {
+	bank
+	meter meter
+}
+
+func (b *meteredBank) Receive(env *check.Env, from int, message any) {
+	b.meter.calls++
+	b.bank.Receive(env, from, message)
+}
+
+// With the counter compared, each duplicate would make a new state, and no search would end.
+func ExampleIgnore() {
+	check.Ignore[meter]("calls")
+	system := payments(0)
+	system.NewNode = func(id int) check.Node { return []check.Node{&shop{}, &meteredBank{}}[id] }
+	report, _ := merge.Search(context.Background(), system, merge.Options{})
+	fmt.Println(report.Outcome)
+	// Output: safe
 }

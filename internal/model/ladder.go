@@ -22,9 +22,9 @@ const (
 func Ladder() []Rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:1]), // before the first rivals, whose duel could make a search endless
-		rungs(0, small), rungs(0, calms[1:]),
-		rungs(swarmSamples, swarm(3)), rungs(0, medium), rungs(swarmSamples, swarm(5)),
-		rungs(calmSamples, wideCalms), rungs(0, large),
+		rungs(0, small), rungs(0, calms[1:]), rungs(calmSamples, wideCalms),
+		rungs(swarmSamples, swarm(lossOfThree)), rungs(0, medium),
+		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
 	)
 }
 
@@ -45,22 +45,24 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
 	}
 	small = []Scenario{
-		{Replicas: 3, Proposers: 2},                                        // the rules of Paxos
-		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},             // the highest of several votes; who is told that they won
-		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},               // two winners with one key
-		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                // a ballot used again by a later process
-		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                // or by the same one
-		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                  // a reader that finishes a vote
-		{Replicas: 3, Proposers: 2, Crashes: 2},                            // the rest of the flush gate
-		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                  // two slots in one batch
-		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                  // a reply taken for a later read's
-		{Replicas: 3, Proposers: 1, Reads: 2, Retries: 1, Prompt: true},    // or a round
-		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                // counting, where two are no majority
-		{Replicas: 3, Proposers: 3, Prompt: true},                          // three values
-		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},              // a reply counted for a later ballot
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true}, // catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                  // a change of members
-		{Replicas: 3, Proposers: 1, Export: true, Move: true},              // the witnesses of an export
+		{Replicas: 3, Proposers: 2},                                                                                     // the rules of Paxos
+		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                          // the highest of several votes; who is told that they won
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                            // two winners with one key
+		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                             // a ballot used again by a later process
+		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                             // or by the same one
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                               // a reader that finishes a vote
+		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                         // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                               // two slots in one batch
+		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                               // a reply taken for a later read's
+		{Replicas: 3, Proposers: 1, Reads: 2, Retries: 1, Prompt: true},                                                 // or a round
+		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                             // counting, where two are no majority
+		{Replicas: 3, Proposers: 3, Prompt: true},                                                                       // three values
+		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},                                                           // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true},                                              // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                               // a change of members
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the witnesses of an export
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
+		{Replicas: 3, Proposers: 2, ReadErrors: 1},
 	}
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
@@ -73,17 +75,16 @@ var (
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 	}
 	medium = []Scenario{
-		{Replicas: 3, Proposers: 2, ReadErrors: 1},
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 2, Retries: 1},
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                                           // flushing while catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true},                 // a crash while catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
 		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
 		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}, // a restarted proposer's ballot
 	}
 	large = []Scenario{
+		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},               // a read that meets a vote that lost
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
@@ -111,21 +112,21 @@ var troubles = []func(*Scenario){
 	func(s *Scenario) { s.Forming = true },
 }
 
-// swarm meets each trouble with rivals and a lost disk, and in a group of three also
-// with rivals and slow flushes. One scenario with all of them would seldom repeat
-// a state, and sampling lives on that.
-func swarm(replicas int) (scenarios []Scenario) {
-	settings := []Scenario{{Replicas: replicas, Proposers: 2, DiskLosses: 1, Prompt: true}}
-	if replicas == 3 {
-		settings = append(settings, Scenario{Replicas: 3, Proposers: 2, Reboots: 1, AcceptLoss: true})
-	}
-	for _, setting := range settings {
-		for _, trouble := range troubles {
-			s := setting
-			trouble(&s)
-			s.AcceptLoss = s.AcceptLoss && s.DiskLosses == 0 && !s.Move && !s.Forming
-			scenarios = append(scenarios, s)
-		}
+// The settings in which a swarm meets each trouble.
+var (
+	lossOfThree = Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true}
+	slowThree   = Scenario{Replicas: 3, Proposers: 2, Reboots: 1}
+	lossOfFive  = Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true}
+)
+
+// swarm adds each trouble in turn to a setting. One scenario with all of them would
+// seldom repeat a state, and sampling lives on that.
+func swarm(setting Scenario) (scenarios []Scenario) {
+	for _, trouble := range troubles {
+		s := setting
+		trouble(&s)
+		s.AcceptLoss = s.DiskLosses == 0 && !s.Move && !s.Forming // where it must be harmless
+		scenarios = append(scenarios, s)
 	}
 	return scenarios
 }
