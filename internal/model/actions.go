@@ -228,7 +228,7 @@ func (n *node) offerCrashes(offer offer) {
 // that only the disks that will be lost carry their past with them.
 func (n *node) offerDiskLoss(offer offer) {
 	lose := func(name, budget string, to *image, evidence replica.Standing) {
-		offer(name, budget, func(env *check.Env) {
+		do := func(env *check.Env) {
 			if budget == diskLosses {
 				env.Observe(doomed{})
 			}
@@ -236,7 +236,11 @@ func (n *node) offerDiskLoss(offer offer) {
 				n.backup = nil
 			}
 			n.restart(evidence)
-		})
+		}
+		offer(name, budget, do)
+		if n.group.AnyBoot {
+			offer(name+", skipping a boot id", budget, func(env *check.Env) { n.boots++; do(env) })
+		}
 	}
 	if n.backup != nil {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)

@@ -30,7 +30,8 @@ func Ladder() []Rung {
 
 func rungs(samples int64, scenarios []Scenario) (ladder []Rung) {
 	for _, s := range scenarios {
-		s.Hurried = s.changesEpoch() && (!s.Prompt || s.Stalls > 0)
+		s.Hurried = s.changesEpoch() && !s.Prompt
+		s.AnyBoot = s.AnyBoot || samples > 0 && s.DiskLosses > 0
 		ladder = append(ladder, Rung{s, samples})
 	}
 	return ladder
@@ -54,11 +55,10 @@ var (
 		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                         // the rest of the flush gate
 		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                               // two slots in one batch
 		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                               // a reply taken for a later read's
-		{Replicas: 3, Proposers: 1, Reads: 2, Retries: 1, Prompt: true},                                                 // or a round
 		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                             // counting, where two are no majority
 		{Replicas: 3, Proposers: 3, Prompt: true},                                                                       // three values
 		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},                                                           // a reply counted for a later ballot
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true},                                              // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                               // catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                               // a change of members
 		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the witnesses of an export
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
@@ -75,6 +75,7 @@ var (
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 	}
 	medium = []Scenario{
+		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 2, Retries: 1},
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
@@ -102,7 +103,7 @@ var wideCalms = []Scenario{
 // troubles are all that the model can do to a group, a kind at a time.
 var troubles = []func(*Scenario){
 	func(s *Scenario) { s.Proposers, s.Repairs = 3, 1 },
-	func(s *Scenario) { s.Reads, s.Export = 1, true },
+	func(s *Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
 	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
 	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
 	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes = 1, true, true },

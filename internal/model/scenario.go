@@ -56,6 +56,9 @@ type Scenario struct {
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
 	// standing. All its replies then pile up, which makes a search several times larger.
 	Hurried bool
+	// AnyBoot lets the process after a disk loss have a boot id above or below all
+	// earlier ones. That decides whether its first claim fences its forgotten life.
+	AnyBoot bool
 	// Anywhere lets the proposers be any of the nodes.
 	Anywhere bool
 	// OneReader narrows Reads to the last node.
@@ -111,6 +114,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
+		{Name: "any-boot", Flag: &s.AnyBoot, Help: "after a disk loss, try a boot id on either side of the earlier ones"},
 		{Name: "anywhere", Flag: &s.Anywhere, Help: "let the proposers be any of the nodes"},
 		{Name: "one-reader", Flag: &s.OneReader, Help: "let only the last node read"},
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},

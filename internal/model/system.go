@@ -142,6 +142,9 @@ func (s *Scenario) bounds() []string {
 	if s.Slots > 1 {
 		bounds = append(bounds, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
 	}
+	if s.AnyBoot {
+		bounds = append(bounds, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
+	}
 	if s.OneReader {
 		bounds = append(bounds, "reads at the last node only")
 	}
