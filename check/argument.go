@@ -20,7 +20,7 @@ type Argument struct {
 type Lemma struct {
 	Name string
 	// Check says what is wrong, if anything, given what the [Argument] made of each
-	// node and of every message sent so far. It must be fast.
+	// node and of every message sent so far, the oldest step's first. It must be fast.
 	Check func(nodes, sent []any) error
 }
 

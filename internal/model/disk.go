@@ -29,7 +29,10 @@ func (im image) with(batch replica.Batch) *image {
 	if batch.Header != nil {
 		im.header, im.evidence = string(batch.Header.Append(nil)), replica.Current
 	}
-	for _, w := range batch.Writes {
+	for i, w := range batch.Writes {
+		if slices.ContainsFunc(batch.Writes[:i], func(earlier replica.Write) bool { return earlier.Slot == w.Slot }) {
+			panic("a batch has two writes for slot " + w.Slot)
+		}
 		record := &im.records[slotIndex(w.Slot)]
 		if *record != w.Was {
 			panic(fmt.Sprintf("a write replaces %+v, but the disk holds %+v", w.Was, *record))

@@ -1,6 +1,9 @@
 package model
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -99,6 +102,24 @@ func (f facts) words(yield func(*word) bool) {
 	for _, each := range f.sent {
 		if !yield(each.(*word)) {
 			return
+		}
+	}
+}
+
+// firsts yields the words of a kind, but for those that repeat a slot, ballot and proposal.
+func (f facts) firsts(kind replica.Kind) iter.Seq[*word] {
+	return func(yield func(*word) bool) {
+		seen := make([]*word, 0, 8)
+		for w := range f.words {
+			same := func(other *word) bool {
+				return other.slot == w.slot && other.ballot == w.ballot && other.proposal == w.proposal
+			}
+			if w.kind != kind || slices.ContainsFunc(seen, same) {
+				continue
+			}
+			if seen = append(seen, w); !yield(w) {
+				return
+			}
 		}
 	}
 }

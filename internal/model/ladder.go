@@ -106,7 +106,7 @@ var troubles = []func(*Scenario){
 	func(s *Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
 	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
 	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
-	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes = 1, true, true },
+	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes, s.Paged = 1, true, true, true },
 	func(s *Scenario) { s.DiskLosses++ },
 	func(s *Scenario) { s.Slots, s.Paged = 2, true },
 	func(s *Scenario) { s.Move, s.Crashes = true, 1 },

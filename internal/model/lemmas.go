@@ -18,6 +18,7 @@ func (g *group) argument() check.Argument {
 	return check.Argument{Node: memberOf, Message: wordOf, Lemmas: []check.Lemma{
 		lemma("a life votes only once a majority knows of it", g.livesAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),
+		lemma("each phase ends with a quorum", g.phasesHaveQuorums),
 		lemma("a ballot has one proposal", facts.ballotsAreUnique),
 		lemma("what a quorum said outlives its disks", facts.quorumsAreKept),
 		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
@@ -85,15 +86,31 @@ func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
 	return true
 }
 
-// rivals yields each pair of accepts that offer one slot different proposals.
-func (f facts) rivals(yield func(a, b *word) bool) {
+// phasesHaveQuorums: when a proposer first sends an accept or a decision, a majority
+// has agreed to the phase before it, in lives that the proposer takes to be present.
+func (g *group) phasesHaveQuorums(f facts) error {
+	never := func(*paxos.Record) bool { return false }
+	backed := func(w *word, kind replica.Kind, ballot *word) bool {
+		return f.quorum([]*speaker{&w.speaker}, f.backers(kind, ballot, never)) != nil
+	}
 	accepts := make([]*word, 0, 8)
-	for w := range f.words {
-		same := func(other *word) bool { return *other == *w }
-		if w.kind == replica.Accept && !slices.ContainsFunc(accepts, same) {
-			accepts = append(accepts, w)
+	for w := range f.firsts(replica.Accept) {
+		// In a hurry, the first accept to leave may be a repeat, made in a later epoch.
+		if accepts = append(accepts, w); w.ballot.Round > 0 && !g.Hurried && !backed(w, replica.Promise, w) {
+			return fmt.Errorf("%s sent the accept of ballot %s without the promises of a majority", nodeName(w.node), ballotText(w.ballot))
 		}
 	}
+	for w := range f.firsts(replica.Decided) {
+		if !slices.ContainsFunc(accepts, func(a *word) bool { return a.proposal == w.proposal && backed(w, replica.Accepted, a) }) {
+			return fmt.Errorf("%s announced %s without the votes of a majority", nodeName(w.node), proposalText(w.proposal))
+		}
+	}
+	return nil
+}
+
+// rivals yields each pair of accepts that offer one slot different proposals.
+func (f facts) rivals(yield func(a, b *word) bool) {
+	accepts := slices.AppendSeq(make([]*word, 0, 8), f.firsts(replica.Accept))
 	for _, a := range accepts {
 		for _, b := range accepts {
 			if a.slot == b.slot && a.proposal != b.proposal && !yield(a, b) {
@@ -152,12 +169,7 @@ func (f facts) acceptsAreSafe() error {
 
 // decisionsAreHeld: phase one at any majority would find what has been decided.
 func (f facts) decisionsAreHeld() error {
-	var judged [len(slotNames)]bool
-	for w := range f.words {
-		if w.kind != replica.Decided || judged[w.slot] {
-			continue
-		}
-		judged[w.slot] = true
+	for w := range f.firsts(replica.Decided) {
 		for top := range f.voters {
 			highest := &top.records[w.slot]
 			if highest.Decided || highest.Proposal == w.proposal {

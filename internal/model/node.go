@@ -147,6 +147,8 @@ func (n *node) handle(env *check.Env, event func()) {
 
 func (n *node) send(env *check.Env, m *replica.Message) {
 	switch {
+	case m.To == 0 || int(m.To) > n.group.nodes():
+		panic(fmt.Sprintf("a %v is addressed to nobody", m.Kind))
 	case m.Kind == replica.Reject:
 		env.Reach(goalPreempted)
 	case m.Kind == replica.Accept && !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == m.Proposal }):
