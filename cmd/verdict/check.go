@@ -131,48 +131,6 @@ func (c *checker) run(cmd *cobra.Command) error {
 	return c.climb(ctx, ladder, out)
 }
 
-// mostPursuits bounds the time spent on a lemma whose breach may do no harm.
-const mostPursuits = 3
-
-func (c *checker) climb(ctx context.Context, ladder []model.Rung, out *checkOutput) error {
-	pursuits := 0
-	for i := 0; i < len(ladder); i++ {
-		rung := ladder[i]
-		system := rung.System()
-		// A bug can make a small scenario endless, and must not keep the search from the rung that shows it.
-		last, share := i == len(ladder)-1, c.budget/4
-		if last {
-			share = c.budget
-		}
-		rungCtx, stop := context.WithTimeout(ctx, share)
-		report, err := c.search(rungCtx, system, rung.Samples, last)
-		stop()
-		if err != nil {
-			return err
-		}
-		if rung.Samples > 0 && report.Outcome == check.Sampled && report.Runs < rung.Samples {
-			report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
-			if errors.Is(rungCtx.Err(), context.DeadlineExceeded) {
-				report.Stopped = "the time budget was spent before all samples were taken"
-			}
-		}
-		out.add(report)
-		if report.Outcome == check.Violated {
-			return c.explain(out, report)
-		} else if ctx.Err() != nil && report.Outcome != check.Safe {
-			break
-		}
-		if more := rung.Pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits < mostPursuits && !c.bounded {
-			ladder, pursuits = slices.Insert(ladder, i+1, more...), pursuits+1
-		}
-	}
-	// Within bounds that were given and proved safe, a doubt about the argument is no violation.
-	if doubt, ok := out.firstDoubt(); ok && (!c.bounded || !out.endedSafe()) {
-		return c.explain(out, doubt)
-	}
-	return out.conclude()
-}
-
 func (c *checker) search(ctx context.Context, system *check.System, samples int64, last bool) (check.Report, error) {
 	switch {
 	case samples > 0:

@@ -15,6 +15,8 @@ const (
 	timeoutOn   = "timeout on "
 	pull        = "pull from the others"
 	settle      = "settle for the copies made"
+	vouch       = "vouch for the disk"
+	acceptLoss  = "accept the loss"
 	proposeLate = "propose, now that all is calm"
 )
 
@@ -177,10 +179,10 @@ func (n *node) offerCopying(offer offer) {
 		}
 		offer(settle, "", func(*check.Env) { n.replica.Settle() })
 		if n.group.Vouches {
-			offer("vouch for the disk", "", func(*check.Env) { n.replica.Vouch() })
+			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
 		if n.group.AcceptLoss {
-			offer("accept the loss", "", func(*check.Env) { n.replica.AcceptLoss() })
+			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss() })
 		}
 	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)

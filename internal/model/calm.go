@@ -96,6 +96,9 @@ func (c *calm) play(g *group) *check.Violation {
 	for _, n := range c.nodes {
 		n.calm = true
 		c.plan(n)
+		if g.Vouches {
+			c.want(n, vouch, c.delay)
+		}
 	}
 	for c.waiting() != nil || !c.decided {
 		if c.waiting() == nil {
@@ -182,6 +185,9 @@ func (c *calm) plan(n *node) {
 	if !n.replica.Voting() && !n.replica.Retired() {
 		c.want(n, pull, func() time.Duration { return pullInterval })
 		c.want(n, settle, func() time.Duration { return sourcePatience })
+		if n.group.AcceptLoss {
+			c.want(n, acceptLoss, func() time.Duration { return sourcePatience })
+		}
 	}
 	for i, slot := range n.group.slots() {
 		if n.timers[i] && n.replica.Open(slot) {

@@ -23,7 +23,10 @@ func (g *group) owesProgress(connected []*node) bool {
 			voters++
 		}
 	}
-	// After a reboot it takes one disk more, to outvote a rollback.
+	if g.Vouches || g.AcceptLoss {
+		voters = intact
+	}
+	// Without an operator, it takes one disk more after a reboot, to outvote a rollback.
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas)
 }
 

@@ -15,7 +15,7 @@ func TestAPlainCheckFindsEveryBug(t *testing.T) {
 		t.Fatal(err)
 	}
 	// Each search uses every core and a few gigabytes, but small ones leave most idle.
-	turns := make(chan struct{}, min(1+runtime.NumCPU()/6, 6))
+	turns := make(chan struct{}, min(1+runtime.NumCPU()/4, 8))
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
