@@ -35,6 +35,18 @@ time on each node that a proposal passes through.
 node is in trouble. `GOMEMLIMIT` needs a figure for a machine that we do not know. **The gain in p99 is reasoned, not shown:** it
 was within this machine's noise (5.1 ms without, 6.0 with, one run each).
 
+## Memory that grew with the cluster
+
+An idle node had 35 MiB among 5 nodes and 43 among 1,000, in the mean. We put that down to the larger map. **Wrong:** the map of 1,000 nodes
+takes 0.2 MiB. There were three causes, and the mean hid the largest.
+
+1. **In some nodes the ballast was resident, all 64 MiB.** Parsing a large cluster file brings on a collection. If the ballast then begins in pages
+   that this has freed, Go clears the whole of it. Of 40 nodes with that file, 37 had 7 MiB of their own and three had 69. It is now set first (`b256bad`): none of 40.
+2. **A quiet node kept its garbage**, since with that much room it never collects. It now collects, and gives the pages back, after five seconds in which it has
+   allocated under a MiB. That took a fresh node among 1,000 from 8.1 MB of its own to 5.5, against 5.2 among five.
+3. **Links that close leave garbage and allocate nothing**, so that rule missed them: half a minute after a load, a node among 250 still had 1.7 MiB more than
+   one among five. A fall in the number of goroutines now counts too (`4e8cbe8`), and the two were within 0.1.
+
 ## Room for descriptors
 
 Linux doubles a process's table of descriptors as it fills, and in a process with threads waits for a grace period each time. A loop of `dup`
