@@ -31,6 +31,7 @@ type flusher struct {
 	host    *host
 	wakeUp  chan struct{}
 	backlog atomic.Int64 // bytes taken in since the last flush began
+	charges atomic.Int64 // messages and requests taken in since the repair loop last looked
 	full    atomic.Bool
 	// began is when the flush in progress began, or 0, and took how long the last one took.
 	began, took atomic.Int64
@@ -86,7 +87,10 @@ func (f *flusher) slowerThan(limit time.Duration) bool {
 }
 
 // charge counts a message or request that may lead to a write.
-func (f *flusher) charge(size int) { f.backlog.Add(int64(size + writeOverhead)) }
+func (f *flusher) charge(size int) {
+	f.backlog.Add(int64(size + writeOverhead))
+	f.charges.Add(1)
+}
 
 // stalled reports whether the replicas should take on no more writes.
 func (f *flusher) stalled() bool {

@@ -24,6 +24,11 @@ const (
 	// tells. wasteBurst lets it get from a fresh cursor to what it missed.
 	wastePerSecond = 2000
 	wasteBurst     = 200_000
+	// floodBurst replaces it while more than floodPerSecond messages call for writes.
+	// Replicas then differ by what is on its way, which is no use to fetch, and the
+	// slowest node, which differs most, has the least time for it.
+	floodBurst     = 5000
+	floodPerSecond = 20_000
 	// scanSpeedUp is how many times more a scan of a whole group may fetch, on a node
 	// with room for it. Unlike writes it has an end, and until then copies are missing.
 	scanSpeedUp = 20
@@ -40,6 +45,7 @@ type repair struct {
 	crowded atomic.Bool  // some group found no place to fetch in
 	waste   atomic.Int64 // in records; drains at wastePerSecond
 	copied  atomic.Int64 // records fetched since the start
+	flooded atomic.Bool
 }
 
 func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }
@@ -53,10 +59,15 @@ func (r *repair) wake() {
 
 func (r *repair) run(ctx context.Context) {
 	last, report := time.Now(), reporter{host: r.host}
+	gauged := last
 	for {
 		now := time.Now()
 		r.waste.Store(max(0, r.waste.Load()-int64(now.Sub(last).Seconds()*wastePerSecond)))
 		last = now
+		if period := now.Sub(gauged); period >= idleTick/2 {
+			r.flooded.Store(float64(r.host.flusher.charges.Swap(0)) > period.Seconds()*floodPerSecond)
+			gauged = now
+		}
 
 		delay := r.tick(now)
 		report.update(now)
@@ -101,7 +112,7 @@ func (r *repair) endFetch() {
 
 // charge counts records that were fetched only to be found here already.
 func (r *repair) charge(wasted int64, scanning bool) {
-	if scanning && !r.host.node.Busy() {
+	if scanning && !r.flooded.Load() && !r.host.node.Busy() {
 		wasted /= scanSpeedUp
 	}
 	r.waste.Add(wasted)
@@ -113,6 +124,9 @@ func (r *repair) mayFetch(urgent bool) bool {
 	if flusher.backlog.Load() > fetchBacklog || flusher.stalled() {
 		flusher.Wake()
 		return false
+	}
+	if r.flooded.Load() {
+		return urgent || r.waste.Load() < floodBurst
 	}
 	return urgent || r.waste.Load() < wasteBurst
 }
