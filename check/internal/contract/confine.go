@@ -59,7 +59,7 @@ func (p *part) landmarks(cases []uint32) *landmarks {
 		if p.facts.At(f).node == p.Node {
 			l.require(&l.byFact[f], uint32(c))
 		}
-		for _, message := range p.store.Members(p.facts.At(f).needs) {
+		for message := range p.store.All(p.facts.At(f).needs) {
 			if p.Graph.Output(local.Output(message)).Message.From == p.Node {
 				l.require(&l.byMessage[message], uint32(c))
 			}

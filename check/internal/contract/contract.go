@@ -29,8 +29,8 @@ type stage struct {
 	leads []local.Output // sorted
 	spent local.Spent
 	moves []Move
-	// inboxes has, for each node, the messages that may exist.
-	inboxes []table.Bits
+	// messages are those that may exist.
+	messages table.Bits
 }
 
 // Move allows a node to take a run from one stage to another.
@@ -49,8 +49,6 @@ type Send struct {
 type Contract struct {
 	Graph  *local.Graph
 	stages table.Index[string, stage]
-	// when has the same as the stages' inboxes, by node and then by message.
-	when [][]table.Bits
 	// Moves and Sends are its terms, none of which follows from earlier ones.
 	Moves []Move
 	Sends []Send
@@ -58,7 +56,7 @@ type Contract struct {
 
 // New returns the contract that allows nothing.
 func New(g *local.Graph) *Contract {
-	c := &Contract{Graph: g, when: make([][]table.Bits, len(g.System.Nodes))}
+	c := &Contract{Graph: g}
 	c.stage(nil, 0)
 	return c
 }
@@ -70,7 +68,7 @@ func (c *Contract) Stages() int { return c.stages.Len() }
 func (c *Contract) stage(leads []local.Output, spent local.Spent) Stage {
 	key := local.AppendKey(local.AppendKey(nil, leads), []uint32{uint32(spent), uint32(spent >> 32)})
 	return c.stages.Intern(string(key), func(_ uint32, s *stage) {
-		s.leads, s.spent, s.inboxes = slices.Clone(leads), spent, make([]table.Bits, len(c.when))
+		s.leads, s.spent = slices.Clone(leads), spent
 	})
 }
 
@@ -79,40 +77,23 @@ func (c *Contract) Allow(moves []Move, sends []Send) {
 	for _, m := range moves {
 		if from := c.stages.At(m.From); !slices.Contains(from.moves, m) {
 			from.moves, c.Moves = append(from.moves, m), append(c.Moves, m)
-			for node, inbox := range from.inboxes {
-				c.spread(m.To, node, inbox)
-			}
+			c.spread(m.To, from.messages)
 		}
 	}
 	for _, s := range sends {
-		if info := c.Graph.Output(s.Message); !c.stagesOf(info.Message.To, info.Input).Has(s.From) {
-			c.spread(s.From, info.Message.To, table.BitsOf([]local.Input{info.Input}))
+		if !c.stages.At(s.From).messages.Has(uint32(s.Message)) {
+			c.spread(s.From, table.BitsOf([]local.Output{s.Message}))
 			c.Sends = append(c.Sends, s)
 		}
 	}
 }
 
-// stagesOf returns the stages in which a message to a node may exist.
-func (c *Contract) stagesOf(node int, message local.Input) table.Bits {
-	if int(message) >= len(c.when[node]) {
-		return nil
-	}
-	return c.when[node][message]
-}
-
-// spread allows messages to a node in a stage, and in all that follow it.
-func (c *Contract) spread(from Stage, node int, messages table.Bits) {
-	s := c.stages.At(from)
-	if messages.Within(s.inboxes[node]) {
-		return
-	}
-	messages = messages.Without(s.inboxes[node])
-	s.inboxes[node].AddAll(messages)
-	for in := range messages.All() {
-		c.when[node] = append(c.when[node], make([]table.Bits, max(int(in)+1-len(c.when[node]), 0))...)
-		c.when[node][in].Add(from)
-	}
-	for _, m := range s.moves {
-		c.spread(m.To, node, messages)
+// spread allows messages in a stage, and in all that follow it.
+func (c *Contract) spread(from Stage, messages table.Bits) {
+	if s := c.stages.At(from); !messages.Within(s.messages) {
+		s.messages.AddAll(messages)
+		for _, m := range s.moves {
+			c.spread(m.To, messages)
+		}
 	}
 }

@@ -81,7 +81,7 @@ func (p *part) spell(edge *machine.Kind) (k kind) {
 		if trigger >= machine.FirstMessage {
 			_, message := p.Graph.Input(p.Node, local.Input(trigger-machine.FirstMessage))
 			if k.receives = append(k.receives, message); !p.Graph.Output(message).Leads {
-				reply = p.store.Of([]uint32{uint32(message)})
+				reply = p.store.Of(table.BitsOf([]local.Output{message}))
 			}
 		}
 		k.consumes = append(k.consumes, reply)

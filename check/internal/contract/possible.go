@@ -33,6 +33,9 @@ func (a *argument) possible(ctx context.Context, cases int, within []table.Matri
 	return possible
 }
 
+// scratch is the words of cases that are kept on the stack. More only cost time.
+const scratch = 40
+
 // speaker works out what one node may say in each case.
 type speaker struct {
 	*part
@@ -56,7 +59,7 @@ func (s *speaker) start() *speaker {
 }
 
 func (s *speaker) follow(from machine.State, e machine.Edge) bool {
-	cases := s.reached.Row(from).Load(make(table.Bits, 0, 16))
+	cases := s.reached.Row(from).Load(make(table.Bits, 0, scratch))
 	if !cases.Keep(s.enabled.Row(e.Kind)) || !cases.Keep(s.within.Row(e.To)) {
 		return false
 	}
@@ -71,7 +74,7 @@ func (s *speaker) follow(from machine.State, e machine.Edge) bool {
 
 // happen notes the facts of an edge, and leaves the cases that go on from them.
 func (s *speaker) happen(from machine.State, e machine.Edge, cases table.Bits) {
-	arriving, one := append(make(table.Bits, 0, 16), cases...), make(table.Bits, 0, 16)
+	arriving, one := append(make(table.Bits, 0, scratch), cases...), make(table.Bits, 0, scratch)
 	clear(cases)
 	for i, f := range s.factsOf(from, e) {
 		if one = append(one[:0], arriving...); len(s.kinds[e.Kind].receives) > 0 {

@@ -28,6 +28,11 @@ type Trigger = uint32
 // FirstMessage is the first Trigger that is a message.
 const FirstMessage = Trigger(local.Free) + 1
 
+// TriggerOf returns the trigger for an output, if that is a message to the node.
+func TriggerOf(o *local.OutputInfo, node int) (Trigger, bool) {
+	return FirstMessage + Trigger(o.Input), o.Kind == local.Message && o.Message.To == node
+}
+
 // Edge is the steps from one state that have the same result. A step that does
 // nothing at all has no edge.
 type Edge struct {
@@ -45,7 +50,12 @@ type Kind struct {
 }
 
 // Cost returns what the step spends.
-func (k *Kind) Cost() local.Spent { return local.Budget(min(k.Triggers[0], FirstMessage-1)).One() }
+func (k *Kind) Cost() local.Spent { return k.budget().One() }
+
+// Class returns a number that is equal for kinds with the same effect and cost.
+func (k *Kind) Class() uint32 { return uint32(k.Effect)*FirstMessage + uint32(k.budget()) }
+
+func (k *Kind) budget() local.Budget { return local.Budget(min(k.Triggers[0], Trigger(local.Free))) }
 
 // Machine is the part of a node's table that has been asked for.
 type Machine struct {
@@ -113,7 +123,7 @@ func (m *Machine) Kinds() int { return m.kinds.Len() }
 func (m *Machine) Kind(id uint32) *Kind { return m.kinds.At(id) }
 
 // Triggers returns the set that [Machine.Try] takes for those triggers.
-func (m *Machine) Triggers(members []Trigger) sets.Set { return m.triggers.Of(members) }
+func (m *Machine) Triggers(members table.Bits) sets.Set { return m.triggers.Of(members) }
 
 // Try tries, in each state found so far, whichever of the wanted triggers have not
 // been tried there. It calls grew for each state that has more edges for that, and
@@ -127,7 +137,7 @@ func (m *Machine) Try(ctx context.Context, wanted func(State) sets.Set, grew fun
 		}
 		t := m.trials.Get().(*trial)
 		defer m.trials.Put(t)
-		edges := t.try(id, m.triggers.Members(all), m.triggers.Members(s.tried))
+		edges := t.try(id, all, s.tried)
 		if s.tried = all; len(edges) > 0 {
 			s.edges = slices.Concat(s.edges, edges)
 			grew(id)

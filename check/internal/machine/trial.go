@@ -5,10 +5,13 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/sets"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
+	"github.com/verdict-project/verdict/check/internal/table"
 )
 
 // trial runs real handlers for one goroutine. It keeps a single node, which it
@@ -28,6 +31,7 @@ type trial struct {
 	kinds   map[string]uint32
 	steps   []step
 	edges   []Edge
+	old     table.Bits
 	key     []byte
 }
 
@@ -42,24 +46,22 @@ func newTrial(m *Machine) *trial {
 }
 
 // try returns the edges from s for the triggers of all that are not in old.
-func (t *trial) try(s State, all, old []Trigger) []Edge {
+func (t *trial) try(s State, all, old sets.Set) []Edge {
 	t.visit(s)
 	t.steps = t.steps[:0]
-	var actions []check.Action
-	for _, trigger := range all {
-		switch {
-		case len(old) > 0 && old[0] == trigger:
-			old = old[1:]
-		case trigger >= FirstMessage:
+	clear(t.old)
+	for trigger := range t.triggers.All(old) {
+		t.old.Add(trigger)
+	}
+	actions := sync.OnceValue(t.node.Actions)
+	for trigger := range t.triggers.Outside(all, t.old) {
+		if trigger >= FirstMessage {
 			t.take(s, trigger, local.Input(trigger-FirstMessage))
-		default:
-			if actions == nil {
-				actions = t.node.Actions()
-			}
-			for _, action := range actions {
-				if budget, ok := t.Graph.Budget(action.Budget); ok && Trigger(budget) == trigger {
-					t.take(s, trigger, t.Graph.Action(t.Node, action.Name))
-				}
+			continue
+		}
+		for _, action := range actions() {
+			if budget, ok := t.Graph.Budget(action.Budget); ok && Trigger(budget) == trigger {
+				t.take(s, trigger, t.Graph.Action(t.Node, action.Name))
 			}
 		}
 	}

@@ -13,8 +13,8 @@ func (b Bits) Has(i uint32) bool { return int(i/64) < len(b) && b[i/64]&(1<<(i%6
 
 // Add puts i in the set.
 func (b *Bits) Add(i uint32) {
-	for int(i/64) >= len(*b) {
-		*b = append(*b, 0)
+	if int(i/64) >= len(*b) {
+		*b = append(*b, make(Bits, int(i/64)+1-len(*b))...)
 	}
 	(*b)[i/64] |= 1 << (i % 64)
 }
@@ -34,13 +34,12 @@ func (b *Bits) AddAll(other Bits) {
 	}
 }
 
-// Without returns the members that other lacks.
-func (b Bits) Without(other Bits) Bits {
-	rest := append(Bits(nil), b...)
-	for i := range min(len(rest), len(other)) {
-		rest[i] &^= other[i]
+// Word returns the members from 64*i on.
+func (b Bits) Word(i int) uint64 {
+	if i >= len(b) {
+		return 0
 	}
-	return rest
+	return b[i]
 }
 
 // Within reports whether b is a subset of other.
