@@ -11,7 +11,7 @@ var seed = maphash.MakeSeed()
 
 // alike numbers the vertices of some paths from 0, so that those from which the
 // same steps can follow share a number. Merging them about halves the work of every
-// later split, and changes the result of none, so the verifier need not do it.
+// later split. It can only add paths, so the verifier need not do it.
 func alike(p *deduce.Paths) (classes []uint32) {
 	type signature struct {
 		spent local.Spent

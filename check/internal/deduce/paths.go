@@ -143,7 +143,27 @@ func (p *Paths) having(g *local.Graph, o local.Output, turn uint8) *Paths {
 		}
 		result.add(p.Vertices[from.vertex].Spent, from.after == 1 && p.Vertices[from.vertex].Final)
 	}
+	result.reckon(g.Limit)
 	return result.trimmed()
+}
+
+// reckon works out anew the least that it takes to get to each vertex. A state
+// that is free to reach may cost more after an output.
+func (p *Paths) reckon(limit local.Spent) {
+	for v := range p.Vertices[1:] {
+		p.Vertices[v+1].Spent = limit
+	}
+	for fell := true; fell; {
+		fell = false
+		for v := range p.Vertices {
+			for _, arc := range p.Arcs(uint32(v)) {
+				to := &p.Vertices[arc.To].Spent
+				if spent := p.Vertices[v].Spent + arc.Budget.One(); !to.Within(spent) {
+					*to, fell = to.Min(spent), true
+				}
+			}
+		}
+	}
 }
 
 func (p *Paths) trimmed() *Paths { return p.Only(nil, func(Arc) bool { return true }) }
@@ -192,7 +212,7 @@ func (p *Paths) Only(vertices []bool, keeps func(Arc) bool) *Paths {
 		}
 		result.add(vertex.Spent, vertex.Final)
 	}
-	return result.trimmed()
+	return result
 }
 
 // Merged makes one vertex of all that have the same number in classes, where the
