@@ -38,8 +38,8 @@ type System struct {
 	// a search much smaller. It is checked, so a wrong guess only costs time.
 	Noise func(message any) bool
 	// Leads, if set, picks out the few messages that begin something, such as a
-	// ballot or its second phase, as opposed to replies. A search of one node at a
-	// time keeps apart the runs that differ in those. No choice makes a proof wrong.
+	// ballot or its second phase, as opposed to replies. Packages cases and modular
+	// keep apart the runs that differ in those. No choice makes a proof wrong.
 	Leads func(message any) bool
 }
 

@@ -3,10 +3,11 @@
 // answered by quorums, when the ways to answer are too many for package merge.
 //
 // It first lets every node say all that it might, and tells runs apart only by their
-// broadcasts and events. That is quick, and raises alarms that no run would. It then
-// takes each alarm apart: either some reply is sent, which holds its sender to the
-// paths that send it, or it is not, and its receiver must do without. That goes on
-// until each case is impossible, or until one leaves a real run (refute.go).
+// events, marks and leading messages ([check.System.Leads], or else broadcasts). That
+// is quick, and raises alarms that no run would. It then takes each alarm apart: either
+// some reply is sent, which holds its sender to the paths that send it, or it is not,
+// and its receiver must do without. That goes on until each case is impossible, or
+// until one leaves a real run (refute.go).
 //
 // The rules are in package deduce, which the verifier applies again. This package
 // only chooses the cases (sketch.go) and looks for runs (witness.go), so a mistake
@@ -151,7 +152,7 @@ func (s *search) figures() (r check.Report) {
 	})
 	r.Reductions = []string{
 		"sent set: whatever was sent stays deliverable, which covers all drops and duplicates",
-		"outlines: runs with the same broadcasts and events are one state, in which every possible reply is sent",
+		"outlines: runs with the same leading messages and events are one state, in which every possible reply is sent",
 		"cases: a false alarm is refuted by supposing that a reply is sent, and that it is not",
 	}
 	visited := s.survey.Visited.Load()

@@ -31,7 +31,7 @@ func (s *search) refute(o *deduce.Outline, node int, effects table.Bits, reached
 			c.Paths[id] = paths.Merged(alike(paths))
 		}
 	}
-	return r.split(c, table.BitsOf(o.Broadcasts))
+	return r.split(c, table.BitsOf(o.Leads))
 }
 
 // split refutes a case, in all of whose runs the certain messages are sent.

@@ -47,7 +47,7 @@ func (o *Outline) Ending(ctx context.Context, g *local.Graph, node int, effects 
 			return nil
 		}
 	}
-	for i, output := range slices.Concat(o.Turns, o.Broadcasts) {
+	for i, output := range slices.Concat(o.Turns, o.Leads) {
 		maker, turn := g.Maker(output), uint8(i+1)
 		if i >= len(o.Turns) {
 			turn = 0

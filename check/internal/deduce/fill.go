@@ -13,8 +13,8 @@ import (
 type filler struct {
 	*Survey
 	*Outline
-	views      []view
-	broadcasts map[local.Effect][]local.Output
+	views []view
+	leads map[local.Effect][]local.Output
 }
 
 // view is the states that one node might be in.
@@ -124,9 +124,9 @@ func (f *filler) destination(node int, effect local.Effect) *local.Set {
 
 // after returns the outline that an effect leads to, unless it breaks a promise.
 func (f *filler) after(effect local.Effect) (next *Outline, broken bool) {
-	next = &Outline{Broadcasts: slices.Concat(f.Broadcasts, f.broadcastsIn(effect)), Turns: f.Turns, Monitor: f.Monitor}
-	slices.SortFunc(next.Broadcasts, f.Graph.CompareOutputs)
-	next.Broadcasts = slices.Compact(next.Broadcasts)
+	next = &Outline{Leads: slices.Concat(f.Leads, f.leadsIn(effect)), Turns: f.Turns, Monitor: f.Monitor}
+	slices.SortFunc(next.Leads, f.Graph.CompareOutputs)
+	next.Leads = slices.Compact(next.Leads)
 	for _, o := range f.Graph.Outputs(effect) {
 		monitor, violation := f.Graph.Judge(next.Monitor, o)
 		if violation != nil {
@@ -138,28 +138,23 @@ func (f *filler) after(effect local.Effect) (next *Outline, broken bool) {
 	return next, false
 }
 
-// broadcastsIn returns an effect's marks, and its messages whose body is sent more than
-// once. Any other choice would be as sound. This one leaves out replies, whose
-// combinations are what makes a search large.
-func (f *filler) broadcastsIn(effect local.Effect) []local.Output {
-	broadcasts, known := f.broadcasts[effect]
-	if known {
-		return broadcasts
+// leadsIn returns the marks and leading messages of an effect. Unless the system says
+// which lead, they are those whose body is sent more than once. Any choice is sound;
+// what matters is to leave out replies, whose combinations make a search large.
+func (f *filler) leadsIn(effect local.Effect) []local.Output {
+	if leads, known := f.leads[effect]; known {
+		return leads
 	}
-	byBody := map[snapshot.Hash][]local.Output{}
-	for _, o := range f.Graph.Outputs(effect) {
-		if info := f.Graph.Output(o); info.Kind == local.Message {
-			body := snapshot.Sum(info.Message.Body)
-			byBody[body] = append(byBody[body], o)
-		} else if info.Mark != "" {
-			broadcasts = append(broadcasts, o)
-		}
+	outputs := f.Graph.Outputs(effect)
+	isBroadcast := func(info *local.OutputInfo) bool {
+		return info.Kind == local.Message && slices.ContainsFunc(outputs, func(o local.Output) bool {
+			other := f.Graph.Output(o)
+			return other != info && other.Kind == local.Message && snapshot.Sum(other.Message.Body) == snapshot.Sum(info.Message.Body)
+		})
 	}
-	for _, copies := range byBody {
-		if len(copies) > 1 {
-			broadcasts = append(broadcasts, copies...)
-		}
-	}
-	f.broadcasts[effect] = broadcasts
-	return broadcasts
+	f.leads[effect] = slices.DeleteFunc(slices.Clone(outputs), func(o local.Output) bool {
+		info := f.Graph.Output(o)
+		return info.Mark == "" && !info.Leads && (f.Graph.System.Leads != nil || !isBroadcast(info))
+	})
+	return f.leads[effect]
 }

@@ -26,14 +26,14 @@ import (
 	"github.com/verdict-project/verdict/check/internal/table"
 )
 
-// Outline stands for the runs that have made certain broadcasts, in any order,
+// Outline stands for the runs that have made certain leading outputs, in any order,
 // and moved the monitor by certain events, in one order. Of all other outputs it
 // knows only which might have been made, and of each node which states it might
 // be in, whatever the others have done.
 type Outline struct {
-	// Broadcasts is sorted by content, and includes marks.
-	Broadcasts, Turns []local.Output
-	Monitor           local.Monitor
+	// Leads is sorted by content.
+	Leads, Turns []local.Output
+	Monitor      local.Monitor
 	// Might has every output of those runs, and Limits the most that each node has spent.
 	Might  table.Bits
 	Limits []local.Spent
@@ -49,7 +49,7 @@ type Outline struct {
 // AlarmName identifies, in any process, an alarm at a node in this outline.
 func (o *Outline) AlarmName(g *local.Graph, node int) string {
 	var hashes [2][]snapshot.Hash
-	for i, outputs := range [][]local.Output{o.Broadcasts, o.Turns} {
+	for i, outputs := range [][]local.Output{o.Leads, o.Turns} {
 		for _, output := range outputs {
 			hashes[i] = append(hashes[i], g.Output(output).Hash)
 		}
@@ -59,20 +59,20 @@ func (o *Outline) AlarmName(g *local.Graph, node int) string {
 
 // Describe tells the outline to a person.
 func (o *Outline) Describe(g *local.Graph) string {
-	var broadcasts, turns []string
-	for _, output := range o.Broadcasts {
+	var leads, turns []string
+	for _, output := range o.Leads {
 		info := g.Output(output)
-		broadcasts = append(broadcasts, g.System.Nodes[g.Maker(output)]+": "+cmp.Or(info.Mark, info.Message.Delivery().Message))
+		leads = append(leads, g.System.Nodes[g.Maker(output)]+": "+cmp.Or(info.Mark, info.Message.Delivery().Message))
 	}
 	for _, output := range o.Turns {
 		turns = append(turns, fmt.Sprintf("%s: %+v", g.System.Nodes[g.Maker(output)], g.Output(output).Events))
 	}
-	slices.Sort(broadcasts)
-	return fmt.Sprintf("after the broadcasts %q and the events %q", slices.Compact(broadcasts), turns)
+	slices.Sort(leads)
+	return fmt.Sprintf("after the leads %q and the events %q", slices.Compact(leads), turns)
 }
 
 // rank rises with every step from one outline to another.
-func (o *Outline) rank() int { return len(o.Broadcasts) + len(o.Turns) }
+func (o *Outline) rank() int { return len(o.Leads) + len(o.Turns) }
 
 // ErrEndless is the error for a system whose outlines might have no end.
 var ErrEndless = errors.New("the monitor returns to an earlier state, or has too many, which a proof by cases cannot follow")
@@ -115,7 +115,7 @@ func (s *Survey) Run(ctx context.Context, workers int, visit func(*Outline)) err
 	s.enter(&Outline{}, starts)
 	idle := make(chan *filler, cmp.Or(workers, runtime.GOMAXPROCS(0)))
 	for range cap(idle) {
-		idle <- &filler{Survey: s, broadcasts: map[local.Effect][]local.Output{}}
+		idle <- &filler{Survey: s, leads: map[local.Effect][]local.Output{}}
 	}
 	// A rank must be filled before the next begins, but need not have been visited.
 	var filling, visiting sync.WaitGroup
@@ -150,9 +150,9 @@ func (s *Survey) takeLowest() map[string]*Outline {
 	return s.waiting[rank]
 }
 
-// enter adds a way into the outline that has o's broadcasts and turns.
+// enter adds a way into the outline that has o's leads and turns.
 func (s *Survey) enter(o *Outline, roots [][]local.Point) {
-	key := string(local.AppendKey(local.AppendKey(nil, o.Broadcasts), o.Turns))
+	key := string(local.AppendKey(local.AppendKey(nil, o.Leads), o.Turns))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.waiting[o.rank()] == nil {
