@@ -1,4 +1,4 @@
-# The largest claims of docs/checker.md that fit in a few minutes. The first is
+# The largest claims of docs/checker.md that fit in a few minutes. The first two are
 # proved twice: by the search, and from its certificate by a fresh process.
 # cores: 16
 out=$(mktemp -d)
@@ -7,6 +7,8 @@ go build -o "$out/verdict" ./cmd/verdict
 check() { "$out/verdict" check --trace "$out/violation.trace" "$@"; }
 
 check --replicas 5 --proposers 3 --crashes 2 --certificate "$out/safe.cert"
+"$out/verdict" verify "$out/safe.cert"
+check --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 --certificate "$out/safe.cert"
 "$out/verdict" verify "$out/safe.cert"
 
 check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1

@@ -3,6 +3,7 @@ package crosscheck
 import (
 	"bytes"
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 
@@ -31,4 +32,26 @@ func byCases(t *testing.T, count *tally) search {
 		}
 		return report, err
 	}}
+}
+
+// In these, many alarms are false, and the choice of leading messages varies.
+func TestAProofByCasesAgreesOnProgramsThatCouldChooseEitherValue(t *testing.T) {
+	t.Parallel()
+	var count tally
+	search := byCases(t, &count)
+	for seed := range randomPrograms / 4 {
+		if sys, safe := divided(rand.New(rand.NewPCG(uint64(seed), 2))); safe {
+			search.mustPass(t, sys, nil)
+		} else {
+			search.mustFind(t, sys, map[string]bool{check.Invariant: true})
+		}
+	}
+	count.requireFewDoubts(t)
+}
+
+func (c *tally) requireFewDoubts(t *testing.T) {
+	answers, doubts := c.answers.Load(), c.doubts.Load()
+	if t.Logf("proofs by cases: %d answers, %d doubts", answers, doubts); doubts > answers/10 {
+		t.Error("too many ended in doubt")
+	}
 }

@@ -13,12 +13,7 @@ var randomPrograms, stride = 200, 11
 
 func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 	var count tally
-	t.Cleanup(func() {
-		answers, doubts := count.answers.Load(), count.doubts.Load()
-		if t.Logf("proofs by cases: %d answers, %d doubts", answers, doubts); doubts > answers/10 {
-			t.Error("too many ended in doubt")
-		}
-	})
+	t.Cleanup(func() { count.requireFewDoubts(t) })
 	for seed := range randomPrograms {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

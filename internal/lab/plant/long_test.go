@@ -4,6 +4,7 @@ package plant_test
 
 import (
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/plant"
@@ -22,6 +23,26 @@ func TestAPlainCheckFindsEveryBug(t *testing.T) {
 			turns <- struct{}{}
 			defer func() { <-turns }()
 			hunt(t, bug)
+		})
+	}
+}
+
+// These need five replicas, where only the proof by cases is complete.
+func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
+	for name, flags := range map[string]string{
+		"fenced-reply-counted":   "--crashes 0",
+		"fenced-reply-kept":      "--crashes 0",
+		"restart-outranks-fence": "--crashes 1 --renewal --prompt --wipes",
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug, err := plant.Find(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			caught, err := bug.Hunt(t.Context(), t.TempDir(), strings.Fields("--replicas 5 --proposers 2 --disk-losses 1 "+flags)...)
+			if err != nil || caught.Trace.Property != "agreement" {
+				t.Fatal(caught.Trace, err)
+			}
 		})
 	}
 }
