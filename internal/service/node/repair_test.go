@@ -1,13 +1,10 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/service/node/host"
-	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -16,35 +13,17 @@ func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
 	c.stop(0)
 	c.decide(1, "s", 2000)
 	c.start(0)
-	var s host.ReplicaStatus
 	c.eventually(func() error {
-		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
+		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
 			return fmt.Errorf("%+v", s)
 		}
 		return nil
 	})
-	if s.Records != 2000 {
-		t.Errorf("a full copy has %d records of 2000", s.Records)
-	}
-}
-
-// spareRecords stops a node, and returns how many records its disk holds of groups where it has no seat.
-func (c *cluster) spareRecords(i int) (records uint64) {
-	m := c.members[i]
-	layout := m.Map()
-	self, _ := layout.NodeNamed(fmt.Sprint("n", i))
-	c.stop(i)
-	s, err := store.Open(store.Options{Dir: "/data", FS: m.fs, MarkDir: m.markDir, Cluster: layout.Cluster, Node: self.ID, NodeName: self.Name})
-	if err != nil {
-		c.t.Fatal(err)
-	}
-	defer s.Close()
-	for _, id := range s.Groups() {
-		if !slices.Contains(layout.GroupsOf(self.ID), id) {
-			records += s.Group(id).Count()
+	for i := 1999; i >= 0; i-- {
+		if record, _, err := c.members[0].Replicas().Record(0, fmt.Sprint("s", i)); !record.Decided && !record.HasVote() {
+			t.Fatalf("a full copy lacks slot %d (%v)", i, err)
 		}
 	}
-	return records
 }
 
 func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
@@ -56,21 +35,21 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c.join(5, 0)
 	c.changeUntil(0, change, done)
 	c.follow(2, 0, 1, 2, 3, 5)
-	if c.spareRecords(0) == 0 {
+	c.challenge(0, "s", 300)
+	if c.members[0].Replicas().Status().Spare == 0 {
 		t.Fatal("they are gone, though a node of their groups is down")
 	}
 
 	c.start(4)
 	c.eventually(func() error {
-		c.start(0)
-		c.follow(2, 0, 4)
-		if c.challenge(0, "s", 300); c.spareRecords(0) > 0 {
-			return errors.New("they are still there")
+		if spare := c.members[0].Replicas().Status().Spare; spare > 0 {
+			return fmt.Errorf("%d are still there", spare)
 		}
 		return nil
 	})
 
 	// The seats come back, and are copied anew.
+	c.stop(0)
 	c.start(0)
 	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
 	c.follow(4, 0, 1, 2, 3, 4)

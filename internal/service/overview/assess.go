@@ -126,7 +126,9 @@ func (a assessment) credit(n *Node, g *Group, r Replica) {
 		n.Voting++
 		without--
 	}
-	if (r.State != host.Voting || r.Repairing) && (n.State == Up || n.State == CatchingUp) {
+	// In a stopped group no voter can tell whether it is a full copy.
+	copying := r.State != host.Voting || r.Repairing && g.Health != Stopped
+	if copying && (n.State == Up || n.State == CatchingUp) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records
 	}

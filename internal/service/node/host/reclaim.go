@@ -15,23 +15,29 @@ import (
 // until every seat of the group is seen to have a full one.
 
 // reclaimRetry is how soon a host asks again whether it may discard records.
-const reclaimRetry = 10 * time.Second
+const reclaimRetry = 5 * time.Second
 
 var errSpareNeeded = errors.New("a group that was handed over is not at full strength")
 
-// reclaim discards the groups in which the map, which must be stored, gives this node no seat.
+// spare returns the groups of which the store holds records, though the map gives this node no seat.
+func (h *host) spare(layout *topology.Map) []uint32 {
+	return slices.DeleteFunc(h.store.Groups(), func(id uint32) bool {
+		_, seated := layout.SeatOf(id, h.node.ID)
+		return seated || h.store.Group(id).Count() == 0
+	})
+}
+
+// reclaim discards the spare groups that it can. The map must have been stored.
 func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
-	var spare, holders []uint32
-	for _, id := range h.store.Groups() {
-		if _, seated := layout.SeatOf(id, h.node.ID); !seated && h.store.Group(id).Count() > 0 {
-			spare = append(spare, id)
-			for _, seat := range layout.Groups[id] {
-				holders = append(holders, seat.Node)
-			}
-		}
-	}
+	spare := h.spare(layout)
 	if _, member := layout.Node(h.node.ID); !member || len(spare) == 0 {
 		return nil // a removed node's disk is its operator's to keep or to wipe
+	}
+	var holders []uint32
+	for _, id := range spare {
+		for _, seat := range layout.Groups[id] {
+			holders = append(holders, seat.Node)
+		}
 	}
 	slices.Sort(holders)
 	full := h.node.FullCopies(ctx, layout, slices.Compact(holders))

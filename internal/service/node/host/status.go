@@ -13,7 +13,9 @@ import (
 type Status struct {
 	Node string `json:"node"`
 	// Copied counts the records fetched from other nodes since the start.
-	Copied   int64           `json:"copied"`
+	Copied int64 `json:"copied"`
+	// Spare counts the records that it still holds of seats that it has handed over.
+	Spare    uint64          `json:"spare_records"`
 	DiskFull bool            `json:"disk_full"`
 	Replicas []ReplicaStatus `json:"replicas"`
 }
@@ -54,6 +56,9 @@ func (rs *Replicas) Status() Status {
 	h := rs.host.Load()
 	if h != nil {
 		status.Copied, status.DiskFull = h.repair.copied.Load(), h.flusher.full.Load()
+		for _, id := range h.spare(rs.node.Map()) {
+			status.Spare += h.store.Group(id).Count()
+		}
 	}
 	for _, g := range h.all() {
 		if s, ok := g.status(); ok {
@@ -94,12 +99,12 @@ func (g *group) status() (ReplicaStatus, bool) {
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
 		Heir: header.Epoch[header.Seat].Term < header.Term,
 	}
-	s.Repairing = s.State == Voting && !g.whole(time.Now())
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		s.Trouble = reach.explain(header.Epoch.Size())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	}
+	s.Repairing = s.State == Voting && !g.whole(time.Now())
 	if g.host.flusher.full.Load() {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
