@@ -1,6 +1,10 @@
 package store
 
 import (
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
@@ -40,8 +44,24 @@ func (g *Group) Discard() error {
 	g.mu.Lock()
 	g.synced, g.sketch, g.written = g.staged, empty, writeCache{}
 	g.mu.Unlock()
-	return s.use(func() error {
-		_, err := s.db.AsyncFlush() // Pebble frees the space only once the deletion is in a table
-		return err
+	go s.compact(groupBounds(recordSpace, g.id))
+	return nil
+}
+
+// compact frees the space of deleted keys, which Pebble would leave until enough
+// else is written. It ends early with Close, and the fuse hears of any real failure.
+func (s *Store) compact(keys *pebble.IterOptions) {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-s.closing:
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	_ = s.use(func() error {
+		_ = s.db.Compact(ctx, keys.LowerBound, keys.UpperBound, false)
+		return nil
 	})
 }
