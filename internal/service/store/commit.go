@@ -83,9 +83,11 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	if batch.Header != nil {
 		st.stageHeader(g, *batch.Header)
 	}
-	// Only a writer changes what is synced, so it needs no lock to read it.
+	// Only a writer moves the head, so it needs no lock to read it.
 	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
-		st.storeSketch(g, head, g.sketch)
+		g.mu.Lock()
+		st.storeSketch(g, head, g.sketch.Sketch())
+		g.mu.Unlock()
 	}
 	log := &g.staged.log
 	for i := range batch.Writes {
@@ -106,19 +108,19 @@ func (st *stager) stageHeader(g *Group, header replica.Header) {
 
 // stageRecord writes a record, and returns the change that follows c.
 func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
-	var e edit
+	var e sketch.Edit
 	if w.Was == (paxos.Record{}) {
 		c.count++
 	} else {
 		st.value = w.Was.Append(st.value[:0])
-		e.was = sketch.Hash(w.Slot, st.value)
+		e.Was = sketch.Hash(w.Slot, st.value)
 	}
 	st.store.filter.add(g.id, w.Slot)
 	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
 	set(st.batch, st.key, st.value)
-	e.now = sketch.Hash(w.Slot, st.value)
+	e.Now = sketch.Hash(w.Slot, st.value)
 	g.edits = append(g.edits, e)
-	c.seq, c.slot, c.hash, c.digest = c.seq+1, w.Slot, e.now, c.digest.Minus(e.was).Plus(e.now)
+	c.seq, c.slot, c.hash, c.digest = c.seq+1, w.Slot, e.Now, c.digest.Minus(e.Was).Plus(e.Now)
 	return c
 }
 

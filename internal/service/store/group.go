@@ -24,16 +24,16 @@ type Group struct {
 	lastStaged atomic.Uint64
 
 	// Guarded by store.writing.
-	staged    groupState // runs ahead of synced
-	journaled int        // how many bytes of the log's tail the journal has
-	tailBegan uint64     // the journal entry that has the first of them
-	pruned    uint64     // the seq below which the log has been pruned since Open
-	sketched  uint64     // the seq of the stored sketch
-	edits     []edit     // those staged
+	staged    groupState    // runs ahead of synced
+	journaled int           // how many bytes of the log's tail the journal has
+	tailBegan uint64        // the journal entry that has the first of them
+	pruned    uint64        // the seq below which the log has been pruned since Open
+	sketched  uint64        // the seq of the stored sketch
+	edits     []sketch.Edit // those staged
 
 	mu      sync.Mutex
 	synced  groupState
-	sketch  sketch.Sketch // of the synced records
+	sketch  *sketch.Live // of the synced records
 	written writeCache
 }
 
@@ -71,7 +71,7 @@ func (s *Store) Group(id uint32) *Group {
 }
 
 func (s *Store) addGroup(id uint32, state groupState) *Group {
-	g := &Group{store: s, id: id, staged: state, sketch: sketch.New(sketch.Full)}
+	g := &Group{store: s, id: id, staged: state, sketch: sketch.NewLive(sketch.New(sketch.Full))}
 	g.lastStaged.Store(state.log.head.seq)
 	g.filtered.Store(state.log.head.count == 0)
 	g.publish()
@@ -155,7 +155,7 @@ func (g *Group) publish() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, e := range g.edits {
-		e.applyTo(g.sketch)
+		g.sketch.Apply(e)
 	}
 	if g.edits = g.edits[:0]; cap(g.edits) > keptEdits {
 		g.edits = nil

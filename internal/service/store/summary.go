@@ -25,7 +25,7 @@ func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
 	head := &g.synced.log.head
 	b := wire.AppendUint(head.digest.Append(nil), head.count)
 	if !probe {
-		b = g.sketch.Fold(decodeCursor(after).width).Append(b)
+		b = g.sketch.Sketch().Fold(decodeCursor(after).width).Append(b)
 	}
 	return replica.Summary(b)
 }
@@ -49,7 +49,7 @@ func (g *Group) compare(have summary) (log changeLog, d sketch.Difference, known
 	var ours sketch.Sketch
 	g.mu.Lock()
 	if log = g.synced.log; have.sketch != nil {
-		ours = g.sketch.Fold(have.sketch.Width())
+		ours = g.sketch.Sketch().Fold(have.sketch.Width())
 	}
 	g.mu.Unlock()
 	if have.digest == log.head.digest && have.count == log.head.count {
@@ -60,16 +60,6 @@ func (g *Group) compare(have summary) (log changeLog, d sketch.Difference, known
 	}
 	d, known = ours.Against(have.sketch)
 	return log, d, known && have.count+uint64(len(d.Ours)) == log.head.count+uint64(d.Theirs)
-}
-
-// edit is a change as the sketch sees it. The zero Digest stands for no record.
-type edit struct{ was, now sketch.Digest }
-
-func (e edit) applyTo(s sketch.Sketch) {
-	if e.was != (sketch.Digest{}) {
-		s.Remove(e.was)
-	}
-	s.Add(e.now)
 }
 
 // storeSketch stores the sketch of a group's records at a point.
@@ -84,7 +74,7 @@ func (g *Group) loadSketch() error {
 	var at point
 	err := g.store.get(groupKey(nil, sketchSpace, g.id), func(b []byte) error {
 		r := wire.NewReader(b)
-		at, g.sketch = readPoint(&r), sketch.Read(&r)
+		at, g.sketch = readPoint(&r), sketch.NewLive(sketch.Read(&r))
 		return r.Finish()
 	})
 	if err != nil {
@@ -97,10 +87,10 @@ func (g *Group) loadSketch() error {
 	}
 	g.sketched = at.seq
 	for _, c := range changes {
-		edit{was: at.digest.Plus(c.hash).Minus(c.digest), now: c.hash}.applyTo(g.sketch)
+		g.sketch.Apply(sketch.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash})
 		at = c.point
 	}
-	if at != log.head.point || g.sketch.Width() != sketch.Full || !g.sketch.SumsTo(at.digest) {
+	if s := g.sketch.Sketch(); at != log.head.point || s.Width() != sketch.Full || !s.SumsTo(at.digest) {
 		return fmt.Errorf("%w: the sketch of group %d does not match its change log", ErrDamaged, g.id)
 	}
 	return nil

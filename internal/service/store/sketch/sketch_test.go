@@ -3,6 +3,7 @@ package sketch_test
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -57,6 +58,29 @@ func TestTheWidthForADifferenceNearlyAlwaysReadsIt(t *testing.T) {
 		}
 		if failed > 15 {
 			t.Errorf("%d of 500 differences of %d could not be read", failed, size)
+		}
+	}
+}
+
+func TestEditsThatWaitGiveTheSketchOfTheSetThatTheyLeave(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	live := sketch.NewLive(sketch.New(sketch.Full))
+	var held [300]sketch.Digest // by slot
+	for range 100 {
+		for range rng.IntN(200) {
+			slot := &held[rng.IntN(1+rng.IntN(len(held)))]
+			e := sketch.Edit{Was: *slot, Now: sketch.Digest{rng.Uint64(), rng.Uint64()}}
+			live.Apply(e)
+			*slot = e.Now
+		}
+		want := sketch.New(sketch.Full)
+		for _, h := range held {
+			if h != (sketch.Digest{}) {
+				want.Add(h)
+			}
+		}
+		if !slices.Equal(live.Sketch(), want) {
+			t.Fatal("it differs from a sketch made afresh")
 		}
 	}
 }
