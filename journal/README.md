@@ -9,7 +9,8 @@ their day; the current ones are in [docs/](../docs). Paths are today's: before `
 - [One flush instead of two](one-flush.md): the home ballot against the fast round
 - [Changing the members](changing-members.md)
 - [Evidence that a disk is current](evidence-of-a-current-disk.md)
-- [Copying what was missed](store-change-log.md)
+- [Copying what was missed](store-change-log.md), and [finding it by sketches](sketches.md)
+- [A cold start on a slow disk](a-cold-start.md)
 - [When the disk fails, rots or fills](store-failures.md)
 
 **Speed**

@@ -54,11 +54,17 @@ HTTP, with each change begun 2 s in. One run each, in this order, on a machine t
 
 A removal is quickest and hurts most, presumably because all the others copy at once.
 
-## Left undone
+## The records that stay behind
 
-A node keeps the records of a seat that it has handed over. That costs space, and never an answer.
+At first a node kept the records of a seat that it had handed over, for ever. The protocol never needs them: the new holder has copied a quorum behind its
+fence, and a seat that comes back is caught up afresh. They are a copy of last resort, though, so they are now deleted only when the stored map gives the node no seat in the
+group, no seat of it is moving, and all its holders answer, by that same map, that they vote and are full copies. The header stays and says *behind*, and the change log starts
+afresh, so that no cursor outlives the records that it stood for. A removed node deletes nothing.
 
-## Wrong guesses
+**Wrong guess:** that Pebble would free the space once the deletion was flushed. With half the groups of an idle store discarded, 329 MiB became 320. It now compacts each range, and 330 became 180.
 
-One reached the code: *a replica's links show whether the others are a majority.* They take a
-second to notice a frozen node, so a voter gave up its seat while its group needed it. [The audit](auditing.md) found that.
+## Is an heir ready?
+
+`/readyz` is `200` once every replica of the node votes. Taken to include a replica that is still copying the bulk for a seat, it would take all the heirs of one removed node out of a load balancer together,
+for as long as the copy lasts, although each serves as well as before. Until its claim the seat is still another node's, so that replica does not count. From the claim on the seat is empty and this node's to fill, so it does;
+at first it did not count until the whole change had ended. A node that has no other seats is not ready until it votes in all.

@@ -43,7 +43,7 @@ machines' clocks jumped by hours, forth and back.
 
 Four is a thin margin: the planted bug's window is only one flush wide. That run judges no deadline, but its timeline
 shows waits of about 10 s for 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at
-once. Cold reads against the cap are a guess at the cause.
+once. The cause was [cold reads against the cap](a-cold-start.md).
 
 ## What it found
 

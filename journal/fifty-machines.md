@@ -45,7 +45,7 @@ Before, it had none of them a minute after it woke, and would have needed eight 
 (A first trial showed 5 s. Its random names happened to put the missing records at the start of the scan.)
 
 It is still a scan of everything to find a thousandth. And a node that restarts with such cursors scans at full speed: in that rolling restart one copied
-7 million records, and the worst p99 after a restart was 34 ms, against 15 in the next round. Digests of ranges would end both.
+7 million records, and the worst p99 after a restart was 34 ms, against 15 in the next round. We thought that digests of ranges would end both; [sketches](sketches.md) did.
 
 ## A thousand processes on one machine
 

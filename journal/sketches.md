@@ -1,0 +1,85 @@
+# Catching up by sketches
+
+After an outage, catching up should cost what was missed. With [a change log and one digest](store-change-log.md) it cost what had been
+written since two replicas last held *exactly* the same, which under a flood is never. A node copied 350,000 records for 30,000 missed.
+On [fifty machines](fifty-machines.md) a repair scanned 5 million to find 6,545, and a restart copied 7 million.
+
+## Options
+
+Only the last was built. The others were counted on paper.
+
+| | why not, or why |
+|---|---|
+| Digests of ranges of names, which we had planned | Names come in no order. The 150 records that a group of 25,000 misses in ten seconds spoil a third of its ranges of 64, and ranges that fine cost memory for every slot. |
+| Digests of ranges of time | A decision carries its time, so what was missed is one range. But nothing leads from a time to its slots, least of all on a disk that was filled by a scan. |
+| A digest for each bucket of names, rewound along the log | It fails for any bucket in which the caller has something that the source has not, as everyone has after a blackout. |
+| Follow every peer's log all the time | Four more look-ups for each write. |
+| **A sketch of fixed size** | An invertible Bloom lookup table of the records' hashes, 12 KiB a group. The difference of two names up to 350 records, on either side, however many they share. |
+
+A probe still sends only the digest. If that differs, the caller sends its sketch, folded to the width that the source last asked for, which is
+768 bytes at the least. The source finds the names of the hashes in its change log, sends those records, and moves the caller's cursor to its head.
+So cursors stay seconds old under any load that leaves fewer than 350 records of a group in flight. A larger difference follows the log from that fresh cursor,
+and one older than the log is found by a scan that sends only what the sketch names. In 10,000 trials each, 150 differences were always read, 350 all but once, and 400 one time in ten.
+
+The list of a group's last 128 digests is gone, as is the rule of three probes before a fetch. The core did not change, but for the type of one field that it never looks into.
+
+## Why it is safe
+
+The core asks one thing (`Disk.Changes`): whoever is given a cursor holds the records that it stands for, and at `End` that is all that was flushed before the call.
+The fence rests on that alone. Sketches move a cursor in two new ways.
+
+**To the head.** The source takes its sketch and the head of its log under one lock, so they describe one synced set, which includes the fence's flush. It moves the cursor only if
+every cell of the difference is accounted for, the counts agree, and *every* hash that the caller lacks was found and its slot is in this very page. There is no partial credit.
+A record in the page may be newer than the head, and then covers it. A record that is left out is held by the caller bit for bit, promise and vote included, since the hash
+covers the whole record. The caller's sketch is of its synced records, which only grow within a boot, and a page reaches only the boot that asked.
+
+**Past a record, in a scan.** The difference is about the head, but Pebble's iterator may show a later commit. A promise that has been raised since has a hash that is in nobody's
+difference, and would be skipped together with the older one that the caller does lack. So a page is sifted only if nothing has been staged since the head. We saw this on paper; it has a test.
+
+**A wrong difference** needs hashes that cancel in all four of their cells, in 128 bits of sum and 48 of a check that is not linear. By chance that is about as likely as the equal digests that we already trusted.
+Names give an attacker no hold on the cells, since the hash is SHA-256 of the whole record, with the node's time in it. But sums of hashes are not collision-resistant: one who could dictate dozens of whole records
+could make them cancel. That was true of the digest too. The counts now rule it out for records that are merely missing. What is left takes one crafted set on the source alone and another on the caller alone,
+at the moment of a copy. A secret key would close that, and nodes share none.
+
+**Damage.** The sketch is stored every 1,024 changes, and Open replays the log from there. Each of its four rows must then add up to the group's digest, which the scrub checks against the records.
+A sketch that rots in memory reads no difference at all, and the copy falls back on the log.
+
+The property test in `changes_test.go` has three stores write, roll back and copy with any cursor that they ever held, against a model; it passed 3,000 runs. We broke the code in six ways (a page that lacks an unfound hash,
+one cut short, a difference read in part, one not read at all, sifting during a commit, a replaced hash left in), and each failed a test. The checker does not see any of this: its disks send no summary.
+
+`verdict chaos` passed `old-disk` and seeds 25 to 84. Of seeds 1 to 24, run earlier, seed 3 reported a minority that guessed. That was the rig, which went on before a paused process had stopped; it now waits, and the seed passes.
+
+## Results
+
+`go test ./test -run - -bench CatchUp -timeout 30m`, with 5 million slots. One run each, side by side on a machine at a load of 60 to 170, so we give records and hardly any times.
+An outage misses 30,000 decisions. The records are those that *all* nodes fetched.
+
+| | before (42ec8cf) | after (77d5157) |
+|---|---|---|
+| a restart, straight after a flood | 135,072 | 33,427 |
+| a restart | 108,829 | 43,430 |
+| a reboot | 98,551 | 33,409 |
+| a wipe | 8,301,457 | 5,273,543 |
+| frozen for 2 s in a flood | 23,517,086, and five copies 122 s after the flood | 525,201, and 0.1 s |
+| that again, and then a restart | 5,814,993 | 39,721 |
+
+The case of a blackout after a wipe gave no figure for the new build there: some calls took over 5 s, which at the time ended it. It was repeated on five machines of two cores, with 5.5 million slots, at the peak:
+
+| | before | after |
+|---|---|---|
+| the wiped node votes after | 33 s | 32 s |
+| records that the *other* four fetch meanwhile | 4,396,919 | 1,002 |
+| all are rebooted at once when it does, and vote after | 1.5 s | 1.1 s |
+| records fetched for that | 53,714 | 1,874 |
+
+**A wrong guess:** that this blackout would show the full scan that a fault run had once met. It did not, in either place. What it showed instead is that healthy nodes were copying a wiped one's records back from it as it filled.
+A voter now leaves such a seat alone.
+
+## What it costs
+
+@COST@
+
+## What it does not do
+
+A replica that differs by more than 350 records in a group *and* has no cursor in the source's log is sent the whole group. Short of an empty disk, that takes an outage in which an eighth of the group was written, or a long flood
+with more than 350 records of one group in flight, as a cluster of very few groups can have. A blackout in the *middle* of a wipe's copy makes the others read what that node has so far.
