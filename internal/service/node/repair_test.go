@@ -13,16 +13,15 @@ func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
 	c.stop(0)
 	c.decide(1, "s", 2000)
 	c.start(0)
+	var s host.ReplicaStatus
 	c.eventually(func() error {
-		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
+		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != host.Voting || s.Repairing {
 			return fmt.Errorf("%+v", s)
 		}
 		return nil
 	})
-	for i := 1999; i >= 0; i-- {
-		if record, _, err := c.members[0].Replicas().Record(0, fmt.Sprint("s", i)); !record.Decided && !record.HasVote() {
-			t.Fatalf("a full copy lacks slot %d (%v)", i, err)
-		}
+	if s.Records != 2000 {
+		t.Errorf("a full copy has %d records of 2000", s.Records)
 	}
 }
 

@@ -19,8 +19,6 @@ const (
 	maxReprobeDoublings = 4
 	// fewEntries are quicker fetched from each seat than flushed after the first.
 	fewEntries = 16
-	// copyCounts is how long a copy to the end shows that a replica lacks nothing.
-	copyCounts = 3 * probeInterval
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
 	// sourcePatience is how long a seat must be silent to be left out of a
@@ -50,8 +48,7 @@ type source struct {
 	asked  time.Time // zero if no pull is out
 	due    time.Time
 	misses int // probes that found a difference, since the last end
-	// copied is when it was last copied to its end, and zero if much has been missed since.
-	copied time.Time
+	level  level
 
 	heard    time.Time
 	joined   bool
@@ -84,7 +81,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
-			s.due, s.copied = time.Time{}, time.Time{} // whatever cut it off, one of the two has missed something
+			s.due, s.level = time.Time{}, level{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
@@ -100,19 +97,6 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 // needs reports whether catching up has yet to copy the seat to its end.
 func (g *group) needs(seat paxos.Seat) bool {
 	return g.replica.CatchingUp() && !g.replica.Copied().Has(seat)
-}
-
-// whole reports whether the replica has lately held all that enough voters did.
-// With it they are a majority, so one of them has a vote for each decision.
-func (g *group) whole(now time.Time) bool {
-	compared := 1 // seats, its own included
-	for i := range g.copying.seats {
-		if s := &g.copying.seats[i]; s.voting() && now.Sub(s.copied) < copyCounts {
-			compared++
-		}
-	}
-	header := g.replica.Header()
-	return compared >= paxos.Majority(header.Epoch.Size())
 }
 
 // tickSource pulls from one seat if that is due, with a result as for tick.
@@ -201,6 +185,7 @@ func (g *group) stopFetching() {
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 	c, repair, now := &g.copying, g.host.repair, time.Now()
+	c.seats[m.Seat].level.flushed = g.levelWith(m.Seat) // before its cursor moves
 	g.replica.Receive(m)
 	learned := g.apply(t)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
@@ -214,7 +199,7 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 
 	if learned > fewEntries && !m.Page.End {
 		for i := range c.seats {
-			c.seats[i].copied = time.Time{}
+			c.seats[i].level = level{}
 		}
 	}
 
@@ -240,7 +225,7 @@ func (g *group) takePage(t *turn.Turn, m *replica.Message) {
 // reachedEnd notes that a seat holds nothing more to copy.
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.copied, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.level.reached, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
