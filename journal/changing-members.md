@@ -63,6 +63,9 @@ afresh, so that no cursor outlives the records that it stood for. A removed node
 
 **Wrong guess:** that Pebble would free the space once the deletion was flushed. With half the groups of an idle store discarded, 329 MiB became 320. It now compacts each range, and 330 became 180.
 
+A *full copy* is a voter whose disk has, in the last 15 s, held all that enough other voters did to make a majority with it. At first that went by the pages that it had merged, and a test
+that now and then found a full copy of no records showed that they might not be flushed yet.
+
 ## Is an heir ready?
 
 `/readyz` is `200` once every replica of the node votes. Taken to include a replica that is still copying the bulk for a seat, it would take all the heirs of one removed node out of a load balancer together,

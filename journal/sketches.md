@@ -77,7 +77,21 @@ A voter now leaves such a seat alone.
 
 ## What it costs
 
-@COST@
+Nothing for each slot in memory: 12 KiB and a few pending edits for each group. On the disk each change carries its hash, and a store of 5 million took 89 bytes a record, against 86.
+
+We wanted the write path to pay nothing, and it does pay. On five machines of two cores, flat out for 30 s with the builds in turn:
+
+| | the store's µs a decision (`-bench FlatOut`), median of the five | decisions a second |
+|---|---|---|
+| before (44c24b6) | 6.3 | 51,300, 49,300, 54,100; later 55,200, 56,200, 49,000, 56,500 |
+| each edit made at once (ca61579) | 7.7 | 48,400, 50,100, 49,300 |
+| **edits wait for company** | 7.5 | later 54,700, 50,700, 52,000, 50,100 |
+
+So about 4% of the most that a cluster can do. One longer pair, filling 5 million slots some minutes apart, gave 47,700 before and 40,400 with ca61579; it was not repeated.
+
+**A wrong guess:** that twelve additions a decision were free. Each is a miss in the cache, and together they were 4% of a node's profile. Made 64 at a time, with a vote and its decision cancelled first, they are under 2%.
+That hardly showed in the totals. The rest is compaction of the larger log, which went from 14 to 18% of the profile, partly offset by the 3% that wasted repair used to take.
+Storing a change's two hashes in place of its hash and digest would save 16 bytes for each vote. It was not tried.
 
 ## What it does not do
 
