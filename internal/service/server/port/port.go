@@ -69,7 +69,7 @@ func New(cfg Config) *Port {
 	addr := cfg.Listener.Addr()
 	return &Port{
 		cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns),
-		handshakes: turnstile{free: max(1, min(runtime.NumCPU(), runtime.GOMAXPROCS(0))/2)},
+		handshakes: turnstile{free: max(1, runtime.GOMAXPROCS(0)/2)},
 	}
 }
 

@@ -69,28 +69,47 @@ func (t *turnstile) leave() {
 	t.free++
 }
 
-// turnTaker holds a turn from each read of a handshake to the next, so never while
-// it waits for its client. Its writes must not block.
+// flightBytes has room for all that a client usually sends at once. On a busy
+// machine each turn takes a while to pass on, so a flight should need only one.
+const flightBytes = 4 << 10
+
+// turnTaker holds a turn from each flight of a handshake until it needs the next, so
+// never while it waits for its client. Its writes must not block.
 type turnTaker struct {
 	net.Conn
 	turnstile      *turnstile // nil once the handshake is over
+	unread         []byte
 	holding, begun bool
 }
 
 func (c *turnTaker) Read(b []byte) (int, error) {
-	if c.turnstile == nil {
-		return c.Conn.Read(b)
+	if len(c.unread) == 0 {
+		if c.turnstile == nil {
+			return c.Conn.Read(b)
+		}
+		if err := c.awaitFlight(); err != nil {
+			return 0, err
+		}
 	}
+	n := copy(b, c.unread)
+	if c.unread = c.unread[n:]; len(c.unread) == 0 {
+		c.unread = nil
+	}
+	return n, nil
+}
+
+func (c *turnTaker) awaitFlight() error {
 	c.yield()
-	n, err := c.Conn.Read(b)
+	flight := make([]byte, flightBytes)
+	n, err := c.Conn.Read(flight)
 	if err != nil {
-		return n, err
+		return err
 	}
 	if c.holding = c.turnstile.enter(c.begun); !c.holding {
-		return 0, errNoTurn
+		return errNoTurn
 	}
-	c.begun = true
-	return n, nil
+	c.unread, c.begun = flight[:n], true
+	return nil
 }
 
 func (c *turnTaker) yield() {
