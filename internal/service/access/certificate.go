@@ -56,11 +56,29 @@ func (c *Chain) holderFor(t *trust, r role) (*holder, error) {
 	if c == nil {
 		return nil, errors.New("no certificate was shown")
 	}
-	if h := c.holder.Load(); h != nil && h.by == t && h.role == r && time.Now().Before(h.expires) {
+	if h := c.holder.Load(); h.standsFor(t, r) {
 		return h, nil
 	}
-	h, err := t.verify(c.certificates, r)
+	h, err := t.recall(c.certificates, r)
 	c.holder.Store(h)
+	return h, err
+}
+
+func (h *holder) standsFor(t *trust, r role) bool {
+	return h != nil && h.by == t && h.role == r && time.Now().Before(h.expires)
+}
+
+// recall verifies a certificate once, however many connections its holder opens.
+func (t *trust) recall(certificates []*x509.Certificate, r role) (*holder, error) {
+	leaf := string(certificates[0].Raw)
+	known, _ := t.verified.Load(leaf)
+	if h, _ := known.(*holder); h.standsFor(t, r) {
+		return h, nil
+	}
+	h, err := t.verify(certificates, r)
+	if err == nil {
+		t.verified.Store(leaf, h)
+	}
 	return h, err
 }
 

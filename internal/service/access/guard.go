@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,6 +38,7 @@ type trust struct {
 	policy      *policy
 	certificate tls.Certificate
 	expires     time.Time // of that certificate, or of its authority if sooner
+	verified    sync.Map  // the *holder of each certificate that these files have accepted
 }
 
 // NewGuard reads the named node's files from dir.

@@ -15,7 +15,7 @@ import (
 
 // A handshake waits for its turn until its request is late anyway, and then for up to
 // turnSpread more, so that a crowd which is sent away does not all land on the next node at once.
-const turnPatience, turnSpread = 2 * time.Second, 2 * time.Second
+const turnPatience, turnSpread = 2 * time.Second, time.Second
 
 var errNoTurn = errors.New("too many handshakes are waiting")
 
