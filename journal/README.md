@@ -24,6 +24,7 @@ their day; the current ones are in [docs/](../docs). Paths are today's: before `
 - [Making the store cheap](store-speed.md)
 - [Go's runtime](runtime-settings.md)
 - [Shedding load](shedding-load.md)
+- [The crowd after an outage](after-an-outage.md)
 
 **Size**
 - [Placing groups on nodes](placement.md)
