@@ -68,6 +68,7 @@ func spawn(t testing.TB, b *book, one *station, count int) (ids []uint32, proces
 	for id := uint32(2); len(ids) < count; id++ {
 		cmd := exec.Command(os.Args[0])
 		cmd.Env = append(os.Environ(), fmt.Sprint("ECHO_NODE=", id), "ECHO_TO="+one.address)
+		cmd.Stderr = os.Stderr
 		cmd.StdinPipe()
 		out, _ := cmd.StdoutPipe()
 		if err := cmd.Start(); err != nil {

@@ -1,4 +1,4 @@
-// Package port accepts a node's clients: it bounds their number, does TLS (secure.go),
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, turnstile.go),
 // and sorts their connections by the first bytes.
 //
 // That lets gRPC use its own transport, and not its slower adapter for net/http. Any
