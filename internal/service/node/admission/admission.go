@@ -24,8 +24,10 @@ const (
 	maxAdmitted      = 1 << 14
 	maxAdmittedBytes = 256 << 20
 
-	// maxQueueing is how much longer than at their best calls may take on average.
-	maxQueueing = 100 * time.Millisecond
+	// maxQueueing is how much longer than at their best calls may take on average, while
+	// others are shed. It takes firstQueueing to begin, for a refusal is worse than a wait.
+	maxQueueing   = 100 * time.Millisecond
+	firstQueueing = 250 * time.Millisecond
 	// maxDistance is the longest wait that is put down to links grown slower. Much
 	// beyond it, rounds are tried again before they end, and that is overload.
 	maxDistance = 300 * time.Millisecond
@@ -133,7 +135,7 @@ func (d *Door) revise(now time.Time) {
 	limit := float64(d.limit) * (1 + periods/4)
 	mean := d.learnWait(now)
 	switch tolerable := d.best + maxQueueing; {
-	case steady && mean > tolerable:
+	case steady && mean > tolerable && (d.shed || mean > d.best+firstQueueing):
 		limit = rate * float64(tolerable) / float64(period)
 	case d.shed && mean > 0:
 		// A change shows only a wait later, so the room that is left is given out over that long.

@@ -144,6 +144,16 @@ func TestLinksThatGrewSlowerAreNotTakenForOverload(t *testing.T) {
 	}
 }
 
+func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.offer(10, time.Second)
+	for _, perMilli := range []int{40, 20, 20, 20, 10} {
+		if got := q.offer(perMilli, 200*time.Millisecond); got.shed > 0 {
+			t.Errorf("at %d a millisecond, with a fifth of a second's work waiting: %+v", perMilli, got)
+		}
+	}
+}
+
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
 		door, admitted := NewDoor(), 0
