@@ -32,7 +32,7 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 }
 
 func TestRetriesAndACrashAreProvedOneNodeAtATime(t *testing.T) {
-	system := model.Scenario{Replicas: 3, Proposers: 2, Retries: 1, Each: true, Crashes: 1, Prompt: true}.System()
+	system := model.Scenario{Replicas: 3, Proposers: 2, Retries: 2, Crashes: 1, Prompt: true}.System()
 	report, err := modular.Search(t.Context(), system, modular.Options{})
 	if err != nil || report.Outcome != check.Safe || report.Search != modular.Name {
 		t.Errorf("%v%v", report, err)

@@ -145,6 +145,9 @@ func (s *Scenario) bounds() []string {
 	if s.AnyBoot {
 		bounds = append(bounds, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
 	}
+	if s.Each {
+		bounds = append(bounds, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
+	}
 	if s.OneReader {
 		bounds = append(bounds, "reads at the last node only")
 	}

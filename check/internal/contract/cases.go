@@ -28,7 +28,7 @@ type argument struct {
 // Argue returns nil only if no run that is made of the machines' edges breaks a
 // promise, and else a *Doubt. It also returns the number of cases that it took.
 //
-// There is a case for each fact that can be the first of a run. The nodes that a
+// There is a case for each fact that can be the first of a run, among others. The nodes that a
 // case rests on are confined to the paths on which they do their part, and then
 // all say all that they might. In Paxos that holds a quorum to its votes, so no
 // higher ballot comes to another value. A lower one still does; but in that one's
@@ -62,6 +62,7 @@ func Argue(ctx context.Context, machines []*machine.Machine) (int, error) {
 
 // findCases finds the facts that can happen before any other has. They are those
 // that are possible where nobody is confined, and nobody goes on from any fact.
+// It adds those that send something, which only a case of their own can rule out.
 func (a *argument) findCases(ctx context.Context) {
 	var anywhere []table.Matrix
 	for _, p := range a.parts {
@@ -69,7 +70,7 @@ func (a *argument) findCases(ctx context.Context) {
 	}
 	first := a.possible(ctx, 1, anywhere, table.NewMatrix(a.facts.Len(), 1))
 	for f := range uint32(a.facts.Len()) {
-		if first.Row(f).Has(0) {
+		if first.Row(f).Has(0) || len(a.graph.Outputs(a.facts.At(f).effect)) > 1 {
 			a.cases = append(a.cases, f)
 		}
 	}
