@@ -62,6 +62,7 @@ group, no seat of it is moving, and all its holders answer, by that same map, th
 afresh, so that no cursor outlives the records that it stood for. A removed node deletes nothing.
 
 **Wrong guess:** that Pebble would free the space once the deletion was flushed. With half the groups of an idle store discarded, 329 MiB became 320. It now compacts each range, and 330 became 180.
+On five machines with 6 million slots, at the peak, a sixth took its 166 seats in 45 s, and one of the five then discarded its 33 groups within a second. The longest wait of the whole run was 224 ms.
 
 A *full copy* is a voter whose disk has, in the last 15 s, held all that enough other voters did to make a majority with it. At first that went by the pages that it had merged, and a test
 that now and then found a full copy of no records showed that they might not be flushed yet.

@@ -18,7 +18,7 @@ Only the last was built. The others were counted on paper.
 
 A probe still sends only the digest. If that differs, the caller sends its sketch, folded to the width that the source last asked for, which is
 768 bytes at the least. The source finds the names of the hashes in its change log, sends those records, and moves the caller's cursor to its head.
-So cursors stay seconds old under any load that leaves fewer than 350 records of a group in flight. A larger difference follows the log from that fresh cursor,
+So cursors stay seconds old under a load that leaves fewer than 350 records of a group in flight. A larger difference follows the log from that fresh cursor,
 and one older than the log is found by a scan that sends only what the sketch names. In 10,000 trials each, 150 differences were always read, 350 all but once, and 400 one time in ten.
 
 The list of a group's last 128 digests is gone, as is the rule of three probes before a fetch. The core did not change, but for the type of one field that it never looks into.
@@ -47,23 +47,27 @@ A sketch that rots in memory reads no difference at all, and the copy falls back
 The property test in `changes_test.go` has three stores write, roll back and copy with any cursor that they ever held, against a model; it passed 3,000 runs. We broke the code in six ways (a page that lacks an unfound hash,
 one cut short, a difference read in part, one not read at all, sifting during a commit, a replaced hash left in), and each failed a test. The checker does not see any of this: its disks send no summary.
 
-`verdict chaos` passed `old-disk` and seeds 25 to 84. Of seeds 1 to 24, run earlier, seed 3 reported a minority that guessed. That was the rig, which went on before a paused process had stopped; it now waits, and the seed passes.
+`verdict chaos` passed `old-disk` and seeds 25 to 114. Of seeds 1 to 24, run earlier, seed 3 reported a minority that guessed. That was the rig, which went on before a paused process had stopped; it now waits, and the seed passes.
 
 ## Results
 
-`go test ./test -run - -bench CatchUp -timeout 30m`, with 5 million slots. One run each, side by side on a machine at a load of 60 to 170, so we give records and hardly any times.
+`go test ./test -run - -bench CatchUp -timeout 30m`, with 5 million slots. One run each, the first two side by side, on a machine at a load of 60 to 170, so we give records and hardly any times.
 An outage misses 30,000 decisions. The records are those that *all* nodes fetched.
 
-| | before (42ec8cf) | after (77d5157) |
-|---|---|---|
-| a restart, straight after a flood | 135,072 | 33,427 |
-| a restart | 108,829 | 43,430 |
-| a reboot | 98,551 | 33,409 |
-| a wipe | 8,301,457 | 5,273,543 |
-| frozen for 2 s in a flood | 23,517,086, and five copies 122 s after the flood | 525,201, and 0.1 s |
-| that again, and then a restart | 5,814,993 | 39,721 |
+| | before (42ec8cf) | after (77d5157) | later, alone (0ad9871) |
+|---|---|---|---|
+| a restart, straight after a flood | 135,072 | 33,427 | 33,058 |
+| a restart | 108,829 | 43,430 | 31,510 |
+| a reboot | 98,551 | 33,409 | 37,940 |
+| a wipe | 8,301,457 | 5,273,543 | 5,235,769 |
+| a blackout just after a wipe | 77,832 | none: calls took over 5 s, which then ended a case | 10,906 |
+| frozen for 2 s in a flood | 23,517,086, and five copies 122 s after the flood | 525,201, and 0.1 s | 378,131, and 0.02 s |
+| that again, and then a restart | 5,814,993 | 39,721 | 32,151 |
 
-The case of a blackout after a wipe gave no figure for the new build there: some calls took over 5 s, which at the time ended it. It was repeated on five machines of two cores, with 5.5 million slots, at the peak:
+On fifty machines flat out, where a node has twenty busy groups, what is in flight outgrows a sketch, so a flooded node now wastes less on following logs (0207004). We feared for the three cases with a flood,
+and they gave 32,431, 464,205 and 36,211. Lifting that limit for ten seconds after a link returns gave much the same, and was dropped.
+
+The blackout was repeated on five machines of two cores, with 5.5 million slots, at the peak:
 
 | | before | after |
 |---|---|---|
