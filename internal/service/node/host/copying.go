@@ -184,6 +184,12 @@ func (g *group) stopFetching() {
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(t *turn.Turn, m *replica.Message) {
+	if m.Seat == g.replica.Header().Seat {
+		// An earlier holder, with an old map or a late reply. No pull goes to this seat,
+		// so a fetch from it would never end.
+		g.replica.Receive(m)
+		return
+	}
 	c, repair, now := &g.copying, g.host.repair, time.Now()
 	c.seats[m.Seat].level.flushed = g.levelWith(m.Seat) // before its cursor moves
 	g.replica.Receive(m)

@@ -1,0 +1,53 @@
+package host
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// loneReplica opens a replica and never flushes it, so nothing that it sends leaves.
+func loneReplica(t *testing.T) *group {
+	layout, _, err := topology.New([]topology.Node{
+		{Name: "a", Address: "a:7400"}, {Name: "b", Address: "b:7400"}, {Name: "c", Address: "c:7400"},
+	}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	rs, err := Open(Node{
+		ID:      layout.Nodes[0].ID,
+		Store:   store.Options{Dir: t.TempDir(), MarkDir: t.TempDir()},
+		Map:     func() *topology.Map { return layout },
+		Outbox:  turn.NewOutbox(func() time.Duration { return 0 }),
+		Log:     slog.New(slog.DiscardHandler),
+		Metrics: prometheus.NewRegistry(),
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = rs.host.Load().store.Close() })
+	return rs.group(0)
+}
+
+// A node that is back with an empty disk goes by its old cluster file for a moment,
+// and may answer a probe from a seat that has since passed to the one who asked.
+func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
+	g := loneReplica(t)
+	header := g.replica.Header()
+	other := (header.Seat + 1) % 3
+	for _, seat := range []paxos.Seat{header.Seat, other} {
+		differs := &replica.PullReply{Joined: true, Standing: replica.Current}
+		g.takePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: header.Epoch, Page: differs})
+	}
+	if g.copying.fetching != &g.copying.seats[other] {
+		t.Error("the replica does not fetch from the other seat that differs")
+	}
+}
