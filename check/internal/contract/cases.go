@@ -41,9 +41,12 @@ func Argue(ctx context.Context, machines []*machine.Machine) (int, error) {
 		a.parts = append(a.parts, newPart(ctx, m, store, &a.facts))
 	}
 	a.findCases(ctx)
-	var within []table.Matrix
+	var within []confinement
 	for _, p := range a.parts {
 		within = append(within, p.confine(ctx, a.cases))
+	}
+	if ctx.Err() != nil {
+		return 0, context.Cause(ctx)
 	}
 	for allowed := table.FullMatrix(a.facts.Len(), len(a.cases)); ; {
 		possible := a.possible(ctx, len(a.cases), within, allowed)
@@ -64,10 +67,8 @@ func Argue(ctx context.Context, machines []*machine.Machine) (int, error) {
 // that are possible where nobody is confined, and nobody goes on from any fact.
 // It adds those that send something, which only a case of their own can rule out.
 func (a *argument) findCases(ctx context.Context) {
-	var anywhere []table.Matrix
-	for _, p := range a.parts {
-		anywhere = append(anywhere, table.FullMatrix(p.States(), 1))
-	}
+	only := table.BitsOf([]uint32{0})
+	anywhere := slices.Repeat([]confinement{func(machine.State) table.Bits { return only }}, len(a.parts))
 	first := a.possible(ctx, 1, anywhere, table.NewMatrix(a.facts.Len(), 1))
 	for f := range uint32(a.facts.Len()) {
 		if first.Row(f).Has(0) || len(a.graph.Outputs(a.facts.At(f).effect)) > 1 {

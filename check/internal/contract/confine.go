@@ -14,7 +14,7 @@ import (
 // those, the fact's node takes such a step, and the sender of each reply that it
 // needs sends that. These steps are landmarks. A node that passes a landmark is at
 // all times in a state that has it ahead or behind.
-func (p *part) confine(ctx context.Context, cases []uint32) table.Matrix {
+func (p *part) confine(ctx context.Context, cases []uint32) confinement {
 	marks := p.landmarks(cases)
 	ahead, behind := table.NewMatrix(p.States(), len(marks.cases)), table.NewMatrix(p.States(), len(marks.cases))
 	forwards := p.Flow(func(from machine.State, e machine.Edge) bool { return behind.Row(e.To).Absorb(behind.Row(from)) })
@@ -30,19 +30,22 @@ func (p *part) confine(ctx context.Context, cases []uint32) table.Matrix {
 	forwards.Settle(ctx)
 	p.Backwards(ctx, func(from machine.State, e machine.Edge) bool { return ahead.Row(from).Absorb(ahead.Row(e.To)) })
 
-	within := table.FullMatrix(p.States(), len(cases))
+	var distinct table.Index[string, table.Bits]
+	rows := make([]uint32, p.States())
 	p.Each(ctx, func(s machine.State) {
-		before, after, row := ahead.Row(s), behind.Row(s), within.Row(s)
-		for landmark, requiring := range marks.cases {
-			if !before.Has(uint32(landmark)) && !after.Has(uint32(landmark)) {
-				for _, c := range requiring {
-					row.Remove(c)
-				}
-			}
-		}
+		near := ahead.Row(s)
+		near.AddAll(behind.Row(s))
+		rows[s] = distinct.Intern(near.Key(), func(_ uint32, within *table.Bits) { *within = marks.met(near, len(cases)) })
 	})
-	return within
+	kept := make([]table.Bits, distinct.Len())
+	for i := range kept {
+		kept[i] = *distinct.At(uint32(i))
+	}
+	return func(s machine.State) table.Bits { return kept[rows[s]] }
 }
+
+// confinement returns the cases in which a node can be in a state.
+type confinement func(machine.State) table.Bits
 
 // landmarks numbers those of one node.
 type landmarks struct {
@@ -76,6 +79,17 @@ func (l *landmarks) require(landmark *table.Bits, c uint32) {
 	for number := range landmark.All() {
 		l.cases[number] = append(l.cases[number], c)
 	}
+}
+
+// met returns those of all cases whose landmarks are all near.
+func (l *landmarks) met(near table.Bits, cases int) table.Bits {
+	met := table.FullMatrix(1, cases).Row(0)
+	for landmark, requiring := range l.cases {
+		for i := 0; !near.Has(uint32(landmark)) && i < len(requiring); i++ {
+			met.Remove(requiring[i])
+		}
+	}
+	return met
 }
 
 // on calls pass for each landmark that an edge is.

@@ -12,7 +12,7 @@ import (
 // a case, a node keeps to the states that within gives it, goes on from a fact
 // only if that is allowed, and hears all that any node might say in that case.
 // The cases go through the tables together, a bit each.
-func (a *argument) possible(ctx context.Context, cases int, within []table.Matrix, allowed table.Matrix) table.Matrix {
+func (a *argument) possible(ctx context.Context, cases int, within []confinement, allowed table.Matrix) table.Matrix {
 	possible, sent := table.NewMatrix(a.facts.Len(), cases), table.NewMatrix(a.graph.OutputCount(), cases)
 	var speakers []*speaker
 	for node, p := range a.parts {
@@ -41,7 +41,8 @@ type speaker struct {
 	*part
 	flow *machine.Flow
 	// All these hold cases.
-	reached, within   table.Matrix // by state
+	within            confinement
+	reached           table.Matrix // by state
 	enabled           table.Matrix // by kind of edge
 	allowed, possible table.Matrix // by fact
 	sent, heard       table.Matrix // by message; heard is sent as it was when last looked at
@@ -50,17 +51,17 @@ type speaker struct {
 func (s *speaker) start() *speaker {
 	for id, kind := range s.kinds {
 		if len(kind.receives) == 0 { // an action needs no message, and budgets are not counted here
-			s.enabled.Row(uint32(id)).Absorb(s.within.Row(0))
+			s.enabled.Row(uint32(id)).Absorb(s.within(0))
 		}
 	}
-	s.reached.Row(0).Absorb(s.within.Row(0))
+	s.reached.Row(0).Absorb(s.within(0))
 	s.flow = s.Flow(s.follow)
 	return s
 }
 
 func (s *speaker) follow(from machine.State, e machine.Edge) bool {
 	cases := s.reached.Row(from).Load(make(table.Bits, 0, scratch))
-	if !cases.Keep(s.enabled.Row(e.Kind)) || !cases.Keep(s.within.Row(e.To)) {
+	if !cases.Keep(s.enabled.Row(e.Kind)) || !cases.Keep(s.within(e.To)) {
 		return false
 	}
 	if s.kinds[e.Kind].judged {

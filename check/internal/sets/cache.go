@@ -16,7 +16,7 @@ type Cache struct {
 
 // NewCache returns a cache that suits about size users.
 func NewCache(size int) *Cache {
-	n := min(max(bits.Len(uint(size))+2, 10), 27)
+	n := min(max(bits.Len(uint(size))+2, 10), 26)
 	return &Cache{make([]atomic.Uint64, 1<<n), n}
 }
 

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/binary"
 	"iter"
 	"math/bits"
 )
@@ -40,6 +41,15 @@ func (b Bits) Word(i int) uint64 {
 		return 0
 	}
 	return b[i]
+}
+
+// Key returns a string that is equal for equal sets of one length.
+func (b Bits) Key() string {
+	key := make([]byte, 0, 64)
+	for _, word := range b {
+		key = binary.AppendUvarint(key, word)
+	}
+	return string(key)
 }
 
 // Within reports whether b is a subset of other.
