@@ -152,6 +152,10 @@ func (d *Door) revise(now time.Time) {
 		d.choked = now
 	}
 	if now.Sub(d.choked) < chokedFor {
+		// Where a call takes a good part of a period, as on slow disks, the rate alone would never rise.
+		if d.expired == 0 {
+			rate *= 2
+		}
 		d.limit = min(d.limit, max(int(rate), minChoked))
 	}
 	d.since, d.shed, d.answered, d.expired, d.waited = now, false, 0, 0, 0

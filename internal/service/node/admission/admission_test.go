@@ -120,6 +120,18 @@ func TestAMajorityThatAnswersNobodyIsGivenRoomToRecover(t *testing.T) {
 
 // Between distant replicas many calls are always in flight, and a group that is
 // changing hands can let a few of them down while all the others are well.
+func TestOnSlowDisksTheDoorOpensSoonAfterAStall(t *testing.T) {
+	q := newQueueing(20, 96*time.Millisecond)
+	q.offer(2, time.Second)
+	q.perMilli = 0
+	q.offer(2, 4*time.Second)
+	q.perMilli = 20
+	q.offer(2, 700*time.Millisecond)
+	if got := q.offer(2, 2*time.Second); got.shed > 0 {
+		t.Errorf("at a tenth of capacity: %+v", got)
+	}
+}
+
 func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
 	q := newQueueing(20, 96*time.Millisecond)
 	q.offer(2, time.Second)
