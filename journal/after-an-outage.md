@@ -24,6 +24,8 @@ restart two. Each was run once.
 | The whole audit: do not wait for that time-out if 256 calls are in flight; send away after 2 to 4 s | 1,056 of 22.3M | 2,724 |
 | Trial: two handshakes at a time, and one turn for each flight of a handshake in place of each read | 4 of 3.9M | 134 |
 | Trial: verify a certificate once for all its connections; send away after 2 to 3 s | 0 of 4.0M | 0 |
+| The audit's cuts and losses of power, 300 s | 3,092 of 7.3M | 24 |
+| Trial of four reboots of all, on slow disks: admission opens sooner after a stall | 0 of 3.2M | 0 |
 
 The first step is not these changes' alone. Between the first two rows, catching up came to cost
 [what was missed](store-change-log.md), which ended the minute of copying after a loss of power. And the recorder
@@ -37,6 +39,9 @@ stopped closing its idle connections when a request timed out, which had added h
 - **Handshakes take turns** (`server/port/turnstile.go`), on half of the threads. A turn is never held while waiting for a client, so
   a slow one blocks nobody. The newest goes first: after a pause the oldest have no client any more, and each that succeeds
   gives a pool a connection that spares it many others. The price is that in a burst the unlucky are cut off after 2 to 3 s, where all would have been late.
+- **After a stall, admission doubles its limit** in each period without a time-out. It had allowed as many calls as were answered in
+  the last 100 ms, which on slow disks is hardly more than were let in. One node thus shed for 2 s after it was well again. A Go client
+  narrowed its window to that node, and 2,966 of its calls queued there while the other replicas were idle. The client still does that.
 
 ## Wrong guesses
 
