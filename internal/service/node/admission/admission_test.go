@@ -118,8 +118,6 @@ func TestAMajorityThatAnswersNobodyIsGivenRoomToRecover(t *testing.T) {
 	}
 }
 
-// Between distant replicas many calls are always in flight, and a group that is
-// changing hands can let a few of them down while all the others are well.
 func TestOnSlowDisksTheDoorOpensSoonAfterAStall(t *testing.T) {
 	q := newQueueing(20, 96*time.Millisecond)
 	q.offer(2, time.Second)
@@ -132,6 +130,8 @@ func TestOnSlowDisksTheDoorOpensSoonAfterAStall(t *testing.T) {
 	}
 }
 
+// Between distant replicas many calls are always in flight, and a group that is
+// changing hands can let a few of them down while all the others are well.
 func TestAFewTimeOutsAmongManyAnswersAreNoReasonToShed(t *testing.T) {
 	q := newQueueing(20, 96*time.Millisecond)
 	q.offer(2, time.Second)
