@@ -1,0 +1,81 @@
+# A lost disk at five replicas: proving by cases
+
+[docs/proof-by-cases.md](../docs/proof-by-cases.md) says how it works. Times are processor seconds on a machine that was
+heavily shared, so read them as ratios. "5x2" is 5 replicas and 2 proposers.
+
+## The problem
+
+[Merging states](merging-states.md) took 238,544 states for 3x2 with a disk loss, and 8 million with a crash as well. With one
+proposer, going from three replicas to five multiplied the states by 33 (723 to 23,778); a second proposer multiplied them
+by 330. 5x2 was never finished.
+
+A box records who has said what. Every reply exists in two epochs, a page in one version for each record, and the boxes are all
+the combinations of those. Yet the argument at the top of `fence.go` is five lines, and looks at two quorums only.
+
+## Options
+
+Only the last was built. The others were weighed on paper.
+
+1. **One search for each disk that may be lost.** It bounds the memory, and saves no time.
+2. **Deliver quorums whole.** Each accept, decision and catch-up still multiplies the boxes by its quorums and their epochs, whether or
+   not they matter to any violation. We guessed at up to a million boxes before a crash, and the verifier would repeat the reasoning.
+3. **Decision diagrams.** What a node has sent must be part of its state, and the verifier is a second diagram package.
+4. **Each node alone, against all messages.** Far too coarse for Paxos, since an acceptor both votes and denies it. It is also infinite: proposers outbid
+   each other's every possible ballot.
+5. **The same, but kept finite by outlines, and made exact only where it raises an alarm.** A split is a prophecy: "this reply is sent at
+   some time in the run". That lets the sender's *earlier* choices be cut too, which a search that only goes forwards cannot do.
+
+The first version (b80c396, before marks and `Merged`) proved 5x2 with a disk loss in 3,142 outlines, 581 alarms and 7,474 splits: 13 for each alarm, near
+the ten quorums of five.
+
+## What we tried, in order
+
+| change | 5x2 with a disk loss |
+|---|---|
+| first version | 3,142 outlines, 535 s |
+| marks; narrow only what changed; merge alike vertices (5e6abc1) | 3,933 outlines, 385 s |
+| undo a step instead of copying the node (ae7ad26) | 266 s |
+| only prepares and accepts lead (ee399ac) | 1,628 outlines, 214 s |
+
+**Which reply to split on** decides everything. We first took the replies on each node's cheapest path, and half the alarms of 5x2 without any fault were left in doubt.
+The cheapest way to an accept is a promise that reports the vote for *that very accept*, as a repeated prepare does. The replies
+now come from a story that is told forwards, in which nothing is heard before it is said. Among those, the search tries each and takes the one that leaves least.
+That looks wasteful, and is not: with `--wipes` it took 191 s, while taking the first or the last was stopped unfinished at over 320 s.
+
+**Marks.** The first planted bug that we tried, `behind-replica-reads`, was not found in 90 s. With it a replica shows its new life in a mere reply.
+Within one outline it could then hear of that life before it had claimed it, claim a higher one, and so on for ever. The correct code was finite
+only by luck, because its new life always leaves in a broadcast first. The model now marks each life as it is flushed, and the bug takes 0.4 s.
+
+**What leads.** At first every broadcast did, so that no hint was needed. But a replica pulls again in every epoch, and each subset of
+those pulls was an outline. On 3x2 with a crash, a renewal and a wipe (`--prompt`):
+
+| leading | outlines | time |
+|---|---|---|
+| all broadcasts | 166,748 | 170 s |
+| but not pulls | 11,577 | 16 s |
+| nor decisions | 7,193 | 14 s |
+
+**Merging alike vertices** (bisimulation) was meant to be the large saving. The graphs turned out small, about 50,000 arcs for an alarm, and shrink by
+half. Most of the time is in the handlers, which run once for each local state and message.
+
+## Can it be believed?
+
+A proof this much cheaper than the last one is suspect, so we tried to break it.
+
+- **Random programs** must give the same answers as a search with no reduction, with every rule as a goal. About 2% end in doubt.
+- **Twelve mistakes were planted in the rules** themselves, one at a time. The cross-check caught ten. Two survived, and each has a trap program now: an event that
+  occurs twice and matters only the second time, and two orders of the same leading messages.
+- **The planted bugs** of the replica, each in the scenario that shows it: BUGS
+  One had first ended in doubt (`repeated-accept-from-memory`). A crash that led back to an earlier state seemed free, so every acceptor could have one. Costs
+  are now counted again after each split (93c0a08).
+- **The one bug that was real**, which [three million random schedules had missed](fences-instead-of-sealed-epochs.md), came out as a trace of 28 steps in 77 s
+  on six shared cores.
+
+## What it does not do
+
+Its cost follows the number of local states, and it meets more of them than any run has: 107,380 against 58,665 at 3x2 with a disk loss, before marks.
+Where there are few outlines but large proposers it gains little. 5x3 with no fault was stopped at 100 s on 12 threads, nearly done, and retries are left to the search of
+one node at a time.
+
+The verifier is not a second implementation. Leaves cannot be checked from scratch at any fair price, since each needs the graphs of its parent, so it shares the rules
+with the search, and saves only the looking ahead.
