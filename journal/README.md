@@ -33,6 +33,7 @@ their day; the current ones are in [docs/](../docs). Paths are today's: before `
 **The checker, and other ways to break it**
 - [Choosing the search](choosing-the-search.md)
 - [Merging states](merging-states.md)
+- [A lost disk at five replicas: proving by cases](proof-by-cases.md)
 - [The stateless search](stateless-search.md)
 - [Finding bugs beyond a complete search](finding-deep-bugs.md)
 - [Checking progress](checking-progress.md)

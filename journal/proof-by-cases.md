@@ -25,7 +25,7 @@ Only the last was built. The others were weighed on paper.
 5. **The same, but kept finite by outlines, and made exact only where it raises an alarm.** A split is a prophecy: "this reply is sent at
    some time in the run". That lets the sender's *earlier* choices be cut too, which a search that only goes forwards cannot do.
 
-The first version (b80c396, before marks and `Merged`) proved 5x2 with a disk loss in 3,142 outlines, 581 alarms and 7,474 splits: 13 for each alarm, near
+The first version (b80c396, but without marks) proved 5x2 with a disk loss in 3,142 outlines, 581 alarms and 7,474 splits: 13 for each alarm, near
 the ten quorums of five.
 
 ## What we tried, in order
@@ -55,6 +55,10 @@ those pulls was an outline. On 3x2 with a crash, a renewal and a wipe (`--prompt
 | but not pulls | 11,577 | 16 s |
 | nor decisions | 7,193 | 14 s |
 
+At 5x2 that scenario had been stopped with 111,469 of 218,868 outlines unexplored, and now completes in 13,896. It is no pure gain. Wider outlines mix
+more messages that no one run has, so 5x2 with a crash and a disk loss went from 37,752 outlines, 3.0 million local states and 4,597 s to 10,688, 5.1 million and
+5,539 s. We kept the one that completes both.
+
 **Merging alike vertices** (bisimulation) was meant to be the large saving. The graphs turned out small, about 50,000 arcs for an alarm, and shrink by
 half. Most of the time is in the handlers, which run once for each local state and message.
 
@@ -65,7 +69,8 @@ A proof this much cheaper than the last one is suspect, so we tried to break it.
 - **Random programs** must give the same answers as a search with no reduction, with every rule as a goal. About 2% end in doubt.
 - **Twelve mistakes were planted in the rules** themselves, one at a time. The cross-check caught ten. Two survived, and each has a trap program now: an event that
   occurs twice and matters only the second time, and two orders of the same leading messages.
-- **The planted bugs** of the replica, each in the scenario that shows it: BUGS
+- **The planted bugs** of the replica, each in the scenario that shows it: all 17 that need a lost disk were found, in 0.2 to 11 s, and so were the 33 others
+  that are not caught in a search for progress.
   One had first ended in doubt (`repeated-accept-from-memory`). A crash that led back to an earlier state seemed free, so every acceptor could have one. Costs
   are now counted again after each split (93c0a08).
 - **The one bug that was real**, which [three million random schedules had missed](fences-instead-of-sealed-epochs.md), came out as a trace of 28 steps in 77 s
