@@ -100,8 +100,8 @@ func (c *calm) play(g *group) *check.Violation {
 			c.want(n, vouch, c.delay)
 		}
 	}
-	for c.waiting() != nil || !c.decided {
-		if c.waiting() == nil {
+	for c.waiting() != nil || !c.decided || g.Export && !mayExport(c.nodes) {
+		if c.waiting() == nil && !c.decided {
 			c.propose()
 		}
 		if len(c.agenda) == 0 || c.agenda[0].at > patience {
@@ -142,6 +142,8 @@ func (c *calm) verdict() *check.Violation {
 		what = fmt.Sprintf("the %v at %s has had no answer", n.requests[0], nodeName(n.id))
 	} else if n != nil {
 		what = nodeName(n.id) + " does not vote"
+	} else if c.decided {
+		what = "an export cannot end"
 	}
 	why := fmt.Sprintf("although the replicas took %d steps and never rested", c.steps)
 	if len(c.agenda) == 0 {

@@ -30,6 +30,17 @@ func (n *node) offerExport(offer offer) {
 	}
 }
 
+// mayExport reports whether the nodes' disks are enough for an export.
+func mayExport(nodes []*node) bool {
+	var witnesses []replica.Witness
+	for _, n := range nodes {
+		if witness, ok := n.replica.Witness(n.disk.durable.savedHeader()); ok {
+			witnesses = append(witnesses, witness)
+		}
+	}
+	return replica.Conclusive(witnesses)
+}
+
 // exported takes all witnesses since the decision for those of one export.
 func (m *monitor) exported(w replica.Witness) error {
 	if m.decisions[0].Key == "" || slices.Contains(m.witnesses, w) {

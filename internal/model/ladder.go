@@ -95,7 +95,7 @@ var (
 // wideCalms mix too much to be searched completely.
 var wideCalms = []Scenario{
 	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
-	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
