@@ -15,7 +15,6 @@ package dpor
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -93,17 +92,7 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 
 	s.work(s.firstWorld())
 
-	report, cause := s.figures(), context.Cause(ctx)
-	switch {
-	case cause == nil:
-	case errors.As(cause, &report.Violation):
-		report.Outcome = check.Violated
-	case errors.Is(cause, check.ErrNondeterministic):
-		return check.Report{}, cause
-	default:
-		report.Outcome, report.Stopped = check.Incomplete, watch.Why(ctx)
-	}
-	return report, nil
+	return watch.Conclude(ctx, s.figures())
 }
 
 func newSearch(sys *check.System, opts Options) (*search, error) {

@@ -10,7 +10,6 @@ package exhaust
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -63,17 +62,7 @@ func Search(ctx context.Context, sys *check.System, opts check.Options) (check.R
 		})
 	}
 
-	report := s.report()
-	switch cause := context.Cause(ctx); {
-	case cause == nil:
-	case errors.As(cause, &report.Violation):
-		report.Outcome = check.Violated
-	case errors.Is(cause, check.ErrNondeterministic):
-		return check.Report{}, cause
-	default:
-		report.Outcome, report.Stopped = check.Incomplete, watch.Why(ctx)
-	}
-	return report, nil
+	return watch.Conclude(ctx, s.report())
 }
 
 // playEndings plays those that have not been played from the same states of their nodes.

@@ -9,7 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// What the lemmas look at: disks and messages, and nothing inside a replica.
+// What the lemmas look at: disks, messages, and what a replica says of itself.
 
 // speaker is a seat's life, and what it knew of the others when it spoke.
 type speaker struct {
@@ -51,12 +51,20 @@ type member struct {
 	speaker
 	votes   bool
 	records records
+	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up.
+	isBehind, admits bool
 }
 
 func memberOf(each check.Node) any {
 	n := each.(*node)
-	header := n.replica.Header()
-	m := &member{speaker{n.id, header.Seat, n.disk.durable.savedHeader().Epoch}, n.replica.Voting() && !n.replica.Gated(), n.disk.durable.records}
+	header, saved := n.replica.Header(), n.disk.durable.savedHeader()
+	m := &member{
+		speaker:  speaker{n.id, header.Seat, saved.Epoch},
+		votes:    n.replica.Voting() && !n.replica.Gated(),
+		records:  n.disk.durable.records,
+		isBehind: max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
+		admits:   header.Standing == replica.Behind || header.Standing == replica.Current && header.Joined,
+	}
 	m.epoch[m.seat] = header.Epoch[m.seat]
 	return m
 }

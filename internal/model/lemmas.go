@@ -16,6 +16,7 @@ func (g *group) argument() check.Argument {
 		return check.Lemma{Name: name, Check: func(nodes, sent []any) error { return holds(facts{g.Replicas, nodes, sent}) }}
 	}
 	return check.Argument{Node: memberOf, Message: wordOf, Lemmas: []check.Lemma{
+		lemma("a disk is behind until it has caught up", facts.gapsAreAdmitted),
 		lemma("a life votes only once a majority knows of it", g.livesAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),
 		lemma("each phase ends with a quorum", g.phasesHaveQuorums),
@@ -24,6 +25,16 @@ func (g *group) argument() check.Argument {
 		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
 		lemma("every majority holds the decision", facts.decisionsAreHeld),
 	}}
+}
+
+// gapsAreAdmitted is what lets others count a source as it describes itself.
+func (f facts) gapsAreAdmitted() error {
+	for _, each := range f.nodes {
+		if m := each.(*member); m.isBehind && !m.admits {
+			return fmt.Errorf("%s is known to lack what its seat has said, and no longer says so", nodeName(m.node))
+		}
+	}
+	return nil
 }
 
 // livesAreKnown is what makes the next claim in a seat outrank all that have voted

@@ -51,6 +51,21 @@ func Why(ctx context.Context) string {
 	return "it was interrupted"
 }
 
+// Conclude completes the report of a search that stops itself by ending ctx, with
+// a violation or an error as the cause.
+func Conclude(ctx context.Context, report check.Report) (check.Report, error) {
+	switch cause := context.Cause(ctx); {
+	case cause == nil:
+	case errors.As(cause, &report.Violation):
+		report.Outcome = check.Violated
+	case errors.Is(cause, check.ErrNondeterministic):
+		return check.Report{}, cause
+	default:
+		report.Outcome, report.Stopped = check.Incomplete, Why(ctx)
+	}
+	return report, nil
+}
+
 func liveHeap() uint64 {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(sample)
