@@ -10,15 +10,17 @@ import (
 	"github.com/verdict-project/verdict/internal/model"
 )
 
-// mostPursuits bounds the time spent on a lemma whose breach may do no harm.
-const mostPursuits = 3
+// mostPursuits, for each size of group, bounds the time spent on a lemma whose breach may do no harm.
+const mostPursuits = 2
 
 // climb searches each rung in turn, up to the first broken promise. A bug can make
 // one search endless or trip it up, and must not keep the others from showing it.
 func (c *checker) climb(ctx context.Context, ladder []model.Rung, out *checkOutput) error {
 	var failure error
-	for i, pursuits := 0, 0; i < len(ladder); i++ {
-		report, err := c.attempt(ctx, ladder[i], i == len(ladder)-1)
+	pursuits := map[int]int{}
+	for i := 0; i < len(ladder); i++ {
+		rung := ladder[i]
+		report, err := c.attempt(ctx, rung, i == len(ladder)-1)
 		if err != nil && (c.bounded || errors.Is(err, check.ErrNondeterministic)) {
 			return err
 		} else if failure = cmp.Or(failure, err); err != nil {
@@ -30,8 +32,9 @@ func (c *checker) climb(ctx context.Context, ladder []model.Rung, out *checkOutp
 		} else if ctx.Err() != nil && report.Outcome != check.Safe {
 			break
 		}
-		if more := ladder[i].Pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits < mostPursuits && !c.bounded {
-			ladder, pursuits = slices.Insert(ladder, i+1, more...), pursuits+1
+		if more := rung.Pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits[rung.Replicas] < mostPursuits && !c.bounded {
+			ladder = slices.Insert(ladder, i+1, more...)
+			pursuits[rung.Replicas]++
 		}
 	}
 	// Within bounds that were given and proved safe, a doubt about the argument is no violation.

@@ -138,10 +138,10 @@ func swarm(setting Scenario) (scenarios []Scenario) {
 // in r. They add a read, which shows a lost vote at once, and then two more seats,
 // since quorums of three overlap too much for some bugs to show.
 func (r Rung) Pursuit() []Rung {
-	if r.Samples == pursuitSamples {
+	if r.Samples != swarmSamples { // the others mix too much, or are pursuits themselves
 		return nil
 	}
-	r.Reads, r.Progress, r.Samples = max(r.Reads, 1), false, pursuitSamples
+	r.Reads, r.Samples = max(r.Reads, 1), pursuitSamples
 	five := r
 	five.Replicas = 5
 	return slices.Compact([]Rung{r, five})
