@@ -86,6 +86,7 @@ var (
 	}
 	large = []Scenario{
 		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
 		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},               // a read that meets a vote that lost
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
