@@ -21,8 +21,8 @@ const (
 // docs/planted-bugs.md shows which rung catches what.
 func Ladder() []Rung {
 	return slices.Concat(
-		rungs(0, tiny), rungs(0, calms[:1]), // before the first rivals, whose duel could make a search endless
-		rungs(0, small), rungs(0, calms[1:]), rungs(calmSamples, wideCalms),
+		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
+		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(swarmSamples, swarm(lossOfThree)), rungs(0, medium),
 		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
 	)
@@ -66,13 +66,13 @@ var (
 	}
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Prompt: true, Progress: true},
 		{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
-		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 	}
 	medium = []Scenario{
 		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
