@@ -22,6 +22,7 @@ type sketch struct {
 	// now and later hold the ways to take with this many doubts, and with one more.
 	now, later []way
 	waiting    map[local.Output][]way
+	doubts     []local.Output
 }
 
 // way is an arc of a node, after another.
@@ -33,7 +34,7 @@ type way struct {
 }
 
 // sketchDoubts returns the messages in doubt that the sketch of a case relies on.
-func sketchDoubts(c *deduce.Case, certain table.Bits) (messages []local.Output) {
+func sketchDoubts(c *deduce.Case, certain table.Bits) []local.Output {
 	s := sketch{Case: c, certain: certain, makers: map[local.Output]*way{}, waiting: map[local.Output][]way{}, ends: make([]*way, len(c.Paths))}
 	for node, paths := range c.Paths {
 		s.ways, s.now = append(s.ways, make([]*way, len(paths.Vertices))), append(s.now, way{node: node})
@@ -43,22 +44,27 @@ func sketchDoubts(c *deduce.Case, certain table.Bits) (messages []local.Output) 
 			s.take(s.now[at])
 		}
 	}
-	var trace func(w *way)
-	trace = func(w *way) {
-		for ; w != nil && !w.traced; w = w.after {
-			if w.traced = true; w.Delivery {
-				_, message := c.Graph.Input(w.node, w.Input)
-				if !certain.Has(uint32(message)) && !slices.Contains(messages, message) {
-					messages = append(messages, message)
-				}
-				defer trace(s.makers[message])
+	for _, end := range s.ends {
+		s.trace(end)
+	}
+	return s.doubts
+}
+
+// trace notes the doubts on a way, and then those on the ways that sent it messages.
+func (s *sketch) trace(w *way) {
+	var senders []*way
+	for ; w != nil && !w.traced; w = w.after {
+		if w.traced = true; w.Delivery {
+			_, message := s.Graph.Input(w.node, w.Input)
+			if !s.certain.Has(uint32(message)) && !slices.Contains(s.doubts, message) {
+				s.doubts = append(s.doubts, message)
 			}
+			senders = append(senders, s.makers[message])
 		}
 	}
-	for _, end := range s.ends {
-		trace(end)
+	for _, sender := range slices.Backward(senders) {
+		s.trace(sender)
 	}
-	return messages
 }
 
 func (s *sketch) take(next way) {
@@ -91,6 +97,7 @@ func (s *sketch) isNews(w way) bool {
 		slices.ContainsFunc(s.Graph.Outputs(w.Effect), func(o local.Output) bool { return s.makers[o] == nil })
 }
 
+// offer has a way taken once its message is sent. One in doubt waits until nothing else can move.
 func (s *sketch) offer(w way) {
 	if !s.isNews(w) {
 		return

@@ -2,7 +2,8 @@
 // proof trusts. There are three:
 //
 //   - Every run follows some outline (outline.go). An outline allows far more
-//     than can happen, so one may seem to end in a violation: an alarm.
+//     than can happen, so one may seem to end in a violation: an alarm. The runs
+//     that would are the first case (ending.go).
 //   - The runs of a case either have an output or lack it (case.go).
 //   - A case in which some node has no path has no run (narrow.go).
 //

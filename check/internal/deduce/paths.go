@@ -1,7 +1,6 @@
 package deduce
 
 import (
-	"context"
 	"slices"
 
 	"github.com/verdict-project/verdict/check/internal/local"
@@ -51,50 +50,6 @@ func (p *Paths) Size() int { return len(p.arcs) }
 // add appends a vertex, whose arcs are those appended since the one before.
 func (p *Paths) add(spent local.Spent, final bool) {
 	p.Vertices = append(p.Vertices, Vertex{spent, final, uint32(len(p.arcs))})
-}
-
-// allPaths returns the paths of a node that keep within what an outline might
-// have. If there are last effects, a path must go on with a step that has one.
-func allPaths(ctx context.Context, g *local.Graph, o *Outline, node int, last table.Bits) *Paths {
-	allowed := effectsWhere(g, func(outputs []local.Output) bool { return table.BitsOf(outputs).Within(o.Might) })
-	inbox := inbox(g, o.Might, node)
-	steps := func(from local.Point, yield func(local.Edge, local.Point)) {
-		edges, _ := g.Edges(from.State, inbox, from.Spent)
-		for _, e := range edges {
-			if to, ok := follow(from, e, inbox, o.Limits[node]); ok {
-				yield(e, to)
-			}
-		}
-	}
-	var points local.Set
-	points.Add(local.Point{State: local.State(node)})
-	for at := 0; at < len(points.Points); at++ {
-		if ctx.Err() != nil {
-			return nil
-		}
-		steps(points.Points[at], func(e local.Edge, to local.Point) { _ = allowed(e.Effect) && points.Add(to) })
-	}
-	// The last steps lead to vertices after those of the points, one for each cost.
-	p, costs := new(Paths), []local.Spent(nil)
-	for _, from := range points.Points {
-		steps(from, func(e local.Edge, to local.Point) {
-			if allowed(e.Effect) {
-				p.arcs = append(p.arcs, Arc{uint32(points.Cheapest(to)), e.Effect, e.Input, e.Delivery, e.Budget, 0})
-			}
-			if last.Has(uint32(e.Effect)) {
-				if !slices.Contains(costs, to.Spent) {
-					costs = append(costs, to.Spent)
-				}
-				end := len(points.Points) + slices.Index(costs, to.Spent)
-				p.arcs = append(p.arcs, Arc{uint32(end), local.NoEffect, e.Input, e.Delivery, e.Budget, uint8(len(o.Turns) + 1)})
-			}
-		})
-		p.add(from.Spent, last == nil)
-	}
-	for _, spent := range costs {
-		p.add(spent, true)
-	}
-	return p.trimmed()
 }
 
 // effectsWhere returns a test of effects by their outputs, which runs once for each.
