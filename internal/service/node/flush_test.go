@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -68,6 +69,27 @@ func TestNoReplyPrecedesItsFlush(t *testing.T) {
 		}
 		c.stop(c.all()...)
 	}
+}
+
+func TestANodeThatStartsOnAHungDiskPassesRequestsOn(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "before", 20)
+	c.stop(0)
+	hung, mend := context.WithCancel(context.Background())
+	defer mend()
+	c.beforeSync(0, func() error { <-hung.Done(); return nil })
+
+	c.start(0)
+	c.challenge(0, "before", 20)
+	c.decide(0, "meanwhile", 20)
+	if c.members[0].Replicas().Ready() == nil {
+		t.Error("it says that it is ready, with no store")
+	}
+
+	mend()
+	c.ready(0)
+	c.stop(1, 2)
+	c.challenge(0, "meanwhile", 20)
 }
 
 func TestAFailedFlushStopsTheNodeAndIsNotRetried(t *testing.T) {

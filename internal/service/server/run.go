@@ -51,7 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	// Opening the store can take long. Until now a client was refused at once and
+	// Starting can take two seconds. Until now a client was refused at once and
 	// went elsewhere; on an open port it would have waited unanswered.
 	clients, err := listen(clientAddress)
 	if err != nil {

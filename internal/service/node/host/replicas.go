@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,18 +59,32 @@ type Node struct {
 type Replicas struct {
 	node    *Node
 	metrics *metrics
-	// host is nil while the store is closed, because it is damaged or its disk full.
+	// host is nil while the store is closed: damaged, on a full disk, or slow to open.
 	host    atomic.Pointer[host]
-	openErr error // of the first opening
+	opened  chan struct{} // closed when the first opening has ended
+	openErr error         // of that opening
 }
 
+// openPatience is how long a node that starts waits for its store. After that it goes
+// ahead and passes requests on, since the others' majority owes its clients an answer.
+const openPatience = 2 * time.Second
+
 // Open opens the store and starts the replicas, which send nothing until Run or an
-// event. A full disk is no error: Run waits for room.
+// event. A full disk is no error, nor is a slow one: Run waits for them.
 func Open(node Node) (*Replicas, error) {
-	rs := &Replicas{node: &node}
+	rs := &Replicas{node: &node, opened: make(chan struct{})}
 	rs.metrics = newMetrics(rs, node.Metrics)
-	if rs.openErr = rs.open(); rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) {
-		return nil, rs.openErr
+	go func() {
+		defer close(rs.opened)
+		rs.openErr = rs.open()
+	}()
+	select {
+	case <-rs.opened:
+		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) {
+			return nil, rs.openErr
+		}
+	case <-time.After(openPatience):
+		node.Log.Warn("the store is slow to open; this node only passes requests on until it has")
 	}
 	return rs, nil
 }
@@ -83,6 +98,7 @@ func (rs *Replicas) open() error {
 // Run keeps the replicas going until ctx ends, and then closes the store. It opens the
 // store again after damage or a full disk, and returns any other failure.
 func (rs *Replicas) Run(ctx context.Context) error {
+	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
 		if err == nil {
 			err = rs.host.Load().run(ctx)
