@@ -7,7 +7,18 @@
 // happen, such as a timer, a client's call, a flush or a crash, is an [Action]
 // that a node offers.
 //
-// The searches are in the packages below this one. Each returns a [Report].
+// The searches are in the packages below this one, and each returns a [Report]. Begin
+// with checktest, which runs the first of them from a Go test:
+//
+//	merge    complete; merges equal states. The general one, and the first to try
+//	dpor     complete; stores no states, and so checks merge by another method
+//	cases    a proof for quorums with too many ways to answer, as after a lost disk
+//	modular  a proof for many ballots, one node at a time
+//	exhaust  complete, state by state; for progress in small systems
+//	sample   random schedules at any size; finds bugs, and proves nothing
+//
+// Package trace shrinks, shows and replays a violation, and package certificate
+// confirms a proof of merge, cases or modular without searching.
 package check
 
 // System is the thing to be checked.

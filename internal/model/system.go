@@ -139,35 +139,29 @@ func (s *Scenario) bounds() []string {
 		flushes,
 		"one fixed series of boot ids, going down and up; an id that was never shown is used again",
 	}
-	if s.Slots > 1 {
-		bounds = append(bounds, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
-	}
-	if s.AnyBoot {
-		bounds = append(bounds, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
-	}
-	if s.Each {
-		bounds = append(bounds, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
-	}
-	if s.OneReader {
-		bounds = append(bounds, "reads at the last node only")
-	}
-	var none []string
-	for _, setting := range s.Settings() {
-		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots {
-			none = append(none, setting.Name)
+	add := func(applies bool, bound string) {
+		if applies {
+			bounds = append(bounds, bound)
 		}
 	}
-	if len(none) > 0 {
-		bounds = append(bounds, "no "+strings.Join(none, ", "))
-	}
-	if s.waits() {
-		bounds = append(bounds, "while a replica flushes a new epoch or standing, messages to it wait")
-	}
-	if s.Wipes {
-		bounds = append(bounds, "a lost disk is emptied, never put back, and the loss is noticed")
-	}
-	if s.Move {
-		bounds = append(bounds, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
-	}
+	none := s.absent()
+	add(s.Slots > 1, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
+	add(s.AnyBoot, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
+	add(s.Each, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
+	add(s.OneReader, "reads at the last node only")
+	add(len(none) > 0, "no "+strings.Join(none, ", "))
+	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
+	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
+	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	return bounds
+}
+
+// absent names the kinds of event of which the scenario has none.
+func (s *Scenario) absent() (names []string) {
+	for _, setting := range s.Settings() {
+		if setting.Count != nil && *setting.Count == 0 && setting.Count != &s.Slots {
+			names = append(names, setting.Name)
+		}
+	}
+	return names
 }
