@@ -69,12 +69,13 @@ A proof this much cheaper than the last one is suspect, so we tried to break it.
 - **Random programs** must give the same answers as a search with no reduction, with every rule as a goal. About 2% end in doubt.
 - **Twelve mistakes were planted in the rules** themselves, one at a time. The cross-check caught ten. Two survived, and each has a trap program now: an event that
   occurs twice and matters only the second time, and two orders of the same leading messages.
-- **The planted bugs** of the replica, each in the scenario that shows it: all 17 that need a lost disk were found, in 0.2 to 11 s, and so were the 33 others
-  that are not caught in a search for progress.
+- **The planted bugs** of the replica, each in the scenario that shows it: all 17 that need a lost disk were found, in 0.1 to 2.3 s, and so were 32 of the 33 others
+  then listed outside a scenario of progress. `fence-not-flushed` ran out of its 60 s, with few outlines and 746,860 local states. It took 0.9 s while pulls
+  still led; presumably its life, which leaves before it is flushed and marked, is heard too early again. None was ever called safe.
   One had first ended in doubt (`repeated-accept-from-memory`). A crash that led back to an earlier state seemed free, so every acceptor could have one. Costs
   are now counted again after each split (93c0a08).
 - **The one bug that was real**, which [three million random schedules had missed](fences-instead-of-sealed-epochs.md), came out as a trace of 28 steps in 77 s
-  on six shared cores.
+  on six shared cores. A long test now requires that, and the same of two weak fences at 5x2.
 
 ## What it does not do
 
