@@ -34,6 +34,7 @@ their day; the current ones are in [docs/](../docs). Paths are today's: before `
 - [Choosing the search](choosing-the-search.md)
 - [Merging states](merging-states.md)
 - [A lost disk at five replicas: proving by cases](proof-by-cases.md)
+- [Proving retries: one node at a time](proving-retries.md)
 - [The stateless search](stateless-search.md)
 - [Finding bugs beyond a complete search](finding-deep-bugs.md)
 - [Checking progress](checking-progress.md)

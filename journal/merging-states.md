@@ -80,4 +80,4 @@ many views have in common saved only a sixth of the memory, so the default limit
 3x2 with two retries, a read and a crash had 1.4 million local states and 834,317 unexplored boxes when we stopped it
 after 1,637 s, near its limit of 12 GiB. A seal is not tried while anyone can still time out or read, so little is sealed.
 Either half completes: without the read, or without the crash. Two slots with a crash, and a move with a crash, were
-stopped unfinished too. We did not try retries at 5x3.
+stopped unfinished too. Retries at 5x3 took [another search](proving-retries.md).

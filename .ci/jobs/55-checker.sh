@@ -1,4 +1,4 @@
-# The largest claims of docs/checker.md that fit in a few minutes. The first two are
+# The largest claims of docs/checker.md that fit in a few minutes. The first three are
 # proved twice: by the search, and from its certificate by a fresh process.
 # cores: 16
 out=$(mktemp -d)
@@ -8,6 +8,9 @@ check() { "$out/verdict" check --trace "$out/violation.trace" "$@"; }
 
 check --replicas 5 --proposers 3 --crashes 2 --certificate "$out/safe.cert"
 "$out/verdict" verify "$out/safe.cert"
+check --replicas 5 --proposers 2 --retries 1 --each --crashes 1 --certificate "$out/safe.cert"
+"$out/verdict" verify "$out/safe.cert"
+
 check --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 --certificate "$out/safe.cert"
 "$out/verdict" verify "$out/safe.cert"
 

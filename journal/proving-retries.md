@@ -1,0 +1,75 @@
+# Proving retries: one node at a time
+
+The aim was 5 replicas and 3 proposers with a retry each, on the real handlers, within an hour and with a certificate.
+[The result](../docs/one-node-at-a-time.md) is a search that stores no state of the system at all. "5x3" is 5 replicas and 3
+proposers. Times are processor time; "busy" ones are from a machine at a load of 60 to 140, which is about 1.6 times slower.
+
+## The problem
+
+With [merged states](merging-states.md), 3x2 with two retries had 7,957 states and 5x2 with one had 47,865. But 3x3 with
+just one had 258,328, against 9,480 with none, and with three we stopped it at 1.0 million *local* states with nine boxes
+in ten unexplored. Five replicas had cost 74 times as much as three. So two things were too large:
+
+- **The product.** Each ballot multiplies the boxes by its choice of quorums, and seals are off while anyone can retry.
+- **One node.** Its record is in up to three places, each with two of some fifteen ballots, and a proposer has a round
+  beside that. We guessed 30 to 150 million states. Whatever treats handlers as a black box has to run them in every one.
+
+The second rules out anything that walks a node's states once for each box, key or case. It has to be a few dozen passes in all.
+
+## Options
+
+All but the last were given up on paper.
+
+1. **Deliver a quorum as one step.** It leaves ten quorums for each of six ballots, times 68,000 choices of ballots and values.
+2. **Decision diagrams** over the nodes, or over the fields of one. The first has the same quorums at its middle level. The
+   second needs to know which fields a step reads. Page faults could tell, but that is much unsafe code to trust.
+3. **Symmetry.** The two replicas that do not propose are worth a factor of two, and checking it means running both.
+4. **Pairs of messages that exclude each other**, and nothing else. Pairs cannot count, so nothing bounds the rounds.
+5. **Each node alone, against what the others might say**, keyed by the prepares and accepts sent. Keys bound the rounds, and
+   labels carry all keys through a node together. It cannot prove agreement, since nobody is held to a vote; so a second
+   part holds just one quorum to its votes, in each of some hundreds of cases, as the proof on paper does.
+
+## What it took
+
+| change | effect |
+|---|---|
+| the first part alone, 5x3 with one retry | 1,835 stages, but 2.6 million local states and 810 s (busy) |
+| undo a step in place, hash whole words with AES, decode no header for each message | 640 s (busy); we had hoped for a third |
+| cases as sorted lists, each stored once | 1.8 million lists for a million states; plain bitmaps replaced them |
+| stages as sorted lists (663e5ff) | a pass over one node took about 35 s of 8 cores at 20 million states, and the last dozen add next to nothing |
+| stages as sparse bitmaps, ordered by the node's own leads (1894d2d) | with `--prompt`, a retry each went from over 400 s, unfinished, to 153 s (busy) |
+
+The order matters more than the bitmap: a node's state fixes what it has itself sent, so its label lies in a few runs of places.
+Handlers are now most of the cost, at about 120 calls for each state, and most of those are replies that do nothing.
+
+`--early` was the fallback, in case the full claim did not fit: a batch is on the disk from when its flush begins, so that a
+record is in two places and not three. We expected it to save a factor of ten. It saves 2.5 with one retry.
+
+RESULTS
+
+## Where the proof failed on correct code
+
+Each time the cause was a case that knew too little, and each cure is general.
+
+- **The last vote.** One edge stood for all messages with the same result, so a decision did not know whose vote had completed
+  it. We first kept such edges apart if they also sent something. That fitted Verdict and failed on the toy Paxos of the
+  tests, whose decision tells nobody. Now an edge is one fact for each of its messages.
+- **One landmark for each node.** After a crash a decision can need both a promise and a vote from one acceptor, and holding it
+  to the promise alone is no use.
+- **Cases only for what can come first.** With two retries and a crash, a proposer can learn the decision, forget it, and propose
+  a value that exists in no run before the first decision. Nothing could rule that announcement out until it had a case (713f2bf).
+
+We tried it on a lost disk too, where it does not end: see [the proof by cases](proof-by-cases.md), which does, and which in turn
+walks each node once for each key. Neither can do the other's work, and only the merging search always has an answer, so all three stay.
+
+## Testing it
+
+It can only go wrong by proving too much, so the cross-check gives it random programs that can each announce two values, and
+compares its answer with brute force. **The first run found a real hole**: a step that left its node as it was, yet sent a new
+leading message, did not move the stage on. Verdict has no such step, so no result on the real handlers would have shown it.
+
+Then we planted twelve mistakes in the verifier, that one among them. Of 600 programs, between 2 and 428 caught each of ten.
+Two got past all of them, both about a step for which either of two replies will do; a trap now catches both.
+
+With its samples turned off, it was also given the 33 planted bugs of safety that need no new life. It proved none safe. For 32
+it handed over and the merging search found a trace that replays; on the one with two slots it had not ended after a minute.
