@@ -2,7 +2,7 @@
 
 The aim was 5 replicas and 3 proposers with a retry each, on the real handlers, within an hour and with a certificate.
 [The result](../docs/one-node-at-a-time.md) is a search that stores no state of the system at all. "5x3" is 5 replicas and 3
-proposers. Times are processor time; "busy" ones are from a machine at a load of 60 to 140, which is about 1.6 times slower.
+proposers. Times are processor time; "busy" ones are from a machine at a load of 60 to 140, where a handler call takes about 1.6 times as long.
 
 ## The problem
 
@@ -43,9 +43,24 @@ The order matters more than the bitmap: a node's state fixes what it has itself 
 Handlers are now most of the cost, at about 120 calls for each state, and most of those are replies that do nothing.
 
 `--early` was the fallback, in case the full claim did not fit: a batch is on the disk from when its flush begins, so that a
-record is in two places and not three. We expected it to save a factor of ten. It saves 2.5 with one retry.
+record is in two places and not three. We expected it to save a factor of ten. It saves 2.5 with one retry and 4.4 with one each.
 
-RESULTS
+## Results
+
+| 5x3 | stages | local states | handler calls | search | `verify` |
+|---|--:|--:|--:|---|---|
+| two crashes, no retry | 1,117 | 475,245 | 26 million | 65 s, where merged states take 1,316 s | 47 s |
+| **a retry each** | 68,810 | 89,846,343 | 10.9 billion | 542 min (busy); 45 min on the clock | |
+| the same, `--early`, with lists | 68,810 | 20,413,694 | 2.5 billion | 141 min | |
+| one retry and a crash | 17,256 | 19,406,237 | 1.4 billion | 60 min; with lists, 84 | 47 min |
+| a retry each and a crash, `--prompt` | 1,154,966 | 1,943,431 | 310 million | 70 min | 17 min |
+
+The first attempt at a retry each used lists. We stopped it after 19 minutes, once the smaller run had shown what its last
+passes would cost. The second had 12 of 32 cores on average, and filled the 60 GiB that it was allowed.
+
+We did not try a retry each and a crash with flushes in two steps. A crash made the `--prompt` search nine times larger in
+local states, which would mean some 800 million. The next saving has to come from inside a node: its record and its round
+hardly touch, yet every pair of them is a state.
 
 ## Where the proof failed on correct code
 
