@@ -45,8 +45,7 @@ Those are single runs with one seed, and the spread between seeds is about tenfo
 `--prompt` flushes each write in the step that makes it. That would hide every bug of the flush gate, but the small
 rungs of the ladder cover those. With it, and `--wipes`, 5 replicas with a read and a lost disk have 2,343 local
 states, and the merging search *completed* in 170 s of processor time. A complete rung does not depend on luck, so the
-ladder uses one wherever it costs under a minute or so, and samples only the rest, with about six times the runs that
-the planted bugs needed on average.
+ladder uses one wherever it costs under a minute or so, and samples only the rest.
 
 ## Found on the way
 
@@ -74,7 +73,83 @@ and no rung but the last may take more than a quarter of the budget.
 
 The hardest test was a real bug, found by review: a life claimed after a plain restart could outrank the claim that
 followed the loss of that disk. It needs 5 replicas, a crash, a renewal and a lost disk, and 3 million samples of that
-scenario missed it. The ladder does not find it. Two stories in `internal/core/replica/testdata` guard the fix.
+scenario missed it. That ladder did not find it. Two stories in `internal/core/replica/testdata` guard the fix.
+
+## Lemmas, and changing the past
+
+Four bugs were now known that no search found: that real one, a founder that trusts a life which an earlier process
+claimed, and the two that had been dropped. Two ideas were tried, neither of which knows of any bug.
+
+**Lemmas.** The paper proof was written down as eight claims about disks and messages (`internal/model/lemmas.go`). A
+situation in which one is broken is preferred to all others, the more so the nearer the lemma is to agreement. The real
+bug breaks the second within the first thousand runs.
+
+**Revising.** A backup has no effect until it is restored, twenty steps later, so no situation rewards it; nor a message
+that was *not* delivered. A run now often takes a known path, changes one thing in its past, and repeats the rest.
+
+Ten hard bugs, each in the scenario that suits it, with four seeds of 100,000 runs (and the first six of the lemmas):
+
+| | a promise broken | only a lemma | neither |
+|---|--:|--:|--:|
+| as before | 12 | | 28 |
+| lemmas | 21 | 13 | 6 |
+| lemmas, and a quarter of runs revised | 33 | 3 | 4 |
+| lemmas, and 60% revised | 32 | 4 | 4 |
+
+The four are one bug, which needs a crash before a stalled flush. A complete rung finds it.
+
+With six seeds of 50,000 runs, these found from 42 to 48 of 60 against 44 without, which is noise (cc81f6e): replaying
+by the kind of message when the exact one is gone, crossing two runs, delaying a step, dropping a node's steps, preferring
+situations that have spent little, and one sketch fewer. Putting in a whole phase scored the 48, and only that was kept.
+
+One scenario with every fault at once cost 1 ms a run, against about 0.1 ms for narrow ones, because it seldom repeats a
+state. So the ladder meets each of nine troubles in each of three settings. That replaced the hand-picked deep scenarios.
+All four bugs are found and planted. Three break agreement, and the one that was "safe on paper" breaks
+[progress](checking-progress.md).
+
+Of the 21 planted bugs that sampling finds first, another seed found 21, and a third only 20. So the ladder ends by sampling
+its cheapest setting again, five times as long, which a bug that was found earlier does not pay for.
+
+Two wrong guesses. The first form of "no ballot overrules one that could still choose" counted a *copied* vote as one
+that was cast, and accused the real code within 50,000 runs. And pursuing the first three doubts, wherever they arose,
+spent all pursuits in broad scenarios: the real bug then showed only as a lemma, after 739 s of processor time. Pursued
+only from narrow ones, it is two winners after 109 to 136 s, with three seeds.
+
+## Blind tests, again
+
+We wrote 30 mutants before the work above, and ran none until it was done. That is not wholly blind: we knew that the model
+lacked exports and empty values, and added those meanwhile. Three are harmless, as far as we can argue: taking a page
+out of turn within one boot, a renewal that keeps its copies, and a truthful vouch that outlasts being called behind.
+
+| of the other 27, a plain check found | a promise broken | only a lemma | missed |
+|---|--:|--:|--:|
+| the old ladder | 7 | | 20 |
+| the new one, at first sight | 19 | 1 | 7 |
+| after mending those misses | @A | @B | 0 |
+
+- Three of the seven had one cause. **The fixed series of boot ids** gave a wiped replica a lower id than before, unless it
+  had shown the last one, so "same count, higher boot" was hardly ever tried. `--any-boot` tries both.
+- Two needed a scenario that the ladder lacked: a second read during a reader's round, and a reboot before a wipe, with summaries.
+- Two needed a new lemma, that a disk is behind until it has caught up. It was written for them, so they prove little.
+
+Then 100 of the 501 mechanical mutants of the core (a statement removed, a condition fixed or weakened, a bound moved) were
+drawn at random. 30 break nothing that the model states: five passed the whole ladder, and the rest were judged by reading
+once the small rungs had passed them. Three of those are in code that the model does not reach: salvage, a malformed
+message, and the report of a read error. Of the other 70, 57 were found with nothing aimed at them. The 13:
+
+- Five stopped the checker itself, by a message to nobody or by a merging search whose result its verifier rejected. The
+  first is now a violation. The second is not understood; the ladder goes on past it, and finds that mutant later.
+- Six made a vouch, an accepted loss or an export never take effect. The calm now requires that they do.
+- One put two writes for a slot in a batch, and one left a replica behind for ever when a forgotten claim turned up late.
+
+All 70 are found now. The mended figures are not blind; those at first sight are the ones to expect of the next bug.
+
+## Found in the real code
+
+With a seat changing hands and all the other disks emptied without trace, the newcomer and the empty disks form the group
+anew, although the old holder still has its data (`--proposers 1 --crashes 0 --reads 1 --disk-losses 2 --move --prompt
+--samples 600000`). It is the known case of all disks being emptied, reached with one disk fewer than we had said. A newcomer
+cannot wait for a holder that may be dead, so it is [listed](../docs/failures.md#cannot-be-detected), not fixed.
 
 ## etcd's Raft
 
@@ -83,3 +158,4 @@ reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 
 1.7 million. The merging
 search did not get there: it had expanded under 400 states after seven minutes. With all five kinds of event at once
 the sampler did not find it in 205,000 runs, which is why the example tries few kinds first.
+With revising, five seeds of five find it, after 130,000 to 1.5 million runs and 10 to 35 s of processor time.

@@ -25,6 +25,7 @@ func Ladder() []Rung {
 		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(swarmSamples, swarm(lossOfThree)), rungs(0, medium),
 		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
+		rungs(5*swarmSamples, swarm(lossOfThree)), // for a bug that was lucky the first time
 	)
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 // The fence rests on this (fence.go). It is tested apart, because a breach takes a
-// few steps, and the wrong answer that can follow takes more than a search finds.
+// few steps, and the wrong answer that can follow takes a long search.
 func TestADiskThatForgotVotesOnlyInALifeAboveAllThatItsSeatHasVotedIn(t *testing.T) {
 	histories := uint64(4000)
 	if testing.Short() {
