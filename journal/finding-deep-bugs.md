@@ -125,7 +125,7 @@ out of turn within one boot, a renewal that keeps its copies, and a truthful vou
 |---|--:|--:|--:|
 | the old ladder | 7 | | 20 |
 | the new one, at first sight | 19 | 1 | 7 |
-| after mending those misses | @A | @B | 0 |
+| after mending those misses | 24 | 3 | 0 |
 
 - Three of the seven had one cause. **The fixed series of boot ids** gave a wiped replica a lower id than before, unless it
   had shown the last one, so "same count, higher boot" was hardly ever tried. `--any-boot` tries both.
