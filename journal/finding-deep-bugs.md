@@ -133,8 +133,8 @@ out of turn within one boot, a renewal that keeps its copies, and a truthful vou
 - Two needed a new lemma, that a disk is behind until it has caught up. It was written for them, so they prove little.
 
 Then 100 of the 501 mechanical mutants of the core (a statement removed, a condition fixed or weakened, a bound moved) were
-drawn at random. 30 break nothing that the model states: five passed the whole ladder, and the rest were judged by reading
-once the small rungs had passed them. Three of those are in code that the model does not reach: salvage, a malformed
+drawn at random. 30 break nothing that the model states: four passed the whole ladder, one made it vacuous (exit 1), and
+the rest were judged by reading once the small rungs had passed them. Three of those are in code that the model does not reach: salvage, a malformed
 message, and the report of a read error. Of the other 70, 57 were found with nothing aimed at them. The 13:
 
 - Five stopped the checker itself, by a message to nobody or by a merging search whose result its verifier rejected. The
