@@ -20,8 +20,17 @@ shown. Only the rows of one block ran in turn on one machine, and machines diffe
 | | | | | | |
 | `1b129bd` | | 17.7, 10.3, 9.2 | | 17, 20, 20 | |
 | `c7f4046` | all of it; etcd had 15.6, 14.5, 16.7 and 24, 26, 24 | 3.1, 2.9, 2.8 | 2.7, 2.4, 2.6 | 45, 50, 49 | 79, 77, 73 |
+| | | | | | |
+| `b3207e3` | | 3.1, 2.6, 2.6 | 2.4, 3.5, 2.5 | 55, 55, 60 | 88, 83, 96 |
+| `903dbb3` | restructured, and [sketches](sketches.md), which cost a little | 3.1, 2.9, 3.1 | 2.5, 2.3, 3.2 | 61, 57, 52 | 83, 87, 75 |
+| | | | | | |
+| `1b129bd` | | 8.1, 8.3, 7.2 | | 18, 20, 22 | |
+| `b02c7ef` | etcd had 11.7, 9.2, 7.8 and 26, 27, 28 | 2.7, 2.6, 2.5 | 2.6, 2.2, 2.3 | 44, 49, 65 | 73, 72, 99 |
+| | | | | | |
+| `1b129bd` | on a host that was busy at times | 45.5, 11.0, 12.5 | | 20, 17, 22 | |
+| `83f35c7` | as audited; etcd had 28.2, 12.9, 14.3 and 28, 24, 31 | 3.6, 5.1, 2.9 | 2.5, 5.9, 2.3 | 51, 47, 63 | 80, 71, 90 |
 
-## What stands between 3.2 and 4 times etcd
+## What stands between 3 and 4 times etcd
 
 Flat out, the 12 cores are 93% busy, so the limit is processor time: about 25 µs a decision on each node. It would have to fall by a fifth,
 and the profile has no peak left to take that from.
