@@ -61,6 +61,11 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A node wiped at 5.6 million records took 61 s, with links of 18 ms each way | 16 fetches of 256 records a round trip: 105,000 a second. | 48 fetches (4afe1ac). A million records then took 8 s, not 15, in one run each. |
 | `429` within 2 ms under a settled majority, during a change of members | A node that was handing a seat over let the Go client's calls time out, until they filled its admission. See below. | c364069 |
 | `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](shedding-load.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
+| A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
+| A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
+
+For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
+logged showed the cause at the first try.
 
 For the 77 s, the first guess was slow copying, since the nodes' logs showed 10,000 records a second. `top` showed the
 nodes nearly idle.

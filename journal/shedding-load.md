@@ -57,6 +57,9 @@ leaves a 5 s backlog to a bare majority. At 35 ms the bound fell to its floor of
   baseline rises to within 50 ms of it. The price is paid by a cluster that is truly slow and overloaded: in the simulation its admitted calls
   wait under 200 ms, where they waited 128. Judging "few" by the present count, and not over the calls' whole wait, made that 543 ms.
 
+One `far-outage` in the next few still shed three requests: a single period's mean had been 4 ms over the bound, while the client cleared its backlog. So it now
+takes 250 ms of queueing to begin shedding, and 100 ms to go on (1ab0add). Four runs then passed.
+
 The Go client's late answers had another cause: 1,024 calls a node cannot clear such a backlog in seven seconds when each takes 200 ms. Its window now
 opens further while calls queue in it. The first rule, "while answers take under 300 ms" (4253347), also opened it for a node that was merely full.
 The second opens it only while answers stay within a quarter of what they took in the usual window (c23f424). Useful decisions a second in an overload, in thousands,

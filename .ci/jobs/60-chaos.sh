@@ -5,7 +5,7 @@ out=$(mktemp -d)
 go build -o "$out/verdict" ./cmd/verdict
 
 scripted=()
-for workload in old-disk rolled-back-machine split long-cut; do
+for workload in old-disk rolled-back-machine split long-cut hung-at-start; do
 	"$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
 	scripted+=($!)
 done
