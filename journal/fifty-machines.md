@@ -27,8 +27,50 @@ set. So every node of the slow island was always late, and calls were moved amon
 if that is slower (`a7f106e`). With 40,960 callers the nodes' own hedges fell from 8,855 to 1,093, and decisions went from 353,000 to 381,000 a second,
 which is within the noise. So the collapse was ended by the first change, and this one is kept for its reason more than for its figure.
 
-**Not mended:** an island that sheds is slower than one that is just full, and a closed loop makes the whole cluster wait for it. The same 20,480 callers
-that got 422,000 without shedding got 334,000 with it. During the fill a few calls were shed again and again, for up to 21 s.
+That left fifty machines at 6.4 times five. We blamed the slowest island's processors, which were full. But they were full of three kinds of waste.
+
+## The slowest island, three times over
+
+Every island gets a tenth of the slots, so ten times the slowest is the ceiling. The slowest of ten fives, each run alone, had 0.84 to 0.9 of the median's
+speed, so the machines allowed more than 8-fold. All runs here are of 12 s, and single unless several figures are given.
+
+**1. Shed calls came back dearer.** One five stands in for the slowest island if it is given all 20,480 callers. For each decision it then shed 0.8 calls, and each of those
+paused and went to the next replica, which is not the slot's home and needs a round more. The client's window on a node now narrows when that node sheds, as TCP's does, and
+a shed call keeps its place at the head of the queue (`c0b5aa9`).
+
+| two sets of five, 20,480 callers | thousand decisions a second | timeouts | shed for each decision |
+|---|---|---|---|
+| a fixed window of 1,024 | 48, 43 | 13,195 and 15,583 | 0.82, 0.89 |
+| a window that narrows | **74, 67** | none | 0.006, 0.008 |
+| the same, and no call moved off a slow node | 76, 63 | none | 0.009, 0.010 |
+
+An island with ten times the callers is now faster than one that is just full, which made 50 and 52. Fifty machines went from 372 and 366 to 454 and 446.
+
+**2. Calls arrived in a trickle.** Among five nodes, a packet of a hundred answers sets off a hundred calls over five links. Among fifty they spread over fifty, and the busiest node
+gets packets a tenth the size. So while calls queue at a node, the client leaves a gap between its writes to it (`791cd37`).
+
+| gap, as a share of the usual wait | none | 1/16 | 1/8 | 1/4 |
+|---|---|---|---|---|
+| fifty machines, 20,480 callers | 406 | 451 | 478 | **507** |
+
+Five machines did not notice: 62 with 1/8, against 61. What we shipped is a quarter of the wait less the best wait, so that distance does not count. A half, up to 16 ms, gained nothing more.
+
+**3. Repair fetched what was on its way.** With that we had 8-fold, and thought it done. On another fifty machines, faster and less alike, it was 5.4 to 6.5.
+
+- **Wrong guess:** that the machines share hosts, and slow each other when all are busy. Ten separate fives at once made 82 at the median, and 81 a few at a time.
+- **Wrong guess:** that the client moves too many calls off slow nodes, or back too soon. Five variants made 435 to 498, and the client as it was 433 to 524.
+
+The counters had it. In the slow islands each node had *copied* 230,000 to 850,000 records while 590,000 were decided; the same machines as a cluster of five copied 7,000 to 28,000. The slowest
+machine lags its peers. Over 200 groups that lag is a small difference in each, but over an island's 20 it is more than a sketch can tell, so repair fell back to the
+log and to scans. Its budget of waste has a burst of 200,000, and a twentyfold discount for scans on a node with few calls. The lagging node had few, since the client avoided it.
+
+A node that takes more than 20,000 messages a second now has a burst of 5,000 and no discount (`0207004`). In turn on the same machines: 657, **502 without**, 638.
+
+**What this costs.** Under a flood that lasts, the slowest machine of an island misses some votes, and is not repaired until the flood ends. After 50 million slots in 103 s, 12 nodes
+of the 50 lacked up to 3.2% of their records. @MENDED@ Holding the majority back for the slowest would keep five copies, and let one sick machine set the pace of its groups.
+
+**Not built:** homes weighted by speed. The client already moves calls off a node that is twice as slow as the next, and the third row above shows how little that is worth either way:
+a machine votes on every slot of its island, and is the home of only a fifth.
 
 ## A repair of 42 minutes
 
@@ -47,6 +89,21 @@ Before, it had none of them a minute after it woke, and would have needed eight 
 It is still a scan of everything to find a thousandth. And a node that restarts with such cursors scans at full speed: in that rolling restart one copied
 7 million records, and the worst p99 after a restart was 34 ms, against 15 in the next round. We thought that digests of ranges would end both; [sketches](sketches.md) did.
 
+## Judging deadlines on machines that the judge does not run
+
+The first round of faults recorded ten nodes and judged no deadline, since `verdict chaos` knew only of the faults that it did itself. It could have asked the nodes when they had a
+majority, but a node that says it has none could excuse anything. So whoever does the faults now logs them, with the two times between which each took effect (`d910129`).
+
+The local judge says that answers are owed while at most two nodes of the whole cluster are amiss. With a zone of ten cut off that would owe nothing, though every group has four
+of its five. What is owed is now worked out for each set of groups with the same holders. That also showed a gap in the local runs: a single node that was cut off counted as a minority only
+if some other node was down.
+
+The stricter judge then reported guesses within 55 ms of a freeze. The rig was wrong: it called a node frozen once the signal was sent, and on a busy machine some thread
+was still running in 263 of 500 tries. It now waits for the stop (`fc7f404`): none of 500.
+
+**Plain HTTP had waited up to 3 s**, and we suspected that nodes went on forwarding to a silent peer. They do not: through a node that runs, a proposal on the affected groups
+waits some 30 ms at most. The seconds were the caller's own patience, spent on the silent node itself, and three times over because our list of endpoints was in order of zones.
+
 ## A thousand processes on one machine
 
 They formed at the first try, and then could not keep up. With one replica a node there is nothing to batch: a decision woke threads some 260 times and cost 5 ms of
@@ -60,6 +117,9 @@ CPU over its five nodes, where fifty loaded machines spend a twentieth of that. 
 
 At 1,000 nodes and the peak, through the Go client, the p99 went from 2,957 ms to 1,083 with the longer wait and a connection to every node, and to 276 with one thread too.
 A large local cluster now gives its nodes one thread. Real machines keep four ([runtime-settings.md](runtime-settings.md)).
+
+**Wrong guess:** that the rest was the same. A second profile had the processors a third idle, and the nodes waiting in the kernel's throttle for the one disk, which was asked
+for 15,000 flushes a second. With the data in memory and nothing else changed, the p99 was 4.8 ms, against 88 a minute earlier. A thousand machines have a thousand disks, so we left it.
 
 The Go client had kept to 256 connections. Among 1,000 nodes that leaves nearly a quarter of the groups with none, by our count, and all their calls go to the
 one endpoint that comes first. The default is now 1,000 (`433ebe6`).

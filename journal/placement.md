@@ -42,8 +42,8 @@ We kept the tape (`d66c316`): it batches better, and any stopped group is an inc
 
 **What the tape does cost** we had not foreseen. Fifty machines are ten islands of five, and an island is as fast as its slower machines:
 alone, three of them made 43,000, 58,000 and 61,000 decisions a second. Flat out, the callers all end up waiting at the slowest island, which sheds them while
-the others have room. Shuffled, every group has a mixture and the slow machines are outvoted. That matters at a hundred times the peak;
-[fifty-machines.md](fifty-machines.md) has the rest.
+the others have room. Shuffled, every group has a mixture and the slow machines are outvoted. That matters at a hundred times the peak, and the client
+has since learnt to keep such an island just full; see [fifty-machines.md](fifty-machines.md).
 
 The placement is written out in the cluster file, so a later release is free to place new clusters differently.
 
