@@ -31,8 +31,8 @@ That left fifty machines at 6.4 times five. We blamed the slowest island's proce
 
 ## The slowest island, three times over
 
-Every island gets a tenth of the slots, so ten times the slowest is the ceiling. The slowest of ten fives, each run alone, had 0.84 to 0.9 of the median's
-speed, so the machines allowed more than 8-fold. All runs here are of 12 s, and single unless several figures are given.
+Every island gets a tenth of the slots, so ten times the slowest is the ceiling. The slowest of ten fives, each run alone, had 0.75 to 0.9 of the median's
+speed, so the machines allowed 7.5 to 9-fold. All runs here are of 12 s, and single unless several figures are given.
 
 **1. Shed calls came back dearer.** One five stands in for the slowest island if it is given all 20,480 callers. For each decision it then shed 0.8 calls, and each of those
 paused and went to the next replica, which is not the slot's home and needs a round more. The client's window on a node now narrows when that node sheds, as TCP's does, and
@@ -65,9 +65,10 @@ machine lags its peers. Over 200 groups that lag is a small difference in each, 
 log and to scans. Its budget of waste has a burst of 200,000, and a twentyfold discount for scans on a node with few calls. The lagging node had few, since the client avoided it.
 
 A node that takes more than 20,000 messages a second now has a burst of 5,000 and no discount (`0207004`). In turn on the same machines: 657, **502 without**, 638.
+That was 8-fold again. Half an hour later the median five had sped up from 81 to 91 and the slowest had not, so the figure that we publish is 7.0.
 
 **What this costs.** Under a flood that lasts, the slowest machine of an island misses some votes, and is not repaired until the flood ends. After 50 million slots in 103 s, 12 nodes
-of the 50 lacked up to 3.2% of their records. @MENDED@ Holding the majority back for the slowest would keep five copies, and let one sick machine set the pace of its groups.
+of the 50 lacked up to 3.2% of their records. That is more than a sketch tells, so they scanned, and the last was whole after 150 s. Holding the majority back for the slowest would keep five copies, and let one sick machine set the pace of its groups.
 
 **Not built:** homes weighted by speed. The client already moves calls off a node that is twice as slow as the next, and the third row above shows how little that is worth either way:
 a machine votes on every slot of its island, and is the home of only a fifth.
@@ -102,7 +103,18 @@ The stricter judge then reported guesses within 55 ms of a freeze. The rig was w
 was still running in 263 of 500 tries. It now waits for the stop (`fc7f404`): none of 500.
 
 **Plain HTTP had waited up to 3 s**, and we suspected that nodes went on forwarding to a silent peer. They do not: through a node that runs, a proposal on the affected groups
-waits some 30 ms at most. The seconds were the caller's own patience, spent on the silent node itself, and three times over because our list of endpoints was in order of zones.
+had a p99 of 15 ms or less. The seconds were the caller's own patience, spent on the silent node itself. It was three times over probably because our list of endpoints was in order of zones:
+with the zones mixed, the longest wait in a trial was 1.02 s, and 127 ms with a patience of 100.
+
+**The trial, with 10 million slots, broke no promise. The run that counted did**, in 14 requests and two exits.
+
+- The exits, and the late request that the report showed with them, came at the edges of logged restarts. Each machine had noted its own, and we allowed 50 ms for its clock. Those three were 69 to 102 ms ahead.
+  The log was wrong, so we measured the clocks and kept the 50 ms.
+- Two requests to one node took 2.5 s, with no fault in force. The node's own record of its waits had gone with its restart. So we ran the peak and the restarts again, with bare TCP echoes between all
+  machines, and read that record before each restart. No promise was broken, and no node had taken more than a second over any request. But the echoes stalled 228 times for over 150 ms, and 13 times for 1 to 1.9 s,
+  each time on some of one machine's connections only. That fits, and is no proof. The judge excuses a stall of its own machine and none of the network, and we left it so.
+
+**Found late, and not looked into:** the full store decides 272,000 a second flat out, against 640,000 when empty.
 
 ## A thousand processes on one machine
 
