@@ -67,7 +67,7 @@ log and to scans. Its budget of waste has a burst of 200,000, and a twentyfold d
 A node that takes more than 20,000 messages a second now has a burst of 5,000 and no discount (`0207004`). In turn on the same machines: 657, **502 without**, 638.
 That was 8-fold again. Half an hour later the median five had sped up from 81 to 91 and the slowest had not, so the figure that we publish is 7.0.
 
-**What this costs.** Under a flood that lasts, the slowest machine of an island misses some votes, and is not repaired until the flood ends. After 50 million slots in 103 s, 12 nodes
+**What this costs.** Under a flood that lasts, the slowest machine of an island misses some votes, and is not repaired until the flood ends. After 50 million slots in 103 s, 13 nodes
 of the 50 lacked up to 3.2% of their records. That is more than a sketch tells, so they scanned, and the last was whole after 150 s. Holding the majority back for the slowest would keep five copies, and let one sick machine set the pace of its groups.
 
 **Not built:** homes weighted by speed. The client already moves calls off a node that is twice as slow as the next, and the third row above shows how little that is worth either way:
@@ -112,7 +112,7 @@ with the zones mixed, the longest wait in a trial was 1.02 s, and 127 ms with a 
   The log was wrong, so we measured the clocks and kept the 50 ms.
 - Two requests to one node took 2.5 s, with no fault in force. The node's own record of its waits had gone with its restart. So we ran the peak and the restarts again, with bare TCP echoes between all
   machines, and read that record before each restart. No promise was broken, and no node had taken more than a second over any request. But the echoes stalled 228 times for over 150 ms, and 13 times for 1 to 1.9 s,
-  each time on some of one machine's connections only. That fits, and is no proof. The judge excuses a stall of its own machine and none of the network, and we left it so.
+  in bursts on some of one machine's connections. That fits, and is no proof. The judge excuses a stall of its own machine and none of the network, and we left it so.
 
 **Found late, and not looked into:** the full store decides 272,000 a second flat out, against 640,000 when empty.
 
