@@ -46,3 +46,7 @@ Nobody observes the moment at which a value is chosen, and a time stamped by eac
 between them and be lost in a copy. So the first node stamps the proposal, with a clock reading that it takes anyway, and
 the time is decided with the value: six bytes a record. The price is that a retry is no longer equal to the winner, and
 is matched by key and value.
+
+## Wrong guesses
+
+Both are told above: that the pages of catching up would do for an export, and that `--resume` should be automatic.

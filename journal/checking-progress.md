@@ -58,3 +58,7 @@ safe on paper. It may be safe, but after one reboot of the old holder the newcom
 The back-off belongs to the node, which is not pure, so the model states it as an assumption, with the node's figures.
 A bug in the node's own timers, in hedging or in forwarding is left to `verdict chaos`. Each calm is played with two
 series of delays, not with all. A group that changes members before it has formed is left out.
+
+## Wrong guesses
+
+Both are told above: that an answer to every request shows progress, and that comparing lives by count before term does no harm.

@@ -53,3 +53,7 @@ Linux doubles a process's table of descriptors as it fills, and in a process wit
 stalled for 16, 36, 24, 20 and 16 ms at descriptors 256, 512, 1024, 2048 and 4096. An open-loop client opens connections just when
 answers are late, so this would turn a small stall into a large one, once for each size. `socket.MakeRoom` grows the table at the start, in nodes and
 in the load generator. Its effect on p99 was not measured apart.
+
+## Wrong guesses
+
+One is told at the top: that the gain would be in fewer threads.

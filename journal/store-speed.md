@@ -69,3 +69,7 @@ large. Proposal waits in ms on the peak workload, five nodes of one thread each,
 |---|---|---|---|
 | without | 11.1, 13.5 | 49, 51 | 53, 86 |
 | with | 10.1, 11.7 | 16, 25 | 17, 37 |
+
+## Wrong guesses
+
+That fewer keys in the change log would be the largest gain; [that entry](store-change-log.md) has the figures. No other was recorded.
