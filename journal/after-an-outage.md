@@ -26,6 +26,9 @@ restart two. Each was run once.
 | Trial: verify a certificate once for all its connections; send away after 2 to 3 s | 0 of 4.0M | 0 |
 | The audit's cuts and losses of power, 300 s | 3,092 of 7.3M | 24 |
 | Trial of four reboots of all, on slow disks: admission opens sooner after a stall | 0 of 3.2M | 0 |
+| The whole audit, twice, with all of that | 53,228 of 22.3M, and 0 of 23.3M | 1,231 and 888 |
+
+So the collapse is gone, but the trials flattered: [some of it remains](../docs/promises.md#not-always-kept).
 
 The first step is not these changes' alone. Between the first two rows, catching up came to cost
 [what was missed](store-change-log.md), which ended the minute of copying after a loss of power. And the recorder
