@@ -62,6 +62,18 @@ more messages that no one run has, so 5x2 with a crash and a disk loss went from
 **Merging alike vertices** (bisimulation) was meant to be the large saving. The graphs turned out small, about 50,000 arcs for an alarm, and shrink by
 half. Most of the time is in the handlers, which run once for each local state and message.
 
+## The result
+
+Whole commands, with the smaller searches that lead up to them, on a machine that was full:
+
+| 5x2 | threads | `check`: wall, processor | `verify`: wall, processor | certificate |
+|---|---|---|---|---|
+| a disk loss | 3 | 112 s, 273 s | 70 s, 162 s | under 50 KB |
+| and a crash | 12 | 18 min, 92 min | 9 min, 81 min | 256 KB |
+
+The real bug also needs `--renewal`, which is proved only with `--prompt --wipes`; we did not try it without. `--hurried --any-boot` had
+1.7 million local states after 100 s and was far from its end when we stopped it.
+
 ## Can it be believed?
 
 A proof this much cheaper than the last one is suspect, so we tried to break it.
