@@ -50,13 +50,17 @@ record is in two places and not three. We expected it to save a factor of ten. I
 | 5x3 | stages | local states | handler calls | search | `verify` |
 |---|--:|--:|--:|---|---|
 | two crashes, no retry | 1,117 | 475,245 | 26 million | 65 s, where merged states take 1,316 s | 47 s |
-| **a retry each** | 68,810 | 89,846,343 | 10.9 billion | 542 min (busy); 45 min on the clock | |
+| **a retry each** | 68,810 | 89,846,343 | 10.9 billion | 542 min (busy); 45 min on the clock | 330 min; 43 min on 8 cores |
 | the same, `--early`, with lists | 68,810 | 20,413,694 | 2.5 billion | 141 min | |
 | one retry and a crash | 17,256 | 19,406,237 | 1.4 billion | 60 min; with lists, 84 | 47 min |
 | a retry each and a crash, `--prompt` | 1,154,966 | 1,943,431 | 310 million | 70 min | 17 min |
 
 The first attempt at a retry each used lists. We stopped it after 19 minutes, once the smaller run had shown what its last
 passes would cost. The second had 12 of 32 cores on average, and filled the 60 GiB that it was allowed.
+
+That time for `verify` is for the contract of the `--early` search, given the name of the full scenario: we started it on another
+machine in case the full search did not end. It holds, with the very same 89,846,343 local states. So a contract could be
+found on the cheaper model and only checked on the full one, which we have not built.
 
 We did not try a retry each and a crash with flushes in two steps. A crash made the `--prompt` search nine times larger in
 local states, which would mean some 800 million. The next saving has to come from inside a node: its record and its round
@@ -82,6 +86,8 @@ walks each node once for each key. Neither can do the other's work, and only the
 It can only go wrong by proving too much, so the cross-check gives it random programs that can each announce two values, and
 compares its answer with brute force. **The first run found a real hole**: a step that left its node as it was, yet sent a new
 leading message, did not move the stage on. Verdict has no such step, so no result on the real handlers would have shown it.
+
+Since that was mended it has agreed on 15,000 programs, and proved by itself 1,127 of the 1,563 that are safe.
 
 Then we planted twelve mistakes in the verifier, that one among them. Of 600 programs, between 2 and 428 caught each of ten.
 Two got past all of them, both about a step for which either of two replies will do; a trap now catches both.
