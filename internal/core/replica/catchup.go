@@ -7,7 +7,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 //   - a majority of current disks (progress);
 //   - one more than a majority, counting disks of unknown standing and its own (Settle);
-//   - every seat, if none has ever joined: then the group is formed (found);
+//   - every seat, if none has ever joined or changed hands: then the group is formed (found);
 //   - any majority, on an operator's word (Vouch, AcceptLoss).
 //
 // All those copies must end in one epoch. A page of another epoch may come from a
@@ -88,10 +88,9 @@ func (r *Replica) progress(m *Message) {
 	case t.copied < r.size():
 	case t.joined > 0 || t.blank < majority:
 		r.Settle()
-	case r.holdsSeat():
+	case r.header.Term == 0 && !r.header.Epoch.changedHands():
+		// Otherwise a seat has an earlier holder, who was not asked and may have joined.
 		r.found(r.header.Epoch)
-	default:
-		r.claim() // the seat changes hands before the group has formed
 	}
 }
 

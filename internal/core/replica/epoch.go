@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
@@ -46,6 +47,11 @@ func (e *Epoch) Size() int {
 		n++
 	}
 	return n
+}
+
+// changedHands reports whether any seat has had more than one holder.
+func (e *Epoch) changedHands() bool {
+	return slices.ContainsFunc(e[:], func(l Life) bool { return l.Term > 0 })
 }
 
 // merge keeps the greater life of each seat, and returns the seats that changed.

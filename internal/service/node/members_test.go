@@ -117,6 +117,50 @@ func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
 	})
 }
 
+// The heir and the emptied disks have never joined, but the old holder has.
+func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.members[3].file = c.members[0].Map()
+	c.stop(0, 1, 2)
+	c.reboot(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(1, 2, 3)
+	for range 4 {
+		if got := c.do(1, propose("s0", "rival", "other")); got.Outcome != node.Unavailable {
+			t.Fatalf("with the only full disk away: %+v", got)
+		}
+	}
+
+	// Only an operator can go on from here.
+	c.start(0)
+	c.eventually(func() error {
+		for _, i := range []int{1, 2} {
+			c.members[i].Replicas().AcceptLoss()
+		}
+		return c.members[3].Replicas().Ready()
+	})
+}
+
+func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	replaced, err := c.layout.Begin(topology.Change{Remove: "n0", Add: c.newcomer()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.layout = replaced
+	c.start(1, 2, 3)
+	c.eventually(func() error {
+		for _, i := range []int{1, 3} {
+			c.members[i].Replicas().AcceptLoss()
+		}
+		return c.members[2].Replicas().Ready()
+	})
+	c.decide(2, "s", 20)
+}
+
 func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
