@@ -12,10 +12,11 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 |---|---|---|---|
 | `old-disk`, and 204 seeds of 20 s | b6352d3 | | **seed 130 broken**: a node exited |
 | the same | 158ea70, 3b84fed, 4afe1ac | each 9,384 faults, 1.7-1.8 million decisions | no promise broken |
+| the same | c23f424, 83f35c7 | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
 
-The long runs are `--duration 30m --rate 3000`, with seed 1001 over plain HTTP and seed 1002 through the Go client. Every
-one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **each broke a promise
-about time.**
+The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
+one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **most broke a promise
+about time.** A seed does not fix the timing, so a clean run on code that another run has broken is luck, and no cure.
 
 | seed | commit | faults | decisions | broken |
 |---|---|---|---|---|
@@ -27,6 +28,15 @@ about time.**
 | 1002 | 3b84fed | 1,510 | 5,688,757 | 8 of 8.0 million refused under a majority |
 | 1002 | 4afe1ac | 1,499 | 5,705,020 | 63 of 8.2 million refused under a majority, in the same episode |
 | 1001 | 4afe1ac | | 5,235,212 | stopped during its read-back, so never judged |
+| 1001 | b3207e3 | 1,729 | 5,227,914 | none |
+| 1002 | b3207e3 | 1,630 | 5,716,620 | 15 of 8.0 million refused under a majority, while a node was added |
+| 1001 | 4d1db29 | 1,101 | 2,330,074 | ended at 14 min by a replica that never caught up |
+| 1004 | 4d1db29 | | | ended at 13 min by another |
+| 1002 | 4d1db29 | 1,840 | 5,704,290 | 23 of 7.1 million met a node that was still opening its store |
+| 1001, 1002 | 90ee995 | | | stopped unjudged at 7 min, for a later commit |
+| 1004 | 90ee995 | 2,445 | 5,710,037 | none |
+| 1002 | b02c7ef | 2,129 | 5,726,013 | none |
+| 1001 | b02c7ef | 2,444 | 4,969,018 | 1,620 of 15.7 million answered or refused late, by a node with a damaged table |
 
 Checking 17 million requests took about 20 s, and reading every decision back from every node five or six minutes.
 The recorder had used 4.9 GB by then.
@@ -63,6 +73,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](shedding-load.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
 | A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
 | A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
+| A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | **Not established.** On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up holds its group's lock. That would fit. | **None yet.** Refusing needs that lock too, and should not. |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
 logged showed the cause at the first try.

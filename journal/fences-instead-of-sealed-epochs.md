@@ -43,6 +43,16 @@ B was chosen. The argument is five lines (top of `fence.go`), the group never pa
 - From a newcomer's claim to the end of its last copy, the seat is empty. Three seats claimed at once would leave nobody
   to copy from, so a map version moves at most one seat of a group, and a newcomer copies the bulk before it claims.
 
+## A group that formed twice
+
+A group forms when every seat says that it has never joined. So that a founder who never came could be replaced, an heir counted as such a seat. But the heir
+speaks only for itself. With every other disk emptied during a handover, it and the blanks founded the group anew, while the old holder still had every
+decision. The checker found it by sampling beyond its usual budget (`--disk-losses 2 --move` at three replicas). We first filed it under "all disks emptied, which cannot be detected",
+and that was wrong: one disk was whole, and the map showed that the seat had a past. On real nodes a rival then won a decided slot in half a second.
+
+Now no group forms once a seat has changed hands (2b9fe4e). Asking the old holder would have kept the convenience, but it is usually dead, and then nothing can
+be known. The price is that replacing a founder who never started takes `accept-loss`.
+
 ## Wrong guesses, caught on paper
 
 - *"A group may form as soon as every other seat has said that it is blank."* Not if those pages are of different epochs:
