@@ -62,9 +62,6 @@ func BenchmarkCatchUp(b *testing.B) {
 	})
 }
 
-// patient lets a long wait show as a figure, and not end the benchmark.
-var patient = load.Policy{Timeout: time.Minute}
-
 type benchCluster struct {
 	*local.Cluster
 	targets    []load.Target
@@ -80,7 +77,7 @@ func (c *benchCluster) flood(b *testing.B, slots int, faults ...workload.Fault) 
 	w := builtIn(b, "flat-out", time.Hour)
 	w.Slots, w.Faults = slots, faults
 	checked(b, load.Config{
-		Workload: w, Targets: c.targets, Inject: func(f workload.Fault) error { return c.Apply(f.Do, 0) }, Policy: patient,
+		Workload: w, Targets: c.targets, Inject: func(f workload.Fault) error { return c.Apply(f.Do, 0) },
 	})
 }
 
@@ -90,7 +87,7 @@ func (c *benchCluster) outage(b *testing.B, lasts time.Duration, whileDown, onRe
 	peak.Faults = []workload.Fault{fault(1, "kill"), fault(11, "start")}
 	starts := c.copied(b) - c.status(b, 0).Copied // a node counts from its start
 	c.blackedOut = false
-	report := checked(b, load.Config{Workload: peak, Targets: c.targets, Policy: patient, Inject: func(f workload.Fault) error {
+	report := checked(b, load.Config{Workload: peak, Targets: c.targets, Inject: func(f workload.Fault) error {
 		if f.Do == "kill" {
 			return errors.Join(victim.Kill(), whileDown())
 		}

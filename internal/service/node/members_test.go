@@ -134,14 +134,18 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 		}
 	}
 
-	// Only an operator can go on from here.
+	// Only an operator can go on from here, and loses nothing if the old holder is copied first.
 	c.start(0)
 	c.eventually(func() error {
 		for _, i := range []int{1, 2} {
+			if s, _ := c.members[i].Replicas().StatusOf(0); s.Records < 20 {
+				return fmt.Errorf("node %d has copied %d records", i, s.Records)
+			}
 			c.members[i].Replicas().AcceptLoss()
 		}
 		return c.members[3].Replicas().Ready()
 	})
+	c.challenge(3, "s", 20)
 }
 
 func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
