@@ -37,6 +37,11 @@ about time.** A seed does not fix the timing, so a clean run on code that anothe
 | 1004 | 90ee995 | 2,445 | 5,710,037 | none |
 | 1002 | b02c7ef | 2,129 | 5,726,013 | none |
 | 1001 | b02c7ef | 2,444 | 4,969,018 | 1,620 of 15.7 million answered or refused late, by a node with a damaged table |
+| 1002 | 83f35c7 | 1,886 | 5,735,096 | none |
+| 1001 | 83f35c7 | 2,416 | 4,953,499 | 38 of 4.8 million were never sent, as the load had reached its cap of connections to a node that owed them an answer |
+
+Those listed of the 38 came in the instant when a frozen node was killed over slow links, and all its callers turned to the next. The nodes may well have been able to
+answer. But the judge counts what is not sent as a breach, and was not loosened for this run; the load needs a cap that such a rush does not reach.
 
 Checking 17 million requests took about 20 s, and reading every decision back from every node five or six minutes.
 The recorder had used 4.9 GB by then.
