@@ -12,7 +12,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 |---|---|---|---|
 | `old-disk`, and 204 seeds of 20 s | b6352d3 | | **seed 130 broken**: a node exited |
 | the same | 158ea70, 3b84fed, 4afe1ac | each 9,384 faults, 1.7-1.8 million decisions | no promise broken |
-| the same | c23f424, 83f35c7 | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
+| the same | c23f424, 83f35c7, 2b9fe4e | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
 one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **most broke a promise
