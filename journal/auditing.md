@@ -116,3 +116,9 @@ fetch that never ended, which a 30-minute `verdict chaos` found.
 
 - *Separate machines will matter for lost writes.* They mattered for processor time. One large machine lends a node idle cores in a storm of handshakes.
 - *Slowed disks make any loss of power a test of the flush.* See above.
+
+### A second reader on the audit's own changes
+
+Two of them made it **less strict**. Keeping idle connections after a timeout spares the nodes handshakes, which are the very load that had failed, and it
+came in the same commit as the first fixes. So the gain from the first run to the second is partly the recorder's. It drops them again now, but every run above
+except the first was made with the gentler one. And with 0.1 s allowed for clocks, a pause under 0.2 s is not judged for guessing.

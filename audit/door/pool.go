@@ -5,11 +5,9 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"errors"
 	"io"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 )
@@ -40,9 +38,7 @@ func (p *pool) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := c.roundTrip(request)
 	if err != nil {
 		c.Close()
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
-			p.discardIdle()
-		}
+		p.discardIdle()
 		return nil, err
 	}
 	if response.Close {
