@@ -61,15 +61,16 @@ they were 60 to 85% busy with no fault at all, and one was clearly slower than t
 | Its cuts and losses of power, with more | 810,955 | 0 | 3,092 of 7.3M | 24 | 0 |
 | Whole, on `b02c7ef` | 2,453,495 | 0 | 53,228 of 22.3M | 1,231 | 0 |
 | Whole, on `83f35c7` | 2,562,330 | 0 | 0 of 23.3M | 888 | 0 |
+| [Repeated](#the-repeat-on-2b9fe4e) by someone else, on `2b9fe4e` | 2,629,447 | 0 | 52,836 of 24.1M | 6 | 0 |
 
 The fixes, and the four short trials between these runs, are in [the crowd after an outage](after-an-outage.md). Two runs of 12 s came first: in one
 a mistake in the script had started no node, and the other showed that HTTP/2 serves only gRPC.
 
 The recorder changed twice after the first run, and neither changed the load, the faults or a deadline. It had closed its idle connections
 to a node whenever a request timed out, which no sensible client does. And it was spread over two machines, since one had too few
-files and ports to send everything. The last two runs have one more loss of power than the others, and the last a start on a hung disk.
+files and ports to send everything. The runs from `b02c7ef` on have one more loss of power than the others, and those from `83f35c7` on a start on a hung disk.
 
-**The last run is not a cure for the one before.** It was made because the service had changed, in how it starts on a slow disk, and that has no
+**The run on `83f35c7` is not a cure for the one before.** It was made because the service had changed, in how it starts on a slow disk, and that has no
 bearing on what had failed. The destroyed machine is also a new one in each run, and their speeds differ. Most of the 53,228 came when three nodes
 restarted alone under the whole load. For two seconds they answered almost nothing, and then swung between shedding and a backlog for eight more.
 The same step passed in the whole runs before and after, and three trials. We did not find what tips it; cold caches and the handshakes are suspects.
@@ -79,12 +80,24 @@ The same step passed in the whole runs before and after, and three trials. We di
 and a frozen node answers nothing. The record shows their silences 25 ms earlier and 50 ms later than their own clocks had logged. Since then a
 node counts as surely down only from 0.1 s after its own note until 0.1 s before the next, which moves no deadline. Judged so, that record has no guess, and as many late requests as before.
 
+### The repeat on 2b9fe4e
+
+One run on new machines, judged once. The earlier scripts and timeline had not been kept, so the schedule was rebuilt from the logs of the runs before. It has
+every fault that they show, but the cuts and all that follows came 20 s later. The recorders' seeds (1 and 2), the bytes damaged and which of two clocks jumped which way
+were chosen anew. The probes were not repeated. Promise 4 broke in two spells:
+
+- **50,156 in the 8 s for which all five disks were held to 20 operations a second,** before the harsh loss of power. Most were `429`. This timeline calls that a slow disk,
+  which excuses nothing. The earlier one may have called it `stuck`, which excuses everything, so this figure cannot be compared with the 0 above.
+- **2,680 at one node that had been frozen for 12 s,** all over HTTP, begun from 5 s before it woke until 2 s after. Nearly all ended as broken connections. The cause is not established.
+
+The six that were neither answered nor refused in time took at most 2.3 s.
+
 ### Can it fail?
 
 The build was `vote-before-flush`, and the fault one loss of power to all five. With a flush taking about 45 ms, the audit found **nothing**
 in 141,186 decisions. The machines do not stop at the same instant, presumably, and one vote that reaches a disk is enough. With a flush taking
 450 ms it found 21 decisions lost, 101 stale "undecided" and six answers that made a second winner. So the gentler losses of power in the schedule
-say little about this bug, and the harsh one was added for the last two runs.
+say little about this bug, and the harsh one was added from `b02c7ef` on.
 
 ### Altered certificates
 
