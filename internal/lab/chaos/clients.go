@@ -21,10 +21,6 @@ const (
 	clientPatience = 90 * time.Second
 	// loadPatience is less, so that an outage does not pile up all of the load.
 	loadPatience = 10 * time.Second
-	// loadConnections is the most that the load opens to ten nodes or fewer. In an
-	// outage every request holds one until it is refused, and files would run out.
-	// The rest are recorded as not sent.
-	loadConnections = 15000
 )
 
 // clients are the ways of asking the cluster, and the record of what it said.
@@ -69,8 +65,9 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
 	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2}}
+	budget := &connections{nodes: c.nodes, most: loadConnections}
 	for line := range c.asked() {
-		cfg.Targets = append(cfg.Targets, httpLine{c, line, make(chan struct{}, loadConnections/min(len(c.nodes), 10))})
+		cfg.Targets = append(cfg.Targets, httpLine{c, line, budget})
 	}
 	if throughGoClient {
 		cfg.Targets, cfg.Policy.Attempts = []load.Target{goLine{c}}, 1
@@ -82,23 +79,21 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 // httpLine takes a share of the load to one of the nodes that are being asked.
 type httpLine struct {
 	*clients
-	number   int
-	inFlight chan struct{}
+	number int
+	budget *connections
 }
 
 func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
 	nodes := l.asked()
 	node := nodes[len(nodes)-1-l.number%len(nodes)]
-	select {
-	case l.inFlight <- struct{}{}:
-		defer func() { <-l.inFlight }()
-		return l.ask(ctx, node, *r)
-	default:
+	if !l.budget.take(node) {
 		now := time.Now()
 		l.unsent.Add(1)
 		l.history.Add(history.Request{Node: node, Slot: r.Slot, Start: now, End: now, Outcome: history.Unsent})
 		return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
 	}
+	defer l.budget.release()
+	return l.ask(ctx, node, *r)
 }
 
 // goLine takes all of the load to the Go client.

@@ -88,7 +88,7 @@ func (r *Report) String() string {
 		}
 	}
 	if r.Unsent > 0 {
-		fmt.Fprintf(&b, "\n%d more requests were not sent, as too many were waiting at their node.\n", r.Unsent)
+		fmt.Fprintf(&b, "\n%d more requests were not sent, as all of the load's connections were in use.\n", r.Unsent)
 	}
 	if r.HeldUpSeconds > 0 {
 		fmt.Fprintf(&b, "\nThis machine was held up for %.1f s, across which no deadline was judged.\n", r.HeldUpSeconds)

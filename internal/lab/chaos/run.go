@@ -3,7 +3,7 @@
 // the record. It sees the nodes only as a client or an operator would.
 //
 //   - schedule.go, episodes.go: the faults that a seed stands for
-//   - clients.go, witness.go, readback.go: what is asked
+//   - clients.go, connections.go, witness.go, readback.go: what is asked
 //   - strike.go, watch.go: doing the faults, and seeing what comes of them
 //   - situation.go, chronicle.go: what the cluster owed, and when
 //   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults

@@ -36,7 +36,7 @@ const (
 	Undecided
 	// Garbled: the answer was none that the contract allows for this request.
 	Garbled
-	// Unsent: too many requests were waiting at the node. Where an answer was owed, it counts as none.
+	// Unsent: the load had no connection left. Where an answer was owed, it counts as none.
 	Unsent
 )
 

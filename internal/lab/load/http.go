@@ -146,6 +146,23 @@ func (h *HTTP) put(conn *httpConn) {
 	h.idle = append(h.idle, conn)
 }
 
+// Idle returns how many connections are open and not in use.
+func (h *HTTP) Idle() int {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return len(h.idle)
+}
+
+// CloseOldest closes the connection that has been idle for longest, if any is.
+func (h *HTTP) CloseOldest() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.idle) > 0 {
+		h.idle[0].Close()
+		h.idle = h.idle[1:]
+	}
+}
+
 // Close closes the idle connections. The Target can still be used.
 func (h *HTTP) Close() {
 	h.mu.Lock()
