@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -79,6 +80,14 @@ func (c *chronicle) hiccup(span history.Span) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.hiccups = append(c.hiccups, span)
+}
+
+// since returns a copy that knows only what came after a time.
+func (c *chronicle) since(from time.Duration) *chronicle {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	first := sort.Search(len(c.periods), func(i int) bool { return c.periods[i].from > from })
+	return &chronicle{now: c.now, periods: slices.Clone(c.periods[max(first-1, 0):]), hiccups: slices.Clone(c.hiccups)}
 }
 
 // surely returns the longest stretches before end in which something surely held.

@@ -188,6 +188,7 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 		for node := range r.cluster.Nodes {
 			beside.Go(func() { r.watchNode(ctx, node) })
 		}
+		beside.Go(func() { r.watchDeadlines(ctx) })
 		err = r.play(ctx)
 	}
 	end = r.now()
@@ -268,6 +269,9 @@ func (r *run) kept(p history.Promise, times int) {
 func (r *run) broke(p history.Promise, slot, what string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.findings[p].Broken == 0 {
+		r.say("BROKEN: %s: %s", p, what)
+	}
 	r.findings.Broke(p, history.Breach{At: r.now(), Slot: slot, What: what})
 }
 

@@ -50,6 +50,22 @@ func (r *run) noticeExit(node int) {
 	}
 }
 
+// watchDeadlines tells the log of missed deadlines while the run goes on. The
+// report does not rest on it.
+func (r *run) watchDeadlines(ctx context.Context) {
+	const interval = 10 * time.Second
+	for ctx.Err() == nil {
+		sleep(ctx, interval)
+		now := r.now()
+		recent := r.chronicle.since(now - interval - clientPatience - history.Settling)
+		last, _ := recent.current()
+		// If the machine is being held up, that is noted only afterwards.
+		for _, spell := range r.history.Missed(recent.reach(now, last.everyNode()), now-history.Patience) {
+			r.say("BROKEN: %s", spell)
+		}
+	}
+}
+
 // watchMachine notes when this machine fails to run a process, or to flush a
 // file, within a quarter of a second. The nodes share its processors and its
 // disk, so they were not up then in any sense that a promise could rest on.

@@ -10,10 +10,7 @@ import (
 // Check judges the record. Safety needs nothing else. The promises about time
 // are judged in the spans that reach gives, and not at all if it is empty.
 func (h *History) Check(reach map[int]Reach) Findings {
-	reach = maps.Clone(reach)
-	for node, r := range reach {
-		reach[node] = Reach{Outermost(r.Awake), Outermost(r.Served), Outermost(r.Stranded), Outermost(r.Unheard)}
-	}
+	reach = outermost(reach)
 	names := slices.Collect(maps.Keys(h.slots))
 	var parts []Findings
 	var wg sync.WaitGroup

@@ -83,27 +83,32 @@ func (o op) answered() bool      { return o.told() || o.outcome == Undecided }
 func (o op) wait() time.Duration { return time.Duration(o.waitMillis) * time.Millisecond }
 
 func (o op) String() string {
-	who, what, answer := "the Go client", "read", o.outcome.String()
-	if o.node != AnyNode {
-		who = fmt.Sprint("node ", o.node)
-	}
+	what, answer := "read", o.outcome.String()
 	if o.proposes() {
 		what = fmt.Sprintf("propose %v with key %v", o.proposal.value, o.proposal.key)
 	}
 	if o.told() {
 		answer += " " + o.answer.String()
 	}
-	return fmt.Sprintf("%9.4fs to %9.4fs  %-13s  %s: %s", o.start.Seconds(), o.end.Seconds(), who, what, answer)
+	return fmt.Sprintf("%9.4fs to %9.4fs  %-13s  %s: %s", o.start.Seconds(), o.end.Seconds(), asked(int(o.node)), what, answer)
 }
 
-// History is the record of one run. Add and Agrees are safe for concurrent
+func asked(node int) string {
+	if node == AnyNode {
+		return "the Go client"
+	}
+	return fmt.Sprint("node ", node)
+}
+
+// History is the record of one run. Add, Agrees and Missed are safe for concurrent
 // use. The other methods are for when nothing more is being added.
 type History struct {
 	origin time.Time
 
-	mu      sync.RWMutex
-	slots   map[string][]op
-	keyless digest // the last key made up; these are even, so unlike any other
+	mu       sync.RWMutex
+	slots    map[string][]op
+	suspects []op   // that Missed has yet to judge
+	keyless  digest // the last key made up; these are even, so unlike any other
 }
 
 // New returns an empty History, whose times count from origin.
@@ -130,6 +135,9 @@ func (h *History) Add(r Request) {
 		o.proposal.key = h.keyless
 	}
 	h.slots[r.Slot] = append(h.slots[r.Slot], o)
+	if o.suspect() {
+		h.suspects = append(h.suspects, o)
+	}
 }
 
 // Confirmed returns the slots of which some client was told a decision.

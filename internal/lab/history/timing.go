@@ -47,6 +47,14 @@ func Outermost(spans []Span) (kept []Span) {
 	return kept
 }
 
+func outermost(reach map[int]Reach) map[int]Reach {
+	sorted := map[int]Reach{}
+	for node, r := range reach {
+		sorted[node] = Reach{Outermost(r.Awake), Outermost(r.Served), Outermost(r.Stranded), Outermost(r.Unheard)}
+	}
+	return sorted
+}
+
 // meeting returns those of the outermost spans that a request overlaps.
 func meeting(spans []Span, o op) []Span {
 	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].To >= o.start }):]
@@ -57,17 +65,20 @@ func (s slotCheck) timing(reach map[int]Reach) {
 	for _, o := range s.ops {
 		r := reach[int(o.node)]
 		s.progress(o, meeting(r.Served, o))
-		if o.node != AnyNode && o.outcome != Unsent {
-			s.promptness(o, meeting(r.Awake, o))
+		s.promptness(o, meeting(r.Awake, o))
+		if o.reachedNode() {
 			s.guessing(o, meeting(r.Stranded, o), meeting(r.Unheard, o))
 		}
 	}
 }
 
+// reachedNode reports whether the request was sent to one node, which answers for it.
+func (o op) reachedNode() bool { return o.node != AnyNode && o.outcome != Unsent }
+
 // progress holds a request to the earliest deadline that a majority sets it.
 // One that began before the majority had settled may be refused instead, as
 // long as it is not left waiting.
-func (s slotCheck) progress(o op, served []Span) {
+func (s slotCheck) progress(o op, served []Span) (kept bool) {
 	tested := false
 	for _, span := range served {
 		settled := span.From + Settling
@@ -76,21 +87,20 @@ func (s slotCheck) progress(o op, served []Span) {
 			continue
 		}
 		if o.end > due || o.start >= settled && !o.answered() {
-			s.judge(Progress, false, o)
-			return
+			return s.judge(Progress, false, o)
 		}
 		tested = true
 	}
 	if tested {
 		s.found.Kept(Progress)
 	}
+	return true
 }
 
-func (s slotCheck) promptness(o op, awake []Span) {
+func (s slotCheck) promptness(o op, awake []Span) (kept bool) {
 	due := o.start + o.wait() + Patience
-	if slices.ContainsFunc(awake, func(span Span) bool { return span.Covers(o.start, min(o.end, due)) }) {
-		s.judge(Prompt, o.end <= due, o)
-	}
+	owed := o.reachedNode() && slices.ContainsFunc(awake, func(span Span) bool { return span.Covers(o.start, min(o.end, due)) })
+	return !owed || s.judge(Prompt, o.end <= due, o)
 }
 
 // guessing allows a stranded node one kind of answer: a decision that it may
