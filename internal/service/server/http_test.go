@@ -134,3 +134,23 @@ func TestAnOperatorsCommandReachesOnlyTheNodeItNames(t *testing.T) {
 		a.ask(head("POST", "/v1/nodes/a/"+verb, "Origin: https://elsewhere.example")).isProblem(403, "forbidden")
 	}
 }
+
+func TestHTTP2WithoutGRPCIsRefusedWithAProblem(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	onlyHTTP2 := &http.Transport{Protocols: new(http.Protocols)}
+	onlyHTTP2.Protocols.SetUnencryptedHTTP2(true)
+	defer onlyHTTP2.CloseIdleConnections()
+	for method, value := range map[string]string{"GET": "", "PUT": strings.Repeat("v", 64<<10)} {
+		request, err := http.NewRequest(method, "http://"+a.addr+"/v1/slots/owner", strings.NewReader(value))
+		must(t, err)
+		response, err := onlyHTTP2.RoundTrip(request)
+		must(t, err)
+		body, err := io.ReadAll(response.Body)
+		must(t, err)
+		refusal := answer{response, t, string(body)}
+		refusal.isProblem(400, "bad-request")
+		refusal.has("HTTP/1.1")
+	}
+	a.read("owner").isProblem(404, "undecided")
+}

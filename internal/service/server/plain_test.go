@@ -72,12 +72,34 @@ func TestAClientThatClosesOnlyItsHalfStillWaits(t *testing.T) {
 func TestEmptyLinesBetweenRequestsAreIgnored(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
-	c := a.dial().send("\r\n" + put("/v1/slots/owner", "alice") + "\r\n" + put("/v1/slots/lines", "\r\n") + "\r")
-	c.receive().is(201, "alice")
-	c.receive().is(201, "\r\n")
-	c.send("\n"+head("GET", "/v1/slots/owner")+"\r\n").receive().is(200, "alice")
-	must(t, c.Conn.(*net.TCPConn).CloseWrite())
-	if rest, err := io.ReadAll(c.answers); err != nil || len(rest) > 0 {
-		t.Errorf("after the last answer came %q, %v", rest, err)
+	for _, way := range []string{"plain", "through-net-http"} {
+		slots, c := "/v1/slots/"+way, a.dial()
+		if way != "plain" {
+			c.send(head("GET", "/v1/cluster")).receive().has("nodes")
+		}
+		lines := strings.Repeat("\r\n", 5000) // more than any buffer holds
+		c.send("\r\n" + put(slots+"/owner", "alice") + "\r\n" + put(slots+"/lines", lines) + put(slots+"/empty", "") + "\r")
+		c.receive().is(201, "alice")
+		c.receive().is(201, lines)
+		c.receive().is(201, "")
+		c.send("\n"+head("GET", slots+"/owner")+"\r\n").receive().is(200, "alice")
+		for _, b := range []byte(put(slots+"/slow", "\r\n\r\n") + "\r\n") {
+			c.send(string(b))
+		}
+		c.receive().is(201, "\r\n\r\n")
+		must(t, c.Conn.(*net.TCPConn).CloseWrite())
+		if rest, err := io.ReadAll(c.answers); err != nil || len(rest) > 0 {
+			t.Errorf("%s: after the last answer came %q, %v", way, rest, err)
+		}
+	}
+}
+
+func TestEmptyLinesInAndAfterChunksArePartOfTheValue(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c := a.dial().send(head("PUT", "/v1/slots/chunks", "Transfer-Encoding: chunked") + "4\r\n\r\n\r\n\r\n0\r\n\r\n" +
+		put("/v1/slots/first", "\r\n\r\n") + put("/v1/slots/second", "\r\n\r\n"))
+	for range 3 {
+		c.receive().is(201, "\r\n\r\n")
 	}
 }

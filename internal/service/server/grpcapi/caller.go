@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/tap"
@@ -44,16 +43,17 @@ func checkCallers(g *gate.Gate) []grpc.ServerOption {
 		}
 		return context.WithValue(ctx, callerKey{}, from), nil
 	}
-	return []grpc.ServerOption{grpc.Creds(handshaken{insecure.NewCredentials()}), grpc.InTapHandle(check)}
+	return []grpc.ServerOption{grpc.InTapHandle(check)}
 }
 
-// handshaken tells gRPC of the TLS that the port has already begun.
+// handshaken tells gRPC of the TLS that the port has already begun. It is also the one
+// place where gRPC lets a connection be wrapped.
 type handshaken struct {
 	credentials.TransportCredentials
 }
 
 func (handshaken) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	return conn, shownChain{port.ChainOf(conn)}, nil
+	return screen(conn), shownChain{port.ChainOf(conn)}, nil
 }
 
 type shownChain struct{ *access.Chain }

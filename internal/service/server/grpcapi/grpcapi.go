@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -31,6 +32,7 @@ type Service struct {
 // NewServer returns a server for s, which reports the node's health until stopping ends.
 func NewServer(stopping context.Context, s *Service) *grpc.Server {
 	rpc := grpc.NewServer(append(checkCallers(s.Gate),
+		grpc.Creds(handshaken{insecure.NewCredentials()}),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.ConnectionTimeout(port.StopGrace), // stopping waits for handshakes
 		grpc.MaxHeaderListSize(port.MaxHeaderBytes),

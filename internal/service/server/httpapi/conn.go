@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"net"
 	"net/http"
@@ -13,9 +14,11 @@ import (
 
 // httpConn mends what net/http does on its own. A request that it cannot parse,
 // such as one for the slot "100%", reaches no handler and is refused in plain
-// text; here that refusal becomes a problem like any other.
+// text; here that refusal becomes a problem like any other. And it is shown no
+// empty lines between requests (lines.go).
 type httpConn struct {
 	net.Conn
+	input     lineSkipper
 	answering atomic.Bool // what is written now comes from a handler
 }
 
@@ -28,7 +31,7 @@ func (l Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &httpConn{Conn: conn}, nil
+	return &httpConn{Conn: conn, input: lineSkipper{from: bufio.NewReaderSize(conn, port.BufferBytes)}}, nil
 }
 
 type connKey struct{}
@@ -39,13 +42,22 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 
 func connOf(r *http.Request) *httpConn { return r.Context().Value(connKey{}).(*httpConn) }
 
-func beginAnswer(r *http.Request) { connOf(r).answering.Store(true) }
+func beginAnswer(r *http.Request) {
+	c := connOf(r)
+	c.answering.Store(true)
+	c.input.expectBody(r.ContentLength)
+}
 
 func endAnswer(conn net.Conn, state http.ConnState) {
-	if state == http.StateIdle {
-		conn.(*httpConn).answering.Store(false)
+	switch c := conn.(*httpConn); state {
+	case http.StateIdle:
+		c.answering.Store(false)
+	case http.StateHijacked:
+		c.input.expectBody(unknownLength)
 	}
 }
+
+func (c *httpConn) Read(b []byte) (int, error) { return c.input.Read(b) }
 
 func (c *httpConn) Write(b []byte) (int, error) {
 	// Server.WriteTimeout would count from the request, and cut a waiting read off.

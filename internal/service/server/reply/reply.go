@@ -3,10 +3,15 @@
 package reply
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/internal/service/node"
 )
@@ -68,4 +73,20 @@ func (r HTTP) Append(b []byte) []byte {
 func (r HTTP) Last() []byte {
 	r.header = append([]field{{"Connection", "close"}}, r.header...)
 	return r.Append(nil)
+}
+
+// LastInHTTP2 returns r as HTTP/2 frames: the first and last answer on a connection.
+func (r HTTP) LastInHTTP2(stream uint32, withBody bool) []byte {
+	var block, out bytes.Buffer // writing to these cannot fail
+	fields := hpack.NewEncoder(&block)
+	for _, f := range append([]field{{":status", strconv.Itoa(r.status)}}, r.header...) {
+		fields.WriteField(hpack.HeaderField{Name: strings.ToLower(f.name), Value: f.value})
+	}
+	frames := http2.NewFramer(&out, nil)
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: stream, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: !withBody})
+	if withBody {
+		frames.WriteData(stream, true, []byte(r.body))
+	}
+	frames.WriteGoAway(stream, http2.ErrCodeNo, nil)
+	return out.Bytes()
 }
