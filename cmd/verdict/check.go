@@ -1,44 +1,30 @@
 package main
 
 import (
-	"context"
 	"errors"
-	"io"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/cases"
-	"github.com/verdict-project/verdict/check/dpor"
-	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
-	"github.com/verdict-project/verdict/check/sample"
 	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/model"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 // checker holds the flags of "verdict check".
 type checker struct {
-	scenario    model.Scenario
-	stateless   bool
-	cases       bool
-	modular     bool
-	samples     int64
-	seed        uint64
-	budget      time.Duration
-	memoryGiB   float64
-	without     []string
-	trace       string
-	certificate string
-	json        bool
-
-	// bounded is set if the command line names a scenario.
-	bounded bool
-	options merge.Options
+	plan      ladder.Plan
+	scenario  model.Scenario
+	stateless bool
+	cases     bool
+	modular   bool
+	memoryGiB float64
+	without   []string
+	trace     string
+	json      bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -74,13 +60,13 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
 	flags.BoolVar(&c.modular, "modular", false, "prove one node at a time, which suits many ballots (the default for 5 replicas with retries)")
-	flags.Int64Var(&c.samples, "samples", 0, "only try this many random schedules, which proves nothing")
-	flags.Uint64Var(&c.seed, "seed", 1, "the seed of random schedules")
-	flags.DurationVar(&c.budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
+	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
+	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
+	flags.DurationVar(&c.plan.Budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
 	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
-	flags.StringVar(&c.certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
+	flags.StringVar(&c.plan.Certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
@@ -89,105 +75,61 @@ unless the bounds that were given are then proved safe.`,
 	return cmd
 }
 
-// ladder returns the searches that the command line asks for.
-func (c *checker) ladder(cmd *cobra.Command) ([]model.Rung, error) {
-	c.bounded = c.stateless || c.cases || c.modular || c.samples > 0 || c.certificate != ""
-	for _, setting := range c.scenario.Settings() {
-		c.bounded = c.bounded || cmd.Flags().Changed(setting.Name)
+// completePlan adds to the plan what the flags say only together.
+func (c *checker) completePlan(given func(flag string) bool) (err error) {
+	p := &c.plan
+	if err := c.scenario.Validate(); err != nil {
+		return err
+	} else if p.Budget <= 0 || c.memoryGiB <= 0 || p.Samples < 0 {
+		return errors.New("--budget, --memory and --samples must be positive")
 	}
-	// No search of merged states ends at these sizes.
-	if s := c.scenario; s.Replicas == 5 && !cmd.Flags().Changed("cases") && !cmd.Flags().Changed("modular") && c.without == nil {
-		c.cases, c.modular = s.DiskLosses > 0, s.OnlyBallots() && s.Retries > 0
+	bounded := slices.ContainsFunc(c.scenario.Settings(), func(s model.Setting) bool { return given(s.Name) })
+	if bounded || c.stateless || c.cases || c.modular || p.Samples > 0 || p.Certificate != "" {
+		p.Goal = &c.scenario
 	}
-	switch err := c.scenario.Validate(); {
-	case err != nil:
-		return nil, err
-	case c.budget <= 0 || c.memoryGiB <= 0 || c.samples < 0:
-		return nil, errors.New("--budget, --memory and --samples must be positive")
-	case !c.bounded:
-		return model.Ladder(), nil
-	case c.samples > 0:
-		return []model.Rung{{Scenario: c.scenario, Samples: c.samples}}, nil
+	switch {
 	case c.stateless:
-		return c.scenario.Approach(), nil
+		p.Method = ladder.Stateless
+	case c.cases:
+		p.Method = ladder.ByCases
+	case c.modular:
+		p.Method = ladder.Modular
+	case !given("cases") && !given("modular") && !given("without"):
+		p.Method = ladder.MethodFor(c.scenario)
 	}
-	ladder := c.scenario.Approach()
-	return slices.Insert(ladder, min(1, len(ladder)-1), c.scenario.Scouting()...), nil
+	p.Without, err = merge.ParseReductions(c.without)
+	return err
 }
 
 func (c *checker) run(cmd *cobra.Command) error {
-	ladder, err := c.ladder(cmd)
-	if err == nil {
-		c.options.Without, err = merge.ParseReductions(c.without)
-	}
-	if err != nil {
+	if err := c.completePlan(cmd.Flags().Changed); err != nil {
 		return exit(exitUsage, err)
 	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), c.budget)
-	defer cancel()
-	c.options.MemoryBytes = tuneForSearch(c.memoryGiB)
 	out := newCheckOutput(cmd, c.json)
-	c.options.Progress = out.progress
-	return c.climb(ctx, ladder, out)
-}
-
-func (c *checker) search(ctx context.Context, system *check.System, samples int64, last bool) (check.Report, error) {
+	c.plan.Options = check.Options{MemoryBytes: tuneForSearch(c.memoryGiB), Progress: out.progress}
+	c.plan.Searched = out.searched
+	result, err := c.plan.Climb(cmd.Context())
 	switch {
-	case samples > 0:
-		return sample.Search(ctx, system, sample.Options{Options: c.options.Options, Seed: c.seed, Runs: samples})
-	case len(system.Endings) > 0:
-		return exhaust.Search(ctx, system, c.options.Options)
-	case c.stateless:
-		report, err := dpor.Search(ctx, system, dpor.Options{Options: c.options.Options})
-		if err == nil && last && report.Outcome == check.Safe {
-			report.UnreducedRuns, _ = dpor.EstimateUnreduced(ctx, system, 2000) // 0 if time is up
-		}
-		return report, err
-	case last && c.certificate != "":
-		return c.certify(ctx, system)
+	case err != nil:
+		return err
+	case result.Outcome == check.Violated || result.Outcome == check.Doubtful:
+		return c.explain(out, result)
 	}
-	return c.prove(ctx, system, nil)
-}
-
-// prove runs one of the searches that can write a certificate.
-func (c *checker) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
-	if c.cases {
-		return cases.Search(ctx, system, cases.Options{Options: c.options.Options, Certificate: certificate})
-	} else if c.modular {
-		return modular.Search(ctx, system, modular.Options{Options: c.options.Options, Certificate: certificate})
-	}
-	options := c.options
-	options.Certificate = certificate
-	return merge.Search(ctx, system, options)
-}
-
-// certify leaves a certificate only if the system is safe.
-func (c *checker) certify(ctx context.Context, system *check.System) (check.Report, error) {
-	file, err := os.Create(c.certificate)
-	if err != nil {
-		return check.Report{}, err
-	}
-	report, err := c.prove(ctx, system, file)
-	err = errors.Join(err, file.Close())
-	if written, _ := os.Lstat(c.certificate); written != nil && written.Mode().IsRegular() && (err != nil || report.Outcome != check.Safe) {
-		err = errors.Join(err, os.Remove(c.certificate))
-	}
-	return report, err
+	return out.conclude(result)
 }
 
 // explain shrinks and replays a violation, and only then reports it.
-func (c *checker) explain(out *checkOutput, report check.Report) error {
-	scenario, err := model.Parse(report.System)
+func (c *checker) explain(out *checkOutput, result ladder.Result) error {
+	system, err := openScenario(result.System)
 	if err != nil {
 		return err
 	}
-	system := scenario.System()
-	shrunk, err := trace.New(system, report.Violation)
+	shrunk, err := trace.New(system, result.Violation)
 	if err != nil {
 		return err
 	}
 	if err := shrunk.Save(system, c.trace); err != nil {
 		return err
 	}
-	return out.violation(report, shrunk, c.trace)
+	return out.violation(result, shrunk, c.trace)
 }

@@ -5,27 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/trace"
+	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 // checkOutput tells how a ladder of searches goes, and chooses the exit code.
 type checkOutput struct {
 	stdout, stderr io.Writer
 	json, terminal bool
-	reports        []check.Report
-}
-
-// checkResult is the output of --json: the report that decided the exit code.
-type checkResult struct {
-	check.Report
-	Trace    string         `json:"trace,omitempty"`
-	Searches []check.Report `json:"searches"`
 }
 
 func newCheckOutput(cmd *cobra.Command, json bool) *checkOutput {
@@ -42,29 +34,17 @@ func (o *checkOutput) progress(r check.Report) {
 	}
 }
 
-func (o *checkOutput) add(r check.Report) {
+func (o *checkOutput) searched(r check.Report) {
 	if o.terminal {
 		fmt.Fprint(o.stderr, "\r\x1b[K")
 	}
-	o.reports = append(o.reports, r)
 	if !o.json {
 		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs),
 			map[bool]string{true: "states", false: "runs"}[r.Runs == 0], r.Elapsed.Round(time.Millisecond))
 	}
 }
 
-func (o *checkOutput) firstDoubt() (check.Report, bool) {
-	for _, r := range o.reports {
-		if r.Outcome == check.Doubtful {
-			return r, true
-		}
-	}
-	return check.Report{}, false
-}
-
-func (o *checkOutput) endedSafe() bool { return o.reports[len(o.reports)-1].Outcome == check.Safe }
-
-func (o *checkOutput) violation(r check.Report, shrunk *trace.Trace, path string) error {
+func (o *checkOutput) violation(r ladder.Result, shrunk *trace.Trace, path string) error {
 	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
 	if r.Outcome == check.Doubtful {
 		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
@@ -72,33 +52,27 @@ func (o *checkOutput) violation(r check.Report, shrunk *trace.Trace, path string
 	return errors.Join(o.print(r, path, text), exit(exitNo, nil))
 }
 
-// conclude reports the worst of the searches, or else the last complete one.
-// Samples taken besides complete searches add to their claim, and take nothing from it.
-func (o *checkOutput) conclude() error {
-	for _, verdict := range []struct {
-		outcome check.Outcome
-		status  error
-	}{
-		{check.Vacuous, errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")},
-		{check.Incomplete, exit(exitUnknown, nil)},
-		{check.Safe, nil},
-		{check.Sampled, exit(exitUnknown, nil)},
-	} {
-		for _, r := range slices.Backward(o.reports) {
-			if r.Outcome == verdict.outcome {
-				return errors.Join(o.print(r, "", r.String()), verdict.status)
-			}
-		}
+// conclude reports a check that found no violation.
+func (o *checkOutput) conclude(r ladder.Result) error {
+	status := exit(exitUnknown, nil)
+	switch r.Outcome {
+	case check.Safe:
+		status = nil
+	case check.Vacuous:
+		status = errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")
 	}
-	return nil
+	return errors.Join(o.print(r, "", r.String()), status)
 }
 
-func (o *checkOutput) print(r check.Report, tracePath, text string) error {
+func (o *checkOutput) print(r ladder.Result, tracePath, text string) error {
 	if !o.json {
 		_, err := fmt.Fprint(o.stdout, "\n", text)
 		return err
 	}
 	encoder := json.NewEncoder(o.stdout)
 	encoder.SetIndent("", "  ")
-	return encoder.Encode(checkResult{r, tracePath, o.reports})
+	return encoder.Encode(struct {
+		ladder.Result
+		Trace string `json:"trace,omitempty"`
+	}{r, tracePath})
 }

@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check/trace"
-	"github.com/verdict-project/verdict/internal/model"
 )
 
 func newReplayCommand() *cobra.Command {
@@ -48,9 +47,9 @@ func replay(path string) (trace.Result, error) {
 	if err != nil {
 		return trace.Result{}, err
 	}
-	scenario, err := model.Parse(t.System)
+	system, err := openScenario(t.System)
 	if err != nil {
 		return trace.Result{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return t.Replay(scenario.System())
+	return t.Replay(system)
 }

@@ -198,17 +198,17 @@ func (s *Scenario) nodes() int {
 	return s.Replicas
 }
 
-// changesEpoch reports whether any replica can come to claim a life.
-func (s *Scenario) changesEpoch() bool {
+// ChangesEpoch reports whether any replica can come to claim a life.
+func (s Scenario) ChangesEpoch() bool {
 	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal
 }
 
 // OnlyBallots reports whether nobody reads or claims a life, so that every promise
 // rests on quorums of votes alone, and none on the order of events.
-func (s Scenario) OnlyBallots() bool { return s.Reads == 0 && !s.Export && !s.changesEpoch() }
+func (s Scenario) OnlyBallots() bool { return s.Reads == 0 && !s.Export && !s.ChangesEpoch() }
 
 // waits reports whether messages wait while their receiver flushes a new epoch.
-func (s *Scenario) waits() bool { return s.changesEpoch() && !s.Hurried }
+func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool { return id < len(s.slots()) || id == s.Replicas }

@@ -1,13 +1,17 @@
-package model
+package ladder
 
-import "slices"
+import (
+	"slices"
 
-// Rung is one search of a ladder. A bug spoils the reductions and lengthens its
+	"github.com/verdict-project/verdict/internal/model"
+)
+
+// rung is one search of a ladder. A bug spoils the reductions and lengthens its
 // own trace in a large scenario, so it is best met in the smallest that shows it.
-type Rung struct {
-	Scenario
-	// Samples is the number of random runs to make, or 0 for a complete search.
-	Samples int64
+type rung struct {
+	model.Scenario
+	// samples is the number of random runs to make, or 0 for a complete search.
+	samples int64
 }
 
 // The runs of a sampled rung.
@@ -17,9 +21,9 @@ const (
 	pursuitSamples = 400_000
 )
 
-// Ladder returns the searches of a plain "verdict check", cheapest first.
+// standard returns the searches of a plain "verdict check", cheapest first.
 // docs/planted-bugs.md shows which rung catches what.
-func Ladder() []Rung {
+func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
@@ -29,24 +33,24 @@ func Ladder() []Rung {
 	)
 }
 
-func rungs(samples int64, scenarios []Scenario) (ladder []Rung) {
+func rungs(samples int64, scenarios []model.Scenario) (ladder []rung) {
 	for _, s := range scenarios {
-		s.Hurried = s.changesEpoch() && !s.Prompt
+		s.Hurried = s.ChangesEpoch() && !s.Prompt
 		s.AnyBoot = s.AnyBoot || samples > 0 && s.DiskLosses > 0
-		ladder = append(ladder, Rung{s, samples})
+		ladder = append(ladder, rung{s, samples})
 	}
 	return ladder
 }
 
 // These are searched completely. Each adds one kind of trouble, and says what needs it.
 var (
-	tiny = []Scenario{
+	tiny = []model.Scenario{
 		{Replicas: 3, Proposers: 1},                          // validity, the codec
 		{Replicas: 3, Proposers: 1, Reads: 1},                // a stale "undecided"
 		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1},    // a vote that outran its flush
 		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
 	}
-	small = []Scenario{
+	small = []model.Scenario{
 		{Replicas: 3, Proposers: 2},                                                                                     // the rules of Paxos
 		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                          // the highest of several votes; who is told that they won
 		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                            // two winners with one key
@@ -65,7 +69,7 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
 		{Replicas: 3, Proposers: 2, ReadErrors: 1},
 	}
-	calms = []Scenario{
+	calms = []model.Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
@@ -75,7 +79,7 @@ var (
 		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 	}
-	medium = []Scenario{
+	medium = []model.Scenario{
 		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 2, Retries: 1},
@@ -85,7 +89,7 @@ var (
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
 		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}, // a restarted proposer's ballot
 	}
-	large = []Scenario{
+	large = []model.Scenario{
 		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
@@ -95,7 +99,7 @@ var (
 )
 
 // wideCalms mix too much to be searched completely.
-var wideCalms = []Scenario{
+var wideCalms = []model.Scenario{
 	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
 	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
@@ -105,28 +109,28 @@ var wideCalms = []Scenario{
 }
 
 // troubles are all that the model can do to a group, a kind at a time.
-var troubles = []func(*Scenario){
-	func(s *Scenario) { s.Proposers, s.Repairs = 3, 1 },
-	func(s *Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
-	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
-	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
-	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes, s.Paged = 1, true, true, true },
-	func(s *Scenario) { s.DiskLosses++ },
-	func(s *Scenario) { s.Slots, s.Paged = 2, true },
-	func(s *Scenario) { s.Move, s.Crashes = true, 1 },
-	func(s *Scenario) { s.Forming = true },
+var troubles = []func(*model.Scenario){
+	func(s *model.Scenario) { s.Proposers, s.Repairs = 3, 1 },
+	func(s *model.Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
+	func(s *model.Scenario) { s.Retries, s.Cancels = 1, 1 },
+	func(s *model.Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
+	func(s *model.Scenario) { s.Reboots, s.Vouches, s.Wipes, s.Paged = 1, true, true, true },
+	func(s *model.Scenario) { s.DiskLosses++ },
+	func(s *model.Scenario) { s.Slots, s.Paged = 2, true },
+	func(s *model.Scenario) { s.Move, s.Crashes = true, 1 },
+	func(s *model.Scenario) { s.Forming = true },
 }
 
 // The settings in which a swarm meets each trouble.
 var (
-	lossOfThree = Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true}
-	slowThree   = Scenario{Replicas: 3, Proposers: 2, Reboots: 1}
-	lossOfFive  = Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true}
+	lossOfThree = model.Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true}
+	slowThree   = model.Scenario{Replicas: 3, Proposers: 2, Reboots: 1}
+	lossOfFive  = model.Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true}
 )
 
 // swarm adds each trouble in turn to a setting. One scenario with all of them would
 // seldom repeat a state, and sampling lives on that.
-func swarm(setting Scenario) (scenarios []Scenario) {
+func swarm(setting model.Scenario) (scenarios []model.Scenario) {
 	for _, trouble := range troubles {
 		s := setting
 		trouble(&s)
@@ -136,30 +140,30 @@ func swarm(setting Scenario) (scenarios []Scenario) {
 	return scenarios
 }
 
-// Pursuit returns the searches that try to make a broken promise of a lemma that broke
+// pursuit returns the searches that try to make a broken promise of a lemma that broke
 // in r. They add a read, which shows a lost vote at once, and then two more seats,
 // since quorums of three overlap too much for some bugs to show.
-func (r Rung) Pursuit() []Rung {
-	if r.Samples != swarmSamples { // the others mix too much, or are pursuits themselves
+func (r rung) pursuit() []rung {
+	if r.samples != swarmSamples { // the others mix too much, or are pursuits themselves
 		return nil
 	}
-	r.Reads, r.Samples = max(r.Reads, 1), pursuitSamples
+	r.Reads, r.samples = max(r.Reads, 1), pursuitSamples
 	five := r
 	five.Replicas = 5
-	return slices.Compact([]Rung{r, five})
+	return slices.Compact([]rung{r, five})
 }
 
-// Scouting returns samples to take before a complete search of s, if that is a long one.
-func (s Scenario) Scouting() []Rung {
-	if s.Progress || s.Retries == 0 && !s.changesEpoch() {
+// scouting returns samples to take before a complete search of s, if that is a long one.
+func scouting(s model.Scenario) []rung {
+	if s.Progress || s.Retries == 0 && !s.ChangesEpoch() {
 		return nil
 	}
-	return []Rung{{s, 2 * swarmSamples}}
+	return []rung{{s, 2 * swarmSamples}}
 }
 
-// Approach returns searches that lead up to a complete one of s, and end with it.
-func (s Scenario) Approach() (ladder []Rung) {
-	quiet := Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
+// approach returns searches that lead up to a complete one of s, and end with it.
+func approach(s model.Scenario) (ladder []rung) {
+	quiet := model.Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
 	tame := s
 	tame.Retries, tame.Each = min(s.Retries, 1), false
 	least, five, three := tame, tame, tame
@@ -169,10 +173,10 @@ func (s Scenario) Approach() (ladder []Rung) {
 	if s.Replicas > 3 {
 		three.Crashes = 0
 	}
-	for _, step := range []Scenario{quiet, least, five, three} {
-		if rung := (Rung{Scenario: step}); step != s && !slices.Contains(ladder, rung) {
-			ladder = append(ladder, rung)
+	for _, step := range []model.Scenario{quiet, least, five, three} {
+		if r := (rung{Scenario: step}); step != s && !slices.Contains(ladder, r) {
+			ladder = append(ladder, r)
 		}
 	}
-	return append(ladder, Rung{Scenario: s})
+	return append(ladder, rung{Scenario: s})
 }
