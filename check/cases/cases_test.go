@@ -11,7 +11,6 @@ import (
 	"github.com/verdict-project/verdict/check/certificate"
 	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/toy"
-	"github.com/verdict-project/verdict/check/trace"
 )
 
 func certify(t *testing.T) []byte {
@@ -24,35 +23,6 @@ func certify(t *testing.T) []byte {
 	return file.Bytes()
 }
 
-func verify(t *testing.T, file []byte, system *check.System) error {
-	_, err := certificate.Verify(t.Context(), bytes.NewReader(file), func(string) (*check.System, error) { return system, nil })
-	return err
-}
-
-func TestAnAlarmThatIsRealEndsInATraceThatReplays(t *testing.T) {
-	var file bytes.Buffer
-	report, err := cases.Search(t.Context(), toy.Ballots(true), cases.Options{Certificate: &file})
-	if err != nil || report.Outcome != check.Violated || file.Len() > 0 {
-		t.Fatal(report, err)
-	}
-	if _, err := trace.New(toy.Ballots(true), report.Violation); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
-	file := certify(t)
-	if err := verify(t, file, toy.Ballots(false)); err != nil {
-		t.Error(err)
-	}
-	if err := verify(t, file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
-		t.Errorf("for forgetful members: %v", err)
-	}
-	if err := verify(t, file[:len(file)-1], toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) {
-		t.Errorf("cut short: %v", err)
-	}
-}
-
 func TestNoSplitCanBeLeftOutOrInvented(t *testing.T) {
 	proof, err := deduce.Read(bufio.NewReader(bytes.NewReader(certify(t))))
 	if err != nil {
@@ -60,7 +30,7 @@ func TestNoSplitCanBeLeftOutOrInvented(t *testing.T) {
 	}
 	requireRejection := func(why string) {
 		var file bytes.Buffer
-		if err := errors.Join(proof.Write(&file), verify(t, file.Bytes(), toy.Ballots(false))); !errors.Is(err, certificate.ErrRejected) {
+		if err := errors.Join(proof.Write(&file), toy.Verify(t.Context(), file.Bytes(), toy.Ballots(false))); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("%s: %v", why, err)
 		}
 	}

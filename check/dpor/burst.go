@@ -16,7 +16,7 @@ type output struct {
 
 // covers reports whether o offers the others all that other does.
 func (o *output) covers(other *output) bool {
-	return o == other || o.event == other.event && other.sent.within(o.sent)
+	return o == other || o.event == other.event && other.sent.Within(o.sent)
 }
 
 // local is a state of a node, with what the node spent to get there.
@@ -102,10 +102,10 @@ func (b *bursts) take(from *end, e *edge) {
 			b.panic = new(next)
 		}
 	case e.event != nil:
-		next.output = b.output(from.output.sent.union(e.sent), e.event)
+		next.output = b.output(from.output.sent.Union(e.sent), e.event)
 		b.add(next)
-	case !e.sent.within(from.output.sent):
-		next.output = b.output(from.output.sent.union(e.sent), from.output.event)
+	case !e.sent.Within(from.output.sent):
+		next.output = b.output(from.output.sent.Union(e.sent), from.output.event)
 		fallthrough
 	default:
 		b.add(next)
@@ -145,7 +145,7 @@ func (b *bursts) outdoes(x, y *end) bool {
 // output returns the one value that stands for this output among these bursts.
 func (b *bursts) output(sent set, event *event) *output {
 	var h hash
-	for id := range sent.all() {
+	for id := range sent.All() {
 		h = h.plus(b.graph.message(id).hash)
 	}
 	if event != nil {

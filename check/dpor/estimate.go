@@ -44,7 +44,7 @@ func (s *search) probe(random *rand.Rand) float64 {
 		for id, at := range states {
 			inbox := s.graph.addressedTo(id, sent)
 			for _, e := range s.graph.edges(at, inbox) {
-				changes := e.to != nil && (e.to != at || !e.sent.within(sent))
+				changes := e.to != nil && (e.to != at || !e.sent.Within(sent))
 				if changes && e.enabled(inbox) && (spent + e.cost).within(s.limit) {
 					steps = append(steps, e)
 				}
@@ -54,7 +54,7 @@ func (s *search) probe(random *rand.Rand) float64 {
 			break
 		}
 		e := steps[random.IntN(len(steps))]
-		states[e.to.node], sent, spent = e.to, sent.union(e.sent), spent+e.cost
+		states[e.to.node], sent, spent = e.to, sent.Union(e.sent), spent+e.cost
 		runs *= float64(len(steps))
 	}
 	return runs

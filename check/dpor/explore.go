@@ -12,7 +12,7 @@ type future struct {
 }
 
 func (f *future) add(other future) {
-	f.sent = f.sent.union(other.sent)
+	f.sent = f.sent.Union(other.sent)
 	f.moved |= other.moved
 	f.showed |= other.showed
 	f.open = f.open || other.open
@@ -57,7 +57,7 @@ func (wk *worker) explore(w *world) (f future) {
 	for _, branches := range [][]branch{longest, shorter} {
 		for _, b := range branches {
 			f.add(b.future)
-			f.sent = f.sent.union(b.nodes[mover].fresh)
+			f.sent = f.sent.Union(b.nodes[mover].fresh)
 			if b.nodes[mover].awake.output.event != nil {
 				f.showed |= 1 << mover
 			}

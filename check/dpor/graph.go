@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/table"
 )
 
 // graph runs the handlers, and remembers what each did with each input, since a
@@ -61,7 +62,7 @@ type edge struct {
 
 type message struct {
 	check.Message
-	id    int
+	id    uint32
 	alone set // the set of just this message
 	step  check.Step
 	hash  hash
@@ -74,7 +75,7 @@ type event struct {
 	hash   hash
 }
 
-func (g *graph) message(id int) *message { return (*g.messages.Load())[id] }
+func (g *graph) message(id uint32) *message { return (*g.messages.Load())[id] }
 
 func (g *graph) start(node int) *state { return g.intern(node, g.sys.NewNode(node), nil, nil) }
 
@@ -89,7 +90,7 @@ func (g *graph) intern(id int, node check.Node, parent *state, via *edge) *state
 
 // edges returns the steps from s, among them those for every message in inbox.
 func (g *graph) edges(s *state, inbox set) []*edge {
-	if known := s.known.Load(); known != nil && inbox.within(known.tried) {
+	if known := s.known.Load(); known != nil && inbox.Within(known.tried) {
 		return known.edges
 	}
 	s.learning.Lock()
@@ -102,7 +103,7 @@ func (g *graph) edges(s *state, inbox set) []*edge {
 	} else {
 		untried = g.actions(node)
 	}
-	for id := range inbox.minus(next.tried).all() {
+	for id := range inbox.Minus(next.tried).All() {
 		untried = append(untried, &edge{message: g.message(id)})
 	}
 	for _, e := range untried {
@@ -116,7 +117,7 @@ func (g *graph) edges(s *state, inbox set) []*edge {
 			next.edges = append(next.edges, e)
 		}
 	}
-	next.tried = next.tried.union(inbox)
+	next.tried = next.tried.Union(inbox)
 	s.known.Store(&next)
 	return next.edges
 }
@@ -143,7 +144,7 @@ func (g *graph) learn(s *state, node check.Node, e *edge) {
 	}
 	e.to, e.goals = g.intern(s.node, node, s, e), effects.Goals
 	for _, m := range effects.Sent {
-		e.sent = e.sent.with(g.name(m).id)
+		e.sent = e.sent.With(g.name(m).id)
 	}
 	if len(effects.Events) > 0 && g.sys.NewMonitor != nil {
 		seen := &event{s.node, effects.Events, hashOf(effects.Events).then(hash{uint64(s.node)})}
@@ -158,7 +159,7 @@ func (g *graph) name(m check.Message) *message {
 	defer g.naming.Unlock()
 	if g.byStep[step] == nil {
 		id := len(g.byStep)
-		g.byStep[step] = &message{Message: m, id: id, alone: set{}.with(id), step: step, hash: hashOf(step)}
+		g.byStep[step] = &message{Message: m, id: uint32(id), alone: set{}.With(uint32(id)), step: step, hash: hashOf(step)}
 		all := append(*g.messages.Load(), g.byStep[step])
 		g.messages.Store(&all)
 	}
@@ -197,4 +198,7 @@ func (e *edge) step(node int) check.Step {
 	return check.Step{Node: node, Action: e.action}
 }
 
-func (e *edge) enabled(inbox set) bool { return e.message == nil || inbox.has(e.message.id) }
+func (e *edge) enabled(inbox set) bool { return e.message == nil || inbox.Has(e.message.id) }
+
+// set is a set of messages, by id. It is never changed once made, so searches share it freely.
+type set = table.Bits

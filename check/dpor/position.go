@@ -51,7 +51,7 @@ func (p *position) pending(g *group) *event {
 // precedes reports whether a burst to g could be one to other that stopped early.
 func (g *group) precedes(other *group) bool {
 	a, b := g.output, other.output
-	return a != b && (a.event == nil || a.event == b.event) && a.sent.within(b.sent)
+	return a != b && (a.event == nil || a.event == b.event) && a.sent.Within(b.sent)
 }
 
 // choices are the positions to which a node's next burst can take it.
@@ -75,7 +75,7 @@ func (b *bursts) choices(at *position) *choices {
 				short = short || !other.asleep
 			}
 		}
-		next := newPosition(g, asleep, g.output.sent.minus(at.awake.output.sent))
+		next := newPosition(g, asleep, g.output.sent.Minus(at.awake.output.sent))
 		if short {
 			c.shorter = append(c.shorter, next)
 		} else {
@@ -139,16 +139,16 @@ func (gr *graph) reacts(g *group, messages set) bool {
 	if stored := g.sensitive.Load(); stored != nil {
 		known = *stored
 	}
-	if !messages.within(known.tried) {
+	if !messages.Within(known.tried) {
 		for _, l := range g.locals {
 			for _, e := range gr.edges(l.state, messages) {
-				repeats := e.to == l.state && e.sent.within(g.output.sent) && e.event == nil && e.goals == nil
-				if e.message != nil && !repeats && !known.matter.has(e.message.id) {
-					known.matter = known.matter.with(e.message.id)
+				repeats := e.to == l.state && e.sent.Within(g.output.sent) && e.event == nil && e.goals == nil
+				if e.message != nil && !repeats && !known.matter.Has(e.message.id) {
+					known.matter = known.matter.With(e.message.id)
 				}
 			}
 		}
-		g.sensitive.Store(&sensitivity{known.tried.union(messages), known.matter})
+		g.sensitive.Store(&sensitivity{known.tried.Union(messages), known.matter})
 	}
-	return messages.meets(known.matter)
+	return messages.Meets(known.matter)
 }

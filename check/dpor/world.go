@@ -40,7 +40,7 @@ func (s *search) after(w *world, mover int, to *position) *world {
 		mover:     mover,
 	}
 	next.nodes[mover].position, next.nodes[mover].due = to, event != nil
-	for id := range to.fresh.all() {
+	for id := range to.fresh.All() {
 		m := s.graph.message(id)
 		receiver := &next.nodes[m.To]
 		receiver.inbox = receiver.inbox.plus(m.hash)
@@ -72,16 +72,16 @@ func (w *world) allowance(node int) cost { return w.left + w.nodes[node].awake.p
 // inbox returns all that has been sent to a node.
 func (s *search) inbox(w *world, node int) (inbox set) {
 	for _, p := range w.nodes {
-		inbox = inbox.union(s.graph.addressedTo(node, p.awake.output.sent))
+		inbox = inbox.Union(s.graph.addressedTo(node, p.awake.output.sent))
 	}
 	return inbox
 }
 
 func (g *graph) addressedTo(node int, messages set) set {
 	mine := make(set, len(messages))
-	for id := range messages.all() {
+	for id := range messages.All() {
 		if g.message(id).To == node {
-			mine[id/64] |= 1 << (id % 64)
+			mine.Add(id)
 		}
 	}
 	return mine
@@ -104,4 +104,4 @@ func (w *world) repeats() bool {
 	return false
 }
 
-func (w *world) sentAny() bool { return !w.nodes[w.mover].fresh.within(nil) }
+func (w *world) sentAny() bool { return !w.nodes[w.mover].fresh.Within(nil) }

@@ -12,7 +12,6 @@ import (
 	"github.com/verdict-project/verdict/check/internal/contract"
 	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/modular"
-	"github.com/verdict-project/verdict/check/trace"
 )
 
 func certify(t *testing.T) []byte {
@@ -25,37 +24,6 @@ func certify(t *testing.T) []byte {
 	return file.Bytes()
 }
 
-func verify(t *testing.T, file []byte, system *check.System) error {
-	_, err := certificate.Verify(t.Context(), bytes.NewReader(file), func(string) (*check.System, error) { return system, nil })
-	return err
-}
-
-func TestWhereTheProofFailsTheViolationIsFoundAndReplays(t *testing.T) {
-	var file bytes.Buffer
-	report, err := modular.Search(t.Context(), toy.Ballots(true), modular.Options{Certificate: &file})
-	if err != nil || report.Outcome != check.Violated || file.Len() > 0 {
-		t.Fatal(report, err)
-	}
-	if _, err := trace.New(toy.Ballots(true), report.Violation); err != nil {
-		t.Error(err)
-	}
-}
-
-func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
-	file := certify(t)
-	if err := verify(t, file, toy.Ballots(false)); err != nil {
-		t.Error(err)
-	}
-	if err := verify(t, file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
-		t.Errorf("for forgetful members: %v", err)
-	}
-	for _, length := range []int{len(contract.Magic), len(file) / 2, len(file) - 1} {
-		if err := verify(t, file[:length], toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) {
-			t.Errorf("cut to %d bytes: %v", length, err)
-		}
-	}
-}
-
 func TestAContractThatLeavesAnythingOutIsRejected(t *testing.T) {
 	whole, err := contract.Read(bytes.NewReader(certify(t)))
 	if err != nil {
@@ -64,7 +32,7 @@ func TestAContractThatLeavesAnythingOutIsRejected(t *testing.T) {
 	requireRejection := func(why string, spoil func(*contract.File)) {
 		spoilt, file := whole, new(bytes.Buffer)
 		spoil(&spoilt)
-		if err := errors.Join(spoilt.Write(file), verify(t, file.Bytes(), toy.Ballots(false))); !errors.Is(err, certificate.ErrRejected) {
+		if err := errors.Join(spoilt.Write(file), toy.Verify(t.Context(), file.Bytes(), toy.Ballots(false))); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("without %s: %v", why, err)
 		}
 	}

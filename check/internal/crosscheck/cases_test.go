@@ -9,7 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/cases"
-	"github.com/verdict-project/verdict/check/certificate"
+	"github.com/verdict-project/verdict/check/internal/toy"
 )
 
 type tally struct{ answers, doubts atomic.Int64 }
@@ -26,7 +26,7 @@ func byCases(t *testing.T, count *tally) search {
 			return fullyReduced()[1].run(ctx, sys)
 		}
 		if count.answers.Add(1); err == nil && report.Outcome == check.Safe {
-			if _, err := certificate.Verify(ctx, &written, func(string) (*check.System, error) { return sys, nil }); err != nil {
+			if err := toy.Verify(ctx, written.Bytes(), sys); err != nil {
 				t.Errorf("%s: %v", sys.Name, err)
 			}
 		}

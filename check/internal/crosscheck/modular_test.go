@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/certificate"
+	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/modular"
 )
 
@@ -42,7 +42,7 @@ func TestOneNodeAtATimeProvesOnlyWhatIsSo(t *testing.T) {
 			if err != nil || report.Outcome != check.Safe {
 				t.Fatal(report, err)
 			}
-			if _, err := certificate.Verify(t.Context(), &written, func(string) (*check.System, error) { return sys, nil }); err != nil {
+			if err := toy.Verify(t.Context(), written.Bytes(), sys); err != nil {
 				t.Errorf("%s: %v", sys.Name, err)
 			}
 			map[bool]*atomic.Int64{true: &proved, false: &unproved}[report.Search == modular.Name].Add(1)

@@ -28,11 +28,6 @@ func certify(t testing.TB, without merge.Reductions) []byte {
 	return file.Bytes()
 }
 
-func verify(t testing.TB, file []byte, system *check.System) error {
-	_, err := certificate.Verify(t.Context(), bytes.NewReader(file), func(string) (*check.System, error) { return system, nil })
-	return err
-}
-
 func read(t *testing.T, file []byte) *proof.Proof {
 	t.Helper()
 	p, err := proof.Read(bytes.NewReader(file), func(string) (*local.Graph, error) {
@@ -50,15 +45,15 @@ func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
 	}
 	for _, without := range []merge.Reductions{0, merge.Seals, merge.Covers | merge.Detours, merge.Sets | merge.Twins} {
 		file := certify(t, without)
-		if err := verify(t, file, toy.Ballots(false)); err != nil {
+		if err := toy.Verify(t.Context(), file, toy.Ballots(false)); err != nil {
 			t.Errorf("without %b: %v", without, err)
 		}
-		if err := verify(t, file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
+		if err := toy.Verify(t.Context(), file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("without %b, for forgetful members: %v", without, err)
 		}
 		more := toy.Ballots(false)
 		more.Budgets["crashes"]++
-		if err := verify(t, file, more); !errors.Is(err, certificate.ErrRejected) {
+		if err := toy.Verify(t.Context(), file, more); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("without %b, for a larger budget: %v", without, err)
 		}
 	}
@@ -135,11 +130,11 @@ func TestADamagedFileIsCalledCorrupt(t *testing.T) {
 	flipped := slices.Clone(file)
 	flipped[len(file)/2] ^= 1
 	for _, damaged := range [][]byte{file[:len(file)-1], flipped} {
-		if err := verify(t, damaged, toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) || !strings.Contains(err.Error(), "corrupt") {
+		if err := toy.Verify(t.Context(), damaged, toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) || !strings.Contains(err.Error(), "corrupt") {
 			t.Errorf("got %v", err)
 		}
 	}
-	if err := verify(t, []byte("trace, version 1\n"), toy.Ballots(false)); !errors.Is(err, proof.ErrNotCertificate) {
+	if err := toy.Verify(t.Context(), []byte("trace, version 1\n"), toy.Ballots(false)); !errors.Is(err, proof.ErrNotCertificate) {
 		t.Errorf("for a trace, got %v", err)
 	}
 }
@@ -167,10 +162,10 @@ func FuzzForgery(f *testing.F) {
 		if _, err := zipper.Write(forged); errors.Join(err, zipper.Close()) != nil {
 			t.Fatal(err)
 		}
-		if err := verify(t, file.Bytes(), toy.Ballots(false)); err != nil && !errors.Is(err, certificate.ErrRejected) {
+		if err := toy.Verify(t.Context(), file.Bytes(), toy.Ballots(false)); err != nil && !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("got %v", err)
 		}
-		if verify(t, file.Bytes(), toy.Ballots(true)) == nil {
+		if toy.Verify(t.Context(), file.Bytes(), toy.Ballots(true)) == nil {
 			t.Error("the forgery proves what is false")
 		}
 	})

@@ -25,12 +25,7 @@ type copier struct {
 
 // unshare turns the shallow copy at base into a deep one.
 func (c *copier) unshare(p *plan, base unsafe.Pointer) {
-	for i := range p.deep {
-		part := &p.deep[i]
-		at := unsafe.Add(base, part.offset)
-		if *(*unsafe.Pointer)(at) == nil { // the first word of each of these kinds
-			continue
-		}
+	for part, at := range p.references(base) {
 		switch part.kind {
 		case reflect.Pointer:
 			*(*unsafe.Pointer)(at) = c.pointer(part.elem, *(*unsafe.Pointer)(at))

@@ -8,6 +8,7 @@ package snapshot
 
 import (
 	"bytes"
+	"iter"
 	"reflect"
 	"sync"
 	"unsafe"
@@ -119,6 +120,19 @@ func (p *plan) addBytes(offset, size uintptr) {
 		}
 	}
 	p.parts = append(p.parts, part{kind: reflect.Uint8, offset: offset, size: size})
+}
+
+// references yields each deep part of the value at base that is not nil, with its address.
+func (p *plan) references(base unsafe.Pointer) iter.Seq2[*part, unsafe.Pointer] {
+	return func(yield func(*part, unsafe.Pointer) bool) {
+		for i := range p.deep {
+			at := unsafe.Add(base, p.deep[i].offset)
+			isNil := *(*unsafe.Pointer)(at) == nil // the first word of each of these kinds
+			if !isNil && !yield(&p.deep[i], at) {
+				return
+			}
+		}
+	}
 }
 
 // value returns the part, which lies at address at, as a settable value.

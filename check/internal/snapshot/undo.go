@@ -79,12 +79,7 @@ func (b *block) copy(to, from unsafe.Pointer) { b.plan.pointer.at(to).Set(b.plan
 // follow marks what the value at base refers to.
 func (m *Mark) follow(p *plan, base unsafe.Pointer) bool {
 	ok := true
-	for i := range p.deep {
-		part := &p.deep[i]
-		at := unsafe.Add(base, part.offset)
-		if *(*unsafe.Pointer)(at) == nil { // the first word of each of these kinds
-			continue
-		}
+	for part, at := range p.references(base) {
 		switch part.kind {
 		case reflect.Pointer:
 			ok = ok && m.block(part.elem, *(*unsafe.Pointer)(at))

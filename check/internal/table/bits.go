@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"math/bits"
+	"slices"
 )
 
 // Bits is a set of small numbers. It is not safe for concurrent change.
@@ -63,6 +64,46 @@ func (b Bits) Within(other Bits) bool {
 		}
 	}
 	return true
+}
+
+// Meets reports whether the two sets have a member in common.
+func (b Bits) Meets(other Bits) bool {
+	for i := range min(len(b), len(other)) {
+		if b[i]&other[i] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// With returns a copy of b that also holds i.
+func (b Bits) With(i uint32) Bits {
+	next := make(Bits, max(len(b), int(i/64)+1))
+	copy(next, b)
+	next.Add(i)
+	return next
+}
+
+// Union changes neither set, and may return one of them.
+func (b Bits) Union(other Bits) Bits {
+	if len(b) < len(other) {
+		b, other = other, b
+	}
+	if other.Within(b) {
+		return b
+	}
+	next := slices.Clone(b)
+	next.AddAll(other)
+	return next
+}
+
+// Minus returns a copy of b without the members of other.
+func (b Bits) Minus(other Bits) Bits {
+	next := slices.Clone(b)
+	for i := range min(len(b), len(other)) {
+		next[i] &^= other[i]
+	}
+	return next
 }
 
 // All yields the members in rising order.
