@@ -24,9 +24,16 @@ have paged someone about a healthy cluster. It now ends with a read, and is coun
 
 ## A CRLF after a body
 
-The plain path now skips empty lines before a request, as RFC 9112 advises. **A connection that has passed to net/http still gets `400`** for one after
-a `PUT`: net/http forgives it only after a `POST`, and its read-ahead hides from us where a body ended. Closing such connections after each `PUT` would
-cost every client that sends chunks a handshake, which is a higher price than this is worth.
+Some clients send a stray CRLF after a body, and RFC 9112 advises a server to skip it. The fast path did; net/http does only after a `POST`.
+We first left it so, believing that net/http's read-ahead hides where a body ends. It need not: `httpapi/lines.go` hands net/http a request's
+head one line at a time, so none of the body has been read when the handler learns its length. A second parser of headers was rejected, since
+one that disagreed with net/http could drop bytes from a value. After a chunked body, a connection skips no more empty lines.
+
+## HTTP/2 without gRPC
+
+curl and browsers offer both protocols over TLS, and get HTTP/1.1. A client that offered only HTTP/2 reached gRPC's transport, which answered
+a bare `415`. Serving it would mean holding back gRPC's settings until the first request, or running gRPC through net/http's slower adapter.
+So `grpcapi/screen.go` only reads along up to the first request, and refuses it with a problem document if it is not gRPC.
 
 ## The limit on waiting reads was never reached
 
