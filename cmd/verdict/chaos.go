@@ -22,7 +22,7 @@ type chaosOptions struct {
 	runs, parallel int
 	duration       time.Duration
 	rate           float64
-	endpoints      []string
+	cluster        endpoints
 	out, faultLog  string
 	goClient, json bool
 }
@@ -66,7 +66,8 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "about how long a seed's faults last")
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
-	flags.StringSliceVar(&o.endpoints, "endpoints", nil, "HOST:PORT of each node of a running cluster")
+	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")
+	o.cluster.addCredentialFlags(cmd)
 	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
 	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
 	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
@@ -74,20 +75,21 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 }
 
 func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, error) {
-	if o.faultLog != "" && len(o.endpoints) == 0 {
-		return nil, usagef("--fault-log needs --endpoints; a run knows the faults of its own cluster")
+	target, err := o.target()
+	if err != nil {
+		return nil, err
 	}
 	workloads, err := o.workloads(cmd, args)
 	if err != nil {
 		return nil, exit(exitUsage, err)
 	}
-	binary, err := os.Executable()
-	if err == nil && o.out == "" {
+	if o.out == "" {
 		o.out, err = os.MkdirTemp("", "verdict-chaos-")
 	}
 	var runs []chaos.Config
 	for _, w := range workloads {
-		cfg := chaos.Config{Workload: w, Binary: binary, Endpoints: o.endpoints, FaultLog: o.faultLog, Dir: o.out, GoClient: o.goClient}
+		cfg := target
+		cfg.Workload, cfg.Dir, cfg.GoClient = w, o.out, o.goClient
 		if len(args) == 0 {
 			cfg.Cutoff = o.duration + time.Minute
 			if !cmd.Flags().Changed("go-client") {
@@ -102,6 +104,23 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 		runs = append(runs, cfg)
 	}
 	return runs, err
+}
+
+// target says which cluster the runs are about: one of their own, or a running one.
+func (o *chaosOptions) target() (cfg chaos.Config, err error) {
+	if o.cluster.flag == "" {
+		if o.faultLog != "" {
+			return cfg, usagef("--fault-log needs --endpoints; a run knows the faults of its own cluster")
+		}
+		cfg.Binary, err = os.Executable()
+		return cfg, err
+	}
+	if cfg.Endpoints, err = o.cluster.addresses(); err != nil {
+		return cfg, err
+	}
+	cfg.FaultLog = o.faultLog
+	cfg.Client, err = o.cluster.credentials()
+	return cfg, err
 }
 
 func (o *chaosOptions) workloads(cmd *cobra.Command, args []string) (all []*workload.Workload, err error) {
@@ -119,7 +138,7 @@ func (o *chaosOptions) workloads(cmd *cobra.Command, args []string) (all []*work
 	}
 	for i := range uint64(o.runs) {
 		w := chaos.Seeded(o.seed+i, o.duration, o.rate)
-		if len(o.endpoints) > 0 {
+		if o.cluster.flag != "" {
 			w.Faults = nil
 			w.Stretch(o.duration)
 		}

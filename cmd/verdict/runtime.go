@@ -55,10 +55,7 @@ func shrinkAtRest(ctx context.Context) {
 		case <-ticks:
 		}
 		now := readUsage()
-		atRest := now.allocated-before.allocated < littleGarbage
-		// Connections that close leave garbage without allocating any.
-		littered := now.allocated-shrunk.allocated >= littleGarbage || now.goroutines+fewGoroutines <= shrunk.goroutines
-		if atRest && littered {
+		if now.callsForShrinking(before, shrunk) {
 			runtime.GC() // pools take two collections to empty
 			debug.FreeOSMemory()
 			shrunk = now
@@ -70,6 +67,14 @@ func shrinkAtRest(ctx context.Context) {
 type usage struct {
 	allocated  uint64 // bytes, since the start
 	goroutines int
+}
+
+// callsForShrinking compares u with the usage a period before, and with that at the last shrinking.
+func (u usage) callsForShrinking(before, shrunk usage) bool {
+	atRest := u.allocated-before.allocated < littleGarbage
+	// Connections that close leave garbage without allocating any.
+	littered := u.allocated-shrunk.allocated >= littleGarbage || u.goroutines+fewGoroutines <= shrunk.goroutines
+	return atRest && littered
 }
 
 func readUsage() usage {

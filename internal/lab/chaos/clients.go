@@ -11,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 const (
@@ -37,12 +38,14 @@ type clients struct {
 func (c *clients) turnTo(nodes []int) { c.inUse.Store(&nodes) }
 func (c *clients) asked() []int       { return *c.inUse.Load() }
 
-func newClients(endpoints []string, origin time.Time) (c *clients, err error) {
+func newClients(endpoints []string, as access.Client, origin time.Time) (c *clients, err error) {
 	c = &clients{history: history.New(origin)}
 	for _, addr := range endpoints {
-		c.nodes = append(c.nodes, load.NewHTTP(addr))
+		node := load.NewHTTP(addr)
+		node.Client = as
+		c.nodes = append(c.nodes, node)
 	}
-	c.goClient, err = client.New(endpoints)
+	c.goClient, err = client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
 	return c, err
 }
 

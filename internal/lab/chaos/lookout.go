@@ -39,7 +39,8 @@ const (
 
 // lookout watches nodes whose processes belong to somebody else.
 type lookout struct {
-	now func() time.Duration
+	client access.Client
+	now    func() time.Duration
 
 	mu        sync.Mutex
 	sightings []sighting // in the order of their ends
@@ -50,7 +51,7 @@ func (l *lookout) look(ctx context.Context, node int, address string) readiness 
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
 	seen := sighting{Span: history.Span{From: l.now()}, node: node}
-	switch resp, err := (access.Client{}).Do(ctx, http.MethodGet, address, "/readyz", nil); {
+	switch resp, err := l.client.Do(ctx, http.MethodGet, address, "/readyz", nil); {
 	case errors.Is(err, syscall.ECONNREFUSED):
 		seen.state = absent
 	case err == nil:

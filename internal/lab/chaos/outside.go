@@ -30,8 +30,8 @@ type outside struct {
 	log    []loggedFault
 }
 
-func newOutside(ctx context.Context, endpoints []string, now func() time.Duration) (*outside, error) {
-	o := &outside{lookout: lookout{now: now}, endpoints: endpoints}
+func newOutside(ctx context.Context, endpoints []string, as access.Client, now func() time.Duration) (*outside, error) {
+	o := &outside{lookout: lookout{client: as, now: now}, endpoints: endpoints}
 	if err := o.readLayout(ctx); err != nil {
 		return nil, err
 	}
@@ -45,7 +45,7 @@ func newOutside(ctx context.Context, endpoints []string, now func() time.Duratio
 // readLayout asks the cluster who holds which group.
 func (o *outside) readLayout(ctx context.Context) (err error) {
 	for _, address := range o.endpoints {
-		if o.layout, err = fetchLayout(ctx, address); err == nil {
+		if o.layout, err = o.fetchLayout(ctx, address); err == nil {
 			break
 		}
 	}
@@ -70,10 +70,10 @@ func (o *outside) readLayout(ctx context.Context) (err error) {
 	return nil
 }
 
-func fetchLayout(ctx context.Context, address string) (*topology.Map, error) {
+func (o *outside) fetchLayout(ctx context.Context, address string) (*topology.Map, error) {
 	ctx, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
-	resp, err := access.Client{}.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
+	resp, err := o.client.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -22,13 +22,13 @@ func TestARunningClusterIsHeldToTheDeadlinesThatItsFaultLogLeaves(t *testing.T) 
 		t.Skip("the nodes are processes of their own, which the race detector does not see")
 	}
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true})
 	logs := []string{filepath.Join(t.TempDir(), "whole"), filepath.Join(t.TempDir(), "part")}
 	reports := make([]*chaos.Report, len(logs))
 	var runs sync.WaitGroup
 	for i, log := range logs {
 		traffic := &workload.Workload{Phases: []workload.Phase{{Seconds: 16, Rate: 20}}}
-		cfg := chaos.Config{Workload: traffic, Endpoints: cluster.Endpoints(), FaultLog: log, Dir: t.TempDir()}
+		cfg := chaos.Config{Workload: traffic, Endpoints: cluster.Endpoints(), Client: cluster.Client, FaultLog: log, Dir: t.TempDir()}
 		runs.Go(func() {
 			var err error
 			if reports[i], err = chaos.Run(t.Context(), cfg); err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // Config describes a run.
@@ -37,6 +38,8 @@ type Config struct {
 	// Endpoints, in place of Binary, names a cluster that is already running, and
 	// whose faults come from elsewhere.
 	Endpoints []string
+	// Client says whether those speak TLS, and as whom to ask them.
+	Client access.Client
 	// FaultLog is the file that lists those faults by the time that the load has
 	// ended. Without one the run judges no deadline.
 	FaultLog string
@@ -127,11 +130,11 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		r.chronicle = newChronicle(r.rig.State(), r.now)
 	}
 	if r.FaultLog != "" {
-		if r.outside, err = newOutside(ctx, r.Endpoints, r.now); err != nil {
+		if r.outside, err = newOutside(ctx, r.Endpoints, r.Client, r.now); err != nil {
 			return nil, err
 		}
 	}
-	if r.clients, err = newClients(r.Endpoints, r.origin); err != nil {
+	if r.clients, err = newClients(r.Endpoints, r.Client, r.origin); err != nil {
 		return nil, err
 	}
 	defer r.clients.close()

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
@@ -44,6 +45,26 @@ func TestALoneCallLeavesAtOnceAndThoseBehindItLeaveTogether(t *testing.T) {
 		}
 		expect(t, node, lone)
 		expect(t, node, others...)
+	})
+}
+
+func TestSpacedWritesWaitOutTheGapAndLeaveTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const gap = 8 * time.Millisecond
+		client, node := pipe(t)
+		client.Space(gap)
+		calls, began := []Call{{ID: 1, Kind: GetMap}, {ID: 2, Kind: GetMap}, {ID: 3, Kind: GetMap}}, time.Now()
+		client.Send(calls[0])
+		expect(t, node, calls[0])
+		for _, call := range calls[1:] {
+			time.Sleep(gap / 4)
+			client.Send(call)
+		}
+		expect(t, node, calls[1:]...)
+		if took := time.Since(began); took != gap {
+			t.Errorf("the second write came %v after the first, want %v", took, gap)
+		}
+		time.Sleep(gap) // the writer cannot end before
 	})
 }
 
