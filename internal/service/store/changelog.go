@@ -159,15 +159,19 @@ var defaultLimits = limits{
 	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
 }
 
-// recordsPerChange ties the log's length to the group's size. Whoever has
-// fallen off the log must scan the group, but has then missed so many writes
-// that the scan reads at most this many records for each.
-const recordsPerChange = 4
+// A log's length is tied to its group's size. Whoever has fallen off the log must
+// scan the group, but has then missed so many writes that the scan reads only so
+// many records for each. A long log weighs on every record, so it grows more slowly.
+const (
+	recordsPerChange     = 4
+	longLog              = 8192
+	recordsPerLongChange = 12
+)
 
 // pruneBefore returns the seq below which to prune a log that was last pruned
 // below pruned, or 0. It waits until that is worth a tombstone.
 func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
-	keep := max(l.logChanges, head.count/recordsPerChange)
+	keep := max(l.logChanges, min(head.count/recordsPerChange, longLog), head.count/recordsPerLongChange)
 	if head.seq-pruned < keep+keep/2 {
 		return 0
 	}

@@ -15,17 +15,26 @@ import (
 	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
+// filterSpeedUp is how many times faster a group is scrubbed while the filter lacks
+// its slots. Until then each new slot is sought in every level, which in a full
+// store halves what a node can decide.
+const filterSpeedUp = 32
+
 // Scrub makes one pass over the store, reading about pace bytes a second, or
 // as fast as it can if pace is 0. It checks each group's records against its
 // digest and count, and then every block of every table on the disk. It returns
 // ErrDamaged if it finds rot, and ends early with ctx or with Close.
 func (s *Store) Scrub(ctx context.Context, pace int) error {
-	p := &pacer{ctx: ctx, store: s, bytesPerSecond: pace}
+	p := &pacer{ctx: ctx, store: s}
 	for _, g := range s.allGroups() {
+		if p.bytesPerSecond = pace; !g.filtered.Load() {
+			p.bytesPerSecond *= filterSpeedUp
+		}
 		if err := cmp.Or(g.scrub(p), p.stopped()); err != nil {
 			return err
 		}
 	}
+	p.bytesPerSecond = pace
 	return cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped())
 }
 
