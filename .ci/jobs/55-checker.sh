@@ -4,18 +4,20 @@
 out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 go build -o "$out/verdict" ./cmd/verdict
-check() { "$out/verdict" check --trace "$out/violation.trace" "$@"; }
 
-check --replicas 5 --proposers 3 --crashes 2 --certificate "$out/safe.cert"
-"$out/verdict" verify "$out/safe.cert"
-check --replicas 5 --proposers 2 --retries 1 --each --crashes 1 --certificate "$out/safe.cert"
-"$out/verdict" verify "$out/safe.cert"
+check() { "$out/verdict" check --trace "$out/$$.trace" "$@"; }
+certify() { check "$@" --certificate "$out/$$.cert" && "$out/verdict" verify "$out/$$.cert"; }
+export out
+export -f check certify
 
-check --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 --certificate "$out/safe.cert"
-"$out/verdict" verify "$out/safe.cert"
-
-check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
-check --replicas 3 --proposers 2 --crashes 0 --move
-check --replicas 3 --proposers 2 --crashes 0 --slots 2
-check --replicas 3 --proposers 2 --crashes 0 --forming
-check --replicas 3 --proposers 2 --crashes 1 --stateless
+# One search alone leaves many cores idle, but each needs gigabytes.
+.ci/together $(($(nproc) / 10)) <<-END
+	certify --replicas 5 --proposers 3 --crashes 2
+	certify --replicas 5 --proposers 2 --retries 1 --each --crashes 1
+	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1
+	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
+	check --replicas 3 --proposers 2 --crashes 0 --move
+	check --replicas 3 --proposers 2 --crashes 0 --slots 2
+	check --replicas 3 --proposers 2 --crashes 0 --forming
+	check --replicas 3 --proposers 2 --crashes 1 --stateless
+END

@@ -11,6 +11,7 @@ import (
 )
 
 func TestAPlainCheckFindsEveryBug(t *testing.T) {
+	t.Parallel()
 	bugs, err := plant.Bugs()
 	if err != nil {
 		t.Fatal(err)
@@ -29,6 +30,7 @@ func TestAPlainCheckFindsEveryBug(t *testing.T) {
 
 // These need five replicas, where only the proof by cases is complete.
 func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
+	t.Parallel()
 	for name, flags := range map[string]string{
 		"fenced-reply-counted":   "--crashes 0",
 		"fenced-reply-kept":      "--crashes 0",
