@@ -4,35 +4,36 @@ One entry for each design decision: the problem, the options with their numbers,
 their day, and the current ones are in [docs/](../docs). Paths are today's: before `bddecb3`, the packages of `internal/core` and
 `internal/service` lay directly in `internal/`.
 
+The entries use the words of [docs/concepts.md](../docs/concepts.md). "The peak" is the planned load: 3,000 new decisions a second, with rivals and reads.
 If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [one flush](one-flush.md) and [the audit](auditing.md).
 
 ## The protocol and the disk
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [The baseline](baseline.md) | Two-phase Paxos, with a p99 of 5 to 8 ms, to measure against | none recorded |
-| [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A group never pauses, for 55 bytes a message | A restarted voter may claim a life like anyone else. **This one could give two winners.** |
-| [One flush instead of two](one-flush.md) | The home ballot beat the fast round at the peak: 3.9 ms against 4.5 | The fast round wins with a node down. |
-| [Changing the members](changing-members.md) | Each version of the map is a slot; a replacement took 10 s under load | A node's links show who is up. |
-| [Evidence that a disk is current](evidence-of-a-current-disk.md) | A mark of 48 bytes, and a tally that two reads check | none recorded about the design |
-| [Copying what was missed](store-change-log.md) | A digest and a log of changes for each group | Sixteen fetches at once are plenty. |
-| [Catching up by sketches](sketches.md) | 33,000 records fetched for 30,000 missed, and not 135,000 | Twelve additions a decision are free. |
-| [When the disk fails, rots or fills](store-failures.md) | A fuse under Pebble, and salvage in the background | A disk that fills in mid-commit is too rare to matter. |
-| [A cold start on a slow disk](a-cold-start.md) | Reading ahead: all answered after 6.8 s, and not 13.6 | The scrub or a compaction might be to blame. |
+| [The baseline](baseline.md) | Classic two-phase Paxos, kept to measure against: a p99 of 5 to 8 ms | none recorded |
+| [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may start a new life and vote before the others have stored it. **This could give two winners.** |
+| [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
+| [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
+| [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | none recorded about the design |
+| [Copying what was missed](store-change-log.md) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
+| [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
+| [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
+| [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
 
 ## Speed
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [The main job, step by step](the-main-job-step-by-step.md) | Every step from the baseline, in one table | Asking only a majority gives 15% more. |
-| [How we measure](measuring.md) | Waits count from the planned start; the retry policy can move etcd's figure sixfold | 250 ms of patience is kind to both. |
-| [Hiding a failing node](hiding-a-failing-node.md) | One scout for each link: a frozen node costs a p99 of 3.4 ms, and not 1,004 | A slow disk needs the client's help. |
+| [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
+| [Hiding a failing node](hiding-a-failing-node.md) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving plain HTTP](serving-http.md) | A fast path saves 6 to 8% of a node's time | HTTP is a large part of the wait. |
-| [Links between nodes](links-between-nodes.md) | Whoever flushes makes the write: a median 12 to 23% better on several cores | One core gains most. |
-| [Packets on small machines](packets-on-small-machines.md) | A budget of writes took the p99 from 72 ms to about 25 | The flush is what is expensive there. |
+| [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
+| [Packets on small machines](packets-on-small-machines.md) | Merging packets once a node sends too many took the p99 on one core from 72 ms to about 25 | The flush is what is expensive there. |
 | [Making the store cheap](store-speed.md) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
-| [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, and not 89 | Fewer threads are what to look for. |
+| [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
 | [Shedding load](shedding-load.md) | A limit that follows Little's law | The best wait ever seen is a fair measure. |
 | [The crowd after an outage](after-an-outage.md) | Crowds are refused at once and handshakes take turns; 1.6 million answers had been late | One turn is half of two cores. |
 
@@ -40,20 +41,20 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Placing groups on nodes](placement.md) | A tape beat a shuffle: 334,000 decisions a second against 259,000 | Shuffling recovers faster. |
-| [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty sank to 37,000 decisions a second | An island of five cannot bear 20,480 callers. |
+| [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
+| [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
 
 ## The checker
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Choosing the search](choosing-the-search.md) | Sets of local states, since DPOR alone would take 700 years | 60 million states at 5 x 3. |
-| [Merging states](merging-states.md) | Seals took 5 x 2 from 360,486 states to 16,225 | More patience after a decision will help. |
-| [The stateless search](stateless-search.md) | Bursts and sleep sets: 6,736 runs for about 1e27 | The races matter most. |
-| [A lost disk at five replicas](proof-by-cases.md) | A proof by cases, which finds the one real bug in 77 s | Merging alike vertices will be the large saving. |
-| [Proving retries](proving-retries.md) | One node at a time: 5 x 3 with a retry each, in 45 minutes | Putting a batch on the disk as its flush begins saves a factor of ten. |
-| [Finding bugs beyond a complete search](finding-deep-bugs.md) | Resuming from rare situations: 123 finds against 4 | Tuning the sampler will help. |
-| [Checking progress](checking-progress.md) | The faults stop in every state, and a simulated clock runs | That every request is answered says enough. |
+| [Choosing the search](choosing-the-search.md) | Store sets of each node's states, since trying schedules one by one would take 700 years | Five replicas and three proposers will need 60 million states. |
+| [Merging states](merging-states.md) | Not exploring what follows a safe decision took one search from 360,486 states to 16,225 | Trying that shortcut for longer can only help. |
+| [The stateless search](stateless-search.md) | A second search by another method: 6,736 runs stand for about 1e27 | Detecting races between messages saves the most. |
+| [A lost disk at five replicas](proof-by-cases.md) | A proof by case analysis, which also finds a real bug of ours in 77 s | Merging states that behave alike will be the large saving. |
+| [Proving retries](proving-retries.md) | Exploring each node alone proves five replicas and three retrying proposers in 45 minutes | A simpler model of flushing saves a factor of ten. |
+| [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
+| [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
 
 ## Other ways to break it
 
@@ -61,13 +62,13 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [Testing the running system with faults](fault-testing.md) | Aimed episodes caught a planted bug in 6 runs of 16, and scattered faults in 3 | The refusals while members change come from admission. |
 | [Auditing the promises](auditing.md) | Reading found the two winners that 204 seeds had not | The bugs will be in the hand-written HTTP. |
-| [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Waiting reads take turns: 1,000 of 60,000 thrown out, and not 44,000 | Testing a limit is a formality. |
-| [Making the folders show the architecture](making-it-readable.md) | The same allocations; 14 of 24 deliberate breaks had passed the tests | Coverage will show what is untested. |
+| [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Following the docs found faults: of 60,000 waiting reads, 44,000 were refused, and now 1,000 | A documented limit need not be tested. |
+| [Making the folders show the architecture](making-it-readable.md) | Packages split by role, at no cost in allocations; 14 of 24 deliberate bugs had passed the tests | Coverage will show what is untested. |
 
 ## Operating it
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Who may decide](who-may-decide.md) | One gate for six ways in; TLS adds 6 to 9% | Handshakes will fill the first second's tail. |
-| [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A stuck catch-up copies nothing. |
-| [An export that leaves nothing out](a-complete-export.md) | A majority of voters is scanned: a million decisions in 21 s | The pages of catching up will do for it. |
+| [Who may decide](who-may-decide.md) | All six ways to propose pass one check of rights; TLS adds 6 to 9% to the p99 | TLS handshakes will slow the first second of a run. |
+| [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
+| [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |

@@ -13,7 +13,7 @@ majority has been connected for five seconds, each pending proposal is answered 
 | Ask only that a decision stays *reachable* | Catches a lost timer, but not a duel, from which a decision is always reachable. |
 | From each state, let the faults stop and run on a simulated clock | Tests the promise as it is worded, and catches both. |
 
-We built only the last. A `check.Ending` is one last step of a run, so shrinking, the trace, its page and replay needed
+We built only the last. The time without faults is called a *calm*. It is a `check.Ending`, which is one last step of a run, so shrinking, the trace, its page and replay needed
 almost nothing new: the steps before it shrink, and the ending is played again by name.
 
 Each majority gets two endings, one with random delays and one with all delays equal. The planted duel was found with
@@ -22,14 +22,14 @@ equal delays in each of the three scenarios that we tried.
 ## Results
 
 - A timeout that does not ask for the next: 3 steps (a read, its timeout, the calm).
-- A proposer that tries again as soon as it is rejected: two proposals and the calm, in which the replicas take about
+- A duel, in which each proposer tries again as soon as it is rejected: two proposals and the calm, in which the replicas take about
   3,000 steps and decide nothing.
 - The real code passes 5,000 runs in each of three scenarios, with 3 and 5 replicas.
 
 ## From every state
 
 At first only a sampled run had an ending. To have one after every state, the states must be listed, and the merging
-search exists to avoid just that: a box is a product of sets, and a sealed box holds states that no run reaches.
+search exists to avoid just that: it stores them in bulk, and some of what it stores no real run reaches.
 
 So `check/exhaust` is a third, plain search. Three things keep it small enough:
 

@@ -11,16 +11,16 @@ cut manifest or last week's backup without an error. Commits can go missing in t
 
 ## The end: a mark
 
-The mark holds a lineage and a flush count. The order is flush, mark, reply. It is named by cluster and node, so a copy
-started from another path meets the same mark, and it counts only within one boot unless it is synced.
+The mark is a small file that counts the flushes, and names the *lineage* that they belong to (below). A node flushes, then moves the mark, and only then replies. The file is named by cluster and node, so a copy of the data
+that is started from another path meets the same mark, and it counts only within one boot unless it is synced.
 
 A count alone is not enough. Restore a backup from flush 10, catch up and run to 15; then restore one from flush 20 of
-the abandoned history, and it has "reached the mark". So every Open draws a new lineage, and counts are compared only
+the abandoned history, and it has "reached the mark". So each opening of the store draws a random number, its lineage, and counts are compared only
 within one. That opens a gap: a crash between the opening commit and its mark would leave an honest disk with a lineage
 that the mark has never heard of. The opening commit therefore also records the mark that it was judged against, and a
 disk that names the very mark still standing is accepted. Nothing can have been confirmed since that mark.
 
-Open overwrites the evidence, so the doubt goes into the opening commit. It is stored as a flush number, and applies to
+Opening the store moves the mark, and so destroys the evidence. If the disk was found old or doubtful, that finding goes into the opening commit. It is stored as a flush number, and applies to
 each group whose header is older. That is one write for all groups, and covers those that the old copy never heard of.
 
 We use `pwrite` rather than `mmap`, which would add a way to die (SIGBUS); we did not measure the difference. A node that

@@ -1,5 +1,8 @@
 # Fences instead of sealed epochs
 
+[docs/concepts.md](../docs/concepts.md#disks-that-forget) explains *seat*, *life*, *epoch* and *fence*. Here a *page* is one batch of the records that a replica
+copies from another, a *pull* asks for one, and a *blank* is a replica that has never joined its group.
+
 ## The problem
 
 A replica that has lost its disk, or got an old one back, must do two things before it votes: copy what it may have
@@ -45,8 +48,8 @@ B was chosen. The argument is five lines (top of `fence.go`), the group never pa
 
 ## A group that formed twice
 
-A group forms when every seat says that it has never joined. So that a founder who never came could be replaced, an heir counted as such a seat. But the heir
-speaks only for itself. With every other disk emptied during a handover, it and the blanks founded the group anew, while the old holder still had every
+A group forms when every seat says that it has never joined. So that a founder who never came could be replaced, a seat's new holder could say that for the seat. But it
+knows nothing of what the old holder did. With every other disk emptied during a handover, it and the blanks founded the group anew, while the old holder still had every
 decision. The checker found it by sampling beyond its usual budget (`--disk-losses 2 --move` at three replicas). We first filed it under "all disks emptied, which cannot be detected",
 and that was wrong: one disk was whole, and the map showed that the seat had a past. On real nodes a rival then won a decided slot in half a second.
 
@@ -66,9 +69,10 @@ be known. The price is that replacing a founder who never started takes `accept-
 
 ## A wrong guess that reached the code
 
-*"A restarted voter may claim a life like anyone else, and go on voting meanwhile."* It did so to earn its home ballot back.
+*"A restarted voter may claim a life like anyone else, and go on voting meanwhile."* It did so to regain the right to skip
+phase one for its own slots ([the home ballot](one-flush.md)).
 The five-line argument quietly assumes that a new claim is greater than every life that has voted, which holds only if a
-majority had flushed each of those. This one nobody had. If the disk was then lost, the next claim could be lower, the old
+majority had flushed each of those. No other replica had yet stored this one. If the disk was then lost, the next claim could be lower, the old
 vote was not struck out, and two proposals won (`testdata/a_restart_does_not_outrank_the_fence`).
 
 An audit found it by reading. No search had: it takes five replicas, a crash, a renewal and a lost disk, and three million
@@ -82,4 +86,4 @@ consequence, and fails on the old code within milliseconds.
 | Claim again after hearing from a majority, two counts up | One more pass in every catch-up, and in every search of one. |
 | **Renew by the least step**: same count, boot plus one | Chosen. Whatever fences a life fences its renewals, and no format changes. |
 
-A vouch had the same hole, since a rebooted replica claims at its start. It now takes effect once a majority has that claim.
+`verdict node vouch` had the same hole, since a rebooted replica claims at its start. It now takes effect once a majority has that claim.

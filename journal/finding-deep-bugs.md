@@ -1,5 +1,8 @@
 # Finding bugs beyond what a complete search reaches
 
+This entry is about the sampler, which tries random schedules where no complete search finishes. [docs/checker.md](../docs/checker.md) explains the *ladder*
+and its *rungs*, and [docs/planted-bugs.md](../docs/planted-bugs.md) the bugs that we put in on purpose to test it.
+
 ## The problem
 
 We planted 56 bugs in the real source, and ran the first sampler on six large scenarios, 3 s each on one core. It found
@@ -15,16 +18,17 @@ All times are from a shared, overloaded machine, so compare runs and processor t
 
 | Sampler | Result |
 |---|---|
-| A mix of PCT, partial-order sampling, fixed random priorities and a uniform walk (81e3cb2) | 26 of 56. Priorities only delay: a run drains every message before the next fault is due, so no replica stays ignorant. An action that is always on offer (pull) spins while it has the top priority. |
+| A mix of PCT (probabilistic concurrency testing), partial-order sampling, fixed random priorities and a uniform walk (81e3cb2) | 26 of 56. Priorities only delay: a run drains every message before the next fault is due, so no replica stays ignorant. An action that is always on offer (pull) spins while it has the top priority. |
 | Phases, each with one fault or call and its own partition (969fbdd) | 29 of 56, 6 of them in catching up, but fewer of the duels. 1,300 runs a second on a core, much of it spent rebuilding nodes. |
 | The same over remembered handler calls (587279a) | 1,600 to 53,000 runs a second on a core, rising as the cache warms. |
 | The same, resuming nine runs in ten from a seldom-seen situation | For equal work on 15 hard bugs: 123 finds against 4 without. |
 
-The last was kept. What counts as a "situation" was the open question, and no answer won everywhere:
+The last was kept. The sampler keeps an archive of *situations*, which are rough descriptions of states, with a path to each; a run usually
+starts from a rare one. How to describe a state was the open question, and no answer won everywhere:
 
 - the exact messages of the last step found ballot bugs soonest (a reused ballot in 13,000 runs, against 180,000 or more);
 - the kind of the last step found a forgetful source soonest (13,000 runs against 153,000 and 222,000);
-- only the nodes' printed words, with the kinds of message that each had sent, found weak fences with any regularity.
+- only each node's printed description, with the kinds of message that it had sent, regularly found bugs in the fence (which stops a forgetful replica's old votes from counting).
 
 Those are single runs with one seed, and the spread between seeds is about tenfold. All three ways are kept.
 
@@ -33,16 +37,16 @@ Those are single runs with one seed, and the spread between seeds is about tenfo
 - **Noise in every run.** With a little loss, stalling and duplication in each, a catch-up of 40 steps seldom ended.
   Now each kind of trouble is absent from two runs in three.
 - **One chance for each situation.** Most situations come late in a run, with no budget left, and starve the early
-  ones. They are now shelved by what has been spent.
+  ones. They are now grouped by the budget that they have used.
 - **Keeping the shortest way to a situation for ever** (f9d41ee). We guessed that this explained a drop in finds, and
   went back to replacing it now and then. The finds did not clearly return, so that guess is unproven.
 - **Tuning.** Twelve settings moved the score by less than its noise, except for turning the archive off.
-- **Weak fences stayed out of reliable reach**: found in 2 of 12 tries of 2.3 million runs. With three replicas they
+- **Bugs in the fence stayed out of reliable reach**: found in 2 of 12 tries of 2.3 million runs. With three replicas they
   cannot be seen at all in our scenarios, since a replica that catches up copies from the proposer too.
 
 ## What worked for those: a smaller model
 
-`--prompt` flushes each write in the step that makes it. That would hide every bug of the flush gate, but the small
+`--prompt` flushes each write in the step that makes it. That would hide every bug in which a reply leaves before its flush, but the small
 rungs of the ladder cover those. With it, and `--wipes`, 5 replicas with a read and a lost disk have 2,343 local
 states, and the merging search *completed* in 170 s of processor time. A complete rung does not depend on luck, so the
 ladder uses one wherever it costs under a minute or so, and samples only the rest.
@@ -60,14 +64,14 @@ a safe order), and a home that looks only at its vote before it skips phase one 
 
 With the ladder finished, we wrote 14 more bugs and ran a plain `verdict check` on each. It found 10 at once.
 
-- One hung it. A claim that does not raise its count can make each flush call for another, and a prompt disk obliged
+- One hung it. A claim that does not raise its count can make each flush call for another, and with `--prompt` that went on
   for ever inside one step. The model now reports that as a violation, which makes 11.
 - Two are harmless, as far as we can argue: keeping the "no vote" of a life that has since been fenced (it was true
   after the read began), and letting a replica that does not vote run a round (its own acceptor still takes no part).
 - One is a blind spot: taking a page that was asked for in an earlier boot. It matters only through the digest of a
   disk, which the model leaves empty.
 
-A duel without back-off taught the same lesson as the hang. It gives a node endless ballots, so the first complete rung
+Two proposers that outbid each other without backing off (a duel) taught the same lesson as the hang. It gives a node endless ballots, so the first complete rung
 with two proposers never ended, and the rung that shows it was never reached. Progress is now sampled before that rung,
 and no rung but the last may take more than a quarter of the budget.
 
@@ -84,8 +88,8 @@ claimed, and the two that had been dropped. Two ideas were tried, neither of whi
 situation in which one is broken is preferred to all others, the more so the nearer the lemma is to agreement. The real
 bug breaks the second within the first thousand runs.
 
-**Revising.** A backup has no effect until it is restored, twenty steps later, so no situation rewards it; nor a message
-that was *not* delivered. A run now often takes a known path, changes one thing in its past, and repeats the rest.
+**Revising.** Some steps show no effect until much later: a backup is restored twenty steps after it was taken, or a message
+was *not* delivered. They lead to no new situation, so the archive does not favour them. A run now often takes a known path, changes one thing in its past, and repeats the rest.
 
 Ten hard bugs, each in the scenario that suits it, with four seeds of 100,000 runs (and the first six of the lemmas):
 
@@ -100,10 +104,10 @@ The four are one bug, which needs a crash before a stalled flush. A complete run
 
 With six seeds of 50,000 runs, these found from 42 to 48 of 60 against 44 without, which is noise (cc81f6e): replaying
 by the kind of message when the exact one is gone, crossing two runs, delaying a step, dropping a node's steps, preferring
-situations that have spent little, and one sketch fewer. Putting in a whole phase scored the 48, and only that was kept.
+situations that have spent little, and one way fewer of describing a situation. Inserting a whole phase into the past scored the 48, and only that was kept.
 
 One scenario with every fault at once cost 1 ms a run, against about 0.1 ms for narrow ones, because it seldom repeats a
-state. So the ladder meets each of nine troubles in each of three settings. That replaced the hand-picked deep scenarios.
+state. So the ladder has 27 narrow ones: each of nine kinds of trouble, added to each of three base scenarios. That replaced the hand-picked deep scenarios.
 All four bugs are found and planted. Three break agreement, and the one that was "safe on paper" breaks
 [progress](checking-progress.md).
 
@@ -111,9 +115,9 @@ Of the 21 planted bugs that sampling finds first, another seed found 21, and a t
 its cheapest setting again, five times as long, which a bug that was found earlier does not pay for.
 
 Two wrong guesses. The first form of "no ballot overrules one that could still choose" counted a *copied* vote as one
-that was cast, and accused the real code within 50,000 runs. And pursuing the first three doubts, wherever they arose,
-spent all pursuits in broad scenarios: the real bug then showed only as a lemma, after 739 s of processor time. Pursued
-only from narrow ones, it is two winners after 109 to 136 s, with three seeds.
+that was cast, and accused the real code within 50,000 runs. The other concerns the longer samples that the ladder takes when a lemma breaks, to turn that into a
+broken promise. We spent them on the first three broken lemmas, and those all arose in broad scenarios, where sampling is slow. The real bug then showed only as
+a lemma, after 739 s of processor time. With them kept for narrow scenarios, it shows as two winners after 109 to 136 s, with three seeds.
 
 ## Blind tests, again
 
@@ -139,7 +143,7 @@ message, and the report of a read error. Of the other 70, 57 were found with not
 
 - Five stopped the checker itself, by a message to nobody or by a merging search whose result its verifier rejected. The
   first is now a violation. The second is not understood; the ladder goes on past it, and finds that mutant later.
-- Six made a vouch, an accepted loss or an export never take effect. The calm now requires that they do.
+- Six made a vouch, an accepted loss or an export never take effect. The [check of progress](checking-progress.md) now requires that they do.
 - One put two writes for a slot in a batch, and one left a replica behind for ever when a forgotten claim turned up late.
 
 All 70 are found now. The mended figures are not blind; those at first sight are the ones to expect of the next bug.
@@ -148,8 +152,8 @@ All 70 are found now. The mended figures are not blind; those at first sight are
 
 With a seat changing hands and all the other disks emptied without trace, the newcomer and the empty disks form the group
 anew, although the old holder still has its data (`--proposers 1 --crashes 0 --reads 1 --disk-losses 2 --move --prompt
---samples 600000`). It is the known case of all disks being emptied, reached with one disk fewer than we had said. A newcomer
-cannot wait for a holder that may be dead, so it is [listed](../docs/failures.md#cannot-be-detected), not fixed.
+--samples 600000`). It looked like the known case of all disks being emptied, reached with one disk fewer. We first listed it as
+undetectable. That was wrong, and it has [since been fixed](fences-instead-of-sealed-epochs.md#a-group-that-formed-twice).
 
 ## etcd's Raft
 

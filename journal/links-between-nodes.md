@@ -34,12 +34,12 @@ The non-blocking write is a `net.Conn` (`socket.go`) beneath the framing, so TLS
 Hearing a node proves one direction. So every frame carries a stamp and echoes the last one received, and only an echo
 that advances is a sign of life. A one-way cut is then down at both ends, and traffic is its own heartbeat.
 
-- **Patience is counted in beats, not in time.** A paused process has no beats, so it wakes up blaming nobody.
+- **Silence is counted in our own heartbeats, not in time.** A paused process sends none, so on waking it does not take the others for dead.
 - **A closed connection is not a dead node**, since others hang up on a node that is paused. It dials again at once,
   and a killed process is found out within a round trip all the same, because its port refuses.
 - **The listener waits for a first frame** before it uses a connection. After a pause its queue is full of abandoned
   dials, any of which could otherwise displace the live one.
-- **Links to strangers beat only while something is unanswered.** On paper, 1,000 nodes that forward three requests a
+- **Links to strangers send heartbeats only while something is unanswered.** A *neighbour* shares a group with this node, and any other node is a *stranger*. On paper, 1,000 nodes that forward three requests a
   second each keep about 90,000 links open, and steady heartbeats on those would be 720,000 frames a second.
 
 At four beats a second, eight idle neighbours cost 0.5% of a core (`-bench Idle`), which rules out a faster beat. It

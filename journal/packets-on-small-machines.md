@@ -18,7 +18,7 @@ At half the peak the core was already full, and the node's own code was the smal
 A packet cost about 60 µs, more than the decision in it. etcd batches by accident of having one loop. Verdict answered
 each packet at once with up to four others, and so never built up a batch until it was too late.
 
-Then two things turned slow into stopped. A call that was merely slow was hedged to the next replica, which began a rival
+Then two things turned slow into stopped. A call that was merely slow was also sent to the next replica (*hedged*), which began a rival
 round; and each waiting HTTP request holds a connection, so the clients opened 2,500 new ones a second.
 
 ## What was tried
@@ -39,7 +39,7 @@ Proposal p99 in ms at peak through the Go client, 6 to 8 s a run, builds in turn
 The rows from the third on also hedge only against a node that has gone silent, or after seven usual waits (`f84d059`).
 
 - **The budget** (`internal/service/node/turn/outbox.go`) is not a timer that waits to fill. Output leaves at once until the node has written more than
-  its cores can afford; only then do turns share their packets and their flush.
+  its cores can afford; only then do the outputs of several events share their packets and their flush.
 - **Raw socket calls** (`internal/service/socket`) took the process from 31% of the core to 25%, by leaving the runtime's monitor thread asleep.
   They did not move the tail by themselves.
 - **A second thread on one core** helped, probably because a goroutine that compacts or collects otherwise keeps the only thread for 10 ms,

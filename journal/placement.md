@@ -3,7 +3,7 @@
 Placement has to balance the load, keep any zone from a majority, and keep a node's neighbours few.
 
 A greedy choice, group by group, can be left with only one zone's nodes for the last groups. So `init` settles each
-node's share first, lays the shares end to end, zone by zone, and winds that tape round the groups once for each seat
+node's share first, lays the shares end to end, zone by zone, and deals that sequence (the *tape*) out to the groups in order, going round once for each seat
 (McNaughton's wrap-around rule for scheduling). All three properties then follow from lengths, with no search.
 
 That makes nodes share all their groups with the same few others. The alternative is to shuffle each seat's column,
@@ -40,7 +40,7 @@ We kept the tape (`d66c316`): it batches better, and any stopped group is an inc
 
 **Wrong guess:** that shuffling recovers faster. The limit is the one node that takes the records in, not the four that give them.
 
-**What the tape does cost** we had not foreseen. Fifty machines are ten islands of five, and an island is as fast as its slower machines:
+**What the tape does cost** we had not foreseen. Fifty machines fall into ten sets of five that share all their groups (*islands*), and an island is as fast as its slower machines:
 alone, three of them made 43,000, 58,000 and 61,000 decisions a second. Flat out, the callers all end up waiting at the slowest island, which sheds them while
 the others have room. Shuffled, every group has a mixture and the slow machines are outvoted. That matters at a hundred times the peak, and the client
 has since learnt to keep such an island just full; see [fifty-machines.md](fifty-machines.md).

@@ -1,7 +1,9 @@
 # Catching up by sketches
 
-After an outage, catching up should cost what was missed. With [a change log and one digest](store-change-log.md) it cost what had been
-written since two replicas last held *exactly* the same, which under a flood is never. A node copied 350,000 records for 30,000 missed.
+After an outage, catching up should cost what was missed. In [the first design](store-change-log.md), each replica kept a log of the slots that it had changed, and a
+*digest*: one hash of all its records. A replica that copies (the *caller*) followed the log of another (the *source*) from a saved position, its *cursor*, and could skip to the
+log's end, or *head*, only if the two digests were equal. So it copied all that had been written since the two last held *exactly* the same, which under full load (a *flood*) is never.
+A node copied 350,000 records for 30,000 missed.
 On [fifty machines](fifty-machines.md) a repair scanned 5 million to find 6,545, and a restart copied 7 million.
 
 ## Options
@@ -12,11 +14,11 @@ Only the last was built. The others were counted on paper.
 |---|---|
 | Digests of ranges of names, which we had planned | Names come in no order. The 150 records that a group of 25,000 misses in ten seconds spoil a third of its ranges of 64, and ranges that fine cost memory for every slot. |
 | Digests of ranges of time | A decision carries its time, so what was missed is one range. But nothing leads from a time to its slots, least of all on a disk that was filled by a scan. |
-| A digest for each bucket of names, rewound along the log | It fails for any bucket in which the caller has something that the source has not, as everyone has after a blackout. |
+| A digest for each bucket of names, rewound along the log | It fails for any bucket in which the caller has something that the source has not, as everyone has after all lose power (a *blackout*). |
 | Follow every peer's log all the time | Four more look-ups for each write. |
 | **A sketch of fixed size** | An invertible Bloom lookup table of the records' hashes, 12 KiB a group. The difference of two names up to 350 records, on either side, however many they share. |
 
-A probe still sends only the digest. If that differs, the caller sends its sketch, folded to the width that the source last asked for, which is
+A routine comparison, or *probe*, still sends only the digest. If that differs, the caller sends its sketch, folded to the width that the source last asked for, which is
 768 bytes at the least. The source finds the names of the hashes in its change log, sends those records, and moves the caller's cursor to its head.
 So cursors stay seconds old under a load that leaves fewer than 350 records of a group in flight. A larger difference follows the log from that fresh cursor,
 and one older than the log is found by a scan that sends only what the sketch names. In 10,000 trials each, 150 differences were always read, 350 all but once, and 400 one time in ten.
@@ -34,7 +36,7 @@ A record in the page may be newer than the head, and then covers it. A record th
 covers the whole record. The caller's sketch is of its synced records, which only grow within a boot, and a page reaches only the boot that asked.
 
 **Past a record, in a scan.** The difference is about the head, but Pebble's iterator may show a later commit. A promise that has been raised since has a hash that is in nobody's
-difference, and would be skipped together with the older one that the caller does lack. So a page is sifted only if nothing has been staged since the head. We saw this on paper; it has a test.
+difference, and would be skipped together with the older one that the caller does lack. So records are left out of a page only if nothing has been written since the head. We saw this on paper; it has a test.
 
 **A wrong difference** needs hashes that cancel in all four of their cells, in 128 bits of sum and 48 of a check that is not linear. By chance that is about as likely as the equal digests that we already trusted.
 Names give an attacker no hold on the cells, since the hash is SHA-256 of the whole record, with the node's time in it. But sums of hashes are not collision-resistant: one who could dictate dozens of whole records
@@ -45,7 +47,7 @@ at the moment of a copy. A secret key would close that, and nodes share none.
 A sketch that rots in memory reads no difference at all, and the copy falls back on the log.
 
 The property test in `changes_test.go` has three stores write, roll back and copy with any cursor that they ever held, against a model; it passed 3,000 runs. We broke the code in six ways (a page that lacks an unfound hash,
-one cut short, a difference read in part, one not read at all, sifting during a commit, a replaced hash left in), and each failed a test. The checker does not see any of this: its disks send no summary.
+one cut short, a difference read in part, one not read at all, leaving records out during a commit, a replaced hash left in), and each failed a test. The checker does not see any of this: its disks send no summary.
 
 `verdict chaos` passed `old-disk` and seeds 25 to 114. Of seeds 1 to 24, run earlier, seed 3 reported a minority that guessed. That was the rig, which went on before a paused process had stopped; it now waits, and the seed passes.
 
@@ -89,7 +91,7 @@ We wanted the write path to pay nothing, and it does pay. On five machines of tw
 |---|---|---|
 | before (44c24b6) | 6.3 | 51,300, 49,300, 54,100; later 55,200, 56,200, 49,000, 56,500 |
 | each edit made at once (ca61579) | 7.7 | 48,400, 50,100, 49,300 |
-| **edits wait for company** | 7.5 | later 54,700, 50,700, 52,000, 50,100 |
+| **edits made in batches** | 7.5 | later 54,700, 50,700, 52,000, 50,100 |
 
 So about 4% of the most that a cluster can do. One longer pair, filling 5 million slots some minutes apart, gave 47,700 before and 40,400 with ca61579; it was not repeated.
 

@@ -33,7 +33,7 @@ The price: a win from before TLS was turned on has no identity, and its retry is
 - **The client port finishes the handshake with any certificate**, and judges it afterwards. A TLS alert says "bad
   certificate"; a 401 can say what is wrong, and what to do. The peer port refuses in the handshake.
 - **The server prefers `http/1.1` to `h2`.** HTTP/2 on this port means gRPC, and curl and browsers offer both.
-- **TLS lies on the outlet that peers already had**, whose `Write` never blocks. The goroutine that learns a decision writes the
+- **TLS sits on top of `socket.Outlet`**, the connection that links between nodes already used, whose `Write` never blocks. The goroutine that learns a decision writes the
   answer itself, and `tls.Conn` cannot resume a partial write; the alternative was a goroutine's wake-up for each answer.
 
 ## What went wrong
@@ -54,6 +54,6 @@ p99 in ms, as the median and range of three alternating runs:
 | HTTP | 2.93 (2.88-3.14) | 2.79 (2.70-3.06) | 2.96 (2.86-3.06) | 6% |
 | Go client | 2.57 (2.56-2.57) | 2.49 (2.47-2.50) | 2.72 (2.71-2.75) | 9% |
 
-The median wait rises by about 0.1 ms. I expected the handshakes of the growing HTTP pool to fill the first second's
+The median wait rises by about 0.1 ms. We expected the handshakes of the growing HTTP pool to fill the first second's
 tail, but that second's p99 was 2.9-3.1 ms, much like the others. Connections are kept here; a caller that opens one for each
 request pays for a handshake each time. That, client certificates, throughput and one-core machines were not measured.
