@@ -97,5 +97,5 @@ one run of 30 s for each fault. There was no miss and no wrong answer.
 | `peak-pause`, the same | 2,007 and 1,580 | | 11.1 and 22.5 | 3.3 and 4.9 |
 | `flat-out`, thousands a second | 26.4 (24.6-26.8) | 19.3 (17.6-19.8) | 24.7 (23.4-26.1) | 37.8 (35.9-39.3) |
 
-At that point Verdict missed three targets: the p99 over HTTP (0.51 of etcd's, for 0.4), and both throughputs (0.94 for 1.5,
-and 1.43 for 4).
+At that point Verdict missed three targets: the p99 over HTTP (0.51 of etcd's, where the aim was 0.4), and both throughputs (0.94 times etcd's over HTTP and 1.43 through
+the Go client, where the aims were 1.5 and 4).

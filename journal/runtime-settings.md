@@ -5,7 +5,7 @@ All runs are of five node processes under `verdict bench`, alternating, on a mac
 
 ## At least four threads, even on one core
 
-I was looking for fewer threads, since the scheduler's spinning was 30% of the profile. On 12 cores, 2 or 4 saved 4% of the processor
+We were looking for fewer threads, since the scheduler's spinning was 30% of the profile. On 12 cores, 2 or 4 saved 4% of the processor
 time and no wait. But the run with one thread had a p99 of 119 ms, and one is what Go picks on a one-core machine.
 
 Each node pinned to a core of its own, `peak --duration 6s`, at 7bb25cb with `BATCH=1`:
@@ -17,14 +17,14 @@ Each node pinned to a core of its own, `peak --duration 6s`, at 7bb25cb with `BA
 | 2 | 11, 38, 14 | 1.89 | 351 |
 | 4 | 10, 13, 29 | 1.67 | 321 |
 
-The likely reason, which I did not isolate: with one thread, Go looks at the network only when it has nothing else to run, or every
+The likely reason, which we did not isolate: with one thread, Go looks at the network only when it has nothing else to run, or every
 10 ms, and a flush holds the thread until it is taken back. With more, the kernel chooses. Four costs no more than two, and leaves a
 thread free when a flush and a compaction hold one each.
 
 ## 64 MiB more room for garbage
 
 A node's live heap at peak was 17 MB, so Go collected every 1.3 s, for 2 to 15 ms (`GODEBUG=gctrace=1`). That is up to 1% of the
-time on each node that a proposal passes through.
+time on each node that a proposal passes through. A *ballast*, one large allocation that is never touched, makes the heap look larger and collections rarer.
 
 | | collections in 20 s of peak | resident, MB | flat out on one core each: µs a decision |
 |---|---|---|---|

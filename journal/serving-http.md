@@ -62,7 +62,7 @@ is then free to notice a hang-up.
 
 ## Wrong guesses
 
-- I expected HTTP to be a large part of the wait. Replacing net/http saves 6-8% of a node's time; the rest is packets between
+- We expected HTTP to be a large part of the wait. Replacing net/http saves 6-8% of a node's time; the rest is packets between
   nodes, wake-ups and the store. The number of threads mattered far more ([runtime-settings.md](runtime-settings.md)).
 - Gathering the requests of several connections into one burst was the best row above, and was shipped (4ba0230). Then the node's
   outbox came to gather the same writes, and with it the burst gave 28,700 against 28,900 decisions a second on one core each, and 31,600 against 31,300

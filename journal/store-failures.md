@@ -6,12 +6,12 @@ Pebble answers a failed write with `Logger.Fatalf`, a tight loop of retries, or 
 returns, a failed commit reports success. Recovering the panic does not work either: when a log is rotated it is raised with
 a mutex released, and the deferred unlock is a fatal error of the runtime (read in `db.go`; we did not provoke it).
 
-So the store gives Pebble a file system with a fuse in it. The first failure is recorded; after that every write is dropped and
+So the store gives Pebble a file system that cuts out, like a fuse. The first failure is recorded; after that every write is dropped and
 reported as done, and every call of the store returns the failure. The disk stays as a crash would have left it, no sync is
 tried twice, and the database can be closed. Blocking the failed call for ever would do the first two, but not the third.
 
-A test fails each write of a life in turn, with EIO and with ENOSPC, and cuts the power. It found two faults, both of which
-set a sound store aside:
+A test fails each of a store's writes in turn, from opening to closing, with EIO and with ENOSPC, and cuts the power. It found two faults, both of which
+had a sound store treated as damaged:
 
 - EIO from creating Pebble's directory or lock was taken for damage.
 - Pebble creates a new manifest and the marker that names it, and only then syncs the directory. A power loss can keep the
@@ -20,7 +20,7 @@ set a sound store aside:
 ## Damage
 
 Each file of a small store is deleted, cut at 600 lengths and flipped at 600 bits (12 and 12 without the tag `long`). The store
-must either hold every record, or say ErrDamaged, or come back Behind.
+must either hold every record, or say ErrDamaged, or report that it is an old copy.
 
 Pebble's Open deletes the tables that a cut manifest no longer names. At first we opened read-only, checked, and opened again,
 which replays the logs twice: with 16 MiB memtables a restart took 0.9 to 3.1 s on a busy machine. Now removals are put off until the
