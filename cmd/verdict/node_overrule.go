@@ -22,6 +22,7 @@ func newAcceptLossCommand() *cobra.Command {
 		`When a majority of a group has lost its data, the group refuses every request.
 This command lets the node's replicas go on with what the survivors hold. Start
 every node that you can first, and run it for each node that lost its data.
+It leaves alone a seat that the node is to take over from one that is still up.
 
 WARNING: a decision that only the lost disks held is forgotten, and its slot may
 be decided again, differently. Bringing the disks back is always safe.`)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"io"
 	"log/slog"
 	"runtime"
 
@@ -44,10 +43,11 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.clusterFile == "" || o.cfg.Node.Name == "" || o.cfg.Node.Dir == "" {
 		return usagef("--cluster, --node and --data are all required")
 	}
-	log, err := newLogger(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
+	log, err := openLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
 	if err != nil {
 		return err
 	}
+	defer log.close()
 	defer runtime.KeepAlive(tuneRuntime())
 	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
 		return err
@@ -85,17 +85,6 @@ func (o *serveOptions) addCompletions(cmd *cobra.Command) {
 	})
 	cmd.RegisterFlagCompletionFunc("log-format", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
 	cmd.RegisterFlagCompletionFunc("log-level", cobra.FixedCompletions([]string{"debug", "info", "warn", "error"}, cobra.ShellCompDirectiveNoFileComp))
-}
-
-func newLogger(w io.Writer, format string, level slog.Level) (*slog.Logger, error) {
-	options := &slog.HandlerOptions{Level: level}
-	switch format {
-	case "text":
-		return slog.New(slog.NewTextHandler(w, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(w, options)), nil
-	}
-	return nil, usagef("--log-format is text or json, not %q", format)
 }
 
 // nodeNames returns the names in a cluster file, for the shell to complete.

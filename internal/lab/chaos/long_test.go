@@ -7,7 +7,19 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
+
+func TestNoPromiseIsBrokenByANodesOwnDisk(t *testing.T) {
+	for _, name := range []string{"hung-at-start", "hung-reads", "slow-reads", "bad-blocks"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if report := run(t, chaos.Config{Workload: builtIn(t, name), Binary: localtest.Binary(t)}); !report.Kept() {
+				t.Error(report)
+			}
+		})
+	}
+}
 
 func TestEveryPlantedBugIsCaught(t *testing.T) {
 	for _, planted := range plantedBugs {

@@ -22,6 +22,9 @@ type Condition struct {
 	Flush   time.Duration // added to each flush
 	Stalled bool          // whatever writes or flushes hangs
 	Full    bool          // there is no free space, and whatever needs some fails
+	// These two are for what opens or reads a file, as if the system had cached nothing.
+	Read         time.Duration // added to each
+	ReadsStalled bool
 	// Volatile keeps what is written to a log in the process's memory until it is
 	// flushed. A kill then loses it, as a loss of power would. Otherwise the
 	// kernel's page cache saves it, and hides a missing flush.
@@ -73,6 +76,7 @@ func (d *Disk) Watch(ctx context.Context, control string) {
 
 func (d *Disk) before(op errorfs.Op) error {
 	if op.Kind.ReadOrWrite() == errorfs.OpIsRead {
+		d.beforeRead(op)
 		return nil
 	}
 	for d.condition.Load().Stalled {
@@ -87,6 +91,16 @@ func (d *Disk) before(op errorfs.Op) error {
 		}
 	}
 	return nil
+}
+
+func (d *Disk) beforeRead(op errorfs.Op) {
+	switch op.Kind {
+	case errorfs.OpOpen, errorfs.OpFileRead, errorfs.OpFileReadAt:
+		for d.condition.Load().ReadsStalled {
+			time.Sleep(Lag)
+		}
+		time.Sleep(d.condition.Load().Read)
+	}
 }
 
 // GetDiskUsage shows no free space on a full disk.

@@ -56,10 +56,12 @@ var verbs = map[string]verb{
 	"reboot":     {node: down, act: reboot},
 	"power-loss": {node: down, act: (*Rig).losePower, needs: badDisks},
 
-	"slow-disk":  {node: func(n *Node, f workload.Fault) { n.Disk.Flush = millis(f) }, needs: badDisks},
-	"stall-disk": {node: func(n *Node, _ workload.Fault) { n.Disk.Stalled = true }, needs: badDisks},
-	"fill-disk":  {node: func(n *Node, _ workload.Fault) { n.Disk.Full = true }, needs: badDisks},
-	"mend-disk":  {node: func(n *Node, _ workload.Fault) { n.Disk = diskfault.Condition{} }, needs: badDisks},
+	"slow-disk":   {node: func(n *Node, f workload.Fault) { n.Disk.Flush = millis(f) }, needs: badDisks},
+	"stall-disk":  {node: func(n *Node, _ workload.Fault) { n.Disk.Stalled = true }, needs: badDisks},
+	"slow-reads":  {node: func(n *Node, f workload.Fault) { n.Disk.Read = millis(f) }, needs: badDisks},
+	"stall-reads": {node: func(n *Node, _ workload.Fault) { n.Disk.ReadsStalled = true }, needs: badDisks},
+	"fill-disk":   {node: func(n *Node, _ workload.Fault) { n.Disk.Full = true }, needs: badDisks},
+	"mend-disk":   {node: func(n *Node, _ workload.Fault) { n.Disk = diskfault.Condition{} }, needs: badDisks},
 
 	"isolate": {link: cut, route: bothWays, needs: proxies},
 	"mute":    {link: cut, route: outward, needs: proxies},

@@ -9,3 +9,6 @@ func (n *Node) Crowd(reads int) {
 
 // Waiting returns how many reads wait.
 func (n *Node) Waiting() int { return int(n.watchers.count.Load()) }
+
+// Reaches reports whether the link to another node is up.
+func (n *Node) Reaches(id uint32) bool { return n.up(id) }

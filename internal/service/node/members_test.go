@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 
@@ -145,6 +147,35 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 		}
 		return c.members[3].Replicas().Ready()
 	})
+	c.challenge(3, "s", 20)
+}
+
+func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.stop(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.start(1)
+	c.join(3, 0)
+	c.holds(21, 1, 3) // with the map's own slot
+
+	heir := c.members[3].Replicas()
+	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "accept-loss") {
+		t.Errorf("one disk is lost, and the heir says: %s", advice)
+	}
+	c.eventually(func() error {
+		if !c.members[3].Reaches(c.layout.Nodes[0].ID) {
+			return errors.New("the heir does not reach the old holder")
+		}
+		return nil
+	})
+	if waiting := heir.AcceptLoss(); waiting != 0 {
+		t.Errorf("the heir accepted a loss for %d replicas", waiting)
+	}
+
+	c.start(2)
+	c.follow(2, 1, 2, 3)
 	c.challenge(3, "s", 20)
 }
 

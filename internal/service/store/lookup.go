@@ -17,25 +17,34 @@ func (g *Group) Record(slot string) (record paxos.Record, err error) {
 	return record, err
 }
 
-// lookUp serves the two cases on the path of a decision without reading a data
-// block: a slot that was written a moment ago, and one that never was.
-func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
-	filtered := g.filtered.Load()
-	if filtered && g.store.filter.lacks(g.id, slot) {
-		return paxos.Record{}, nil
+// Recall is Record if memory is enough for that, and otherwise returns false. It never
+// blocks. It serves the two cases on the path of a decision: a slot that was written
+// a moment ago, and one that never was.
+func (g *Group) Recall(slot string) (paxos.Record, bool) {
+	if g.store.fuse.Err() != nil {
+		return paxos.Record{}, false
+	}
+	if g.filtered.Load() && g.store.filter.lacks(g.id, slot) {
+		return paxos.Record{}, true
 	}
 	g.mu.Lock()
-	cached := *g.written.place(slot)
-	g.mu.Unlock()
-	if cached.Slot == slot && slot != "" {
-		return cached.Record, nil
+	defer g.mu.Unlock()
+	if cached := g.written.place(slot); cached.Slot == slot && slot != "" {
+		return cached.Record, true
+	}
+	return paxos.Record{}, false
+}
+
+func (g *Group) lookUp(slot string) (record paxos.Record, err error) {
+	if record, ok := g.Recall(slot); ok {
+		return record, nil
 	}
 	key := recordKey(make([]byte, 0, groupKeyLen+len(slot)), g.id, slot)
 	decode := func(value []byte) (err error) {
 		record, err = decodeRecord(value)
 		return err
 	}
-	if filtered {
+	if g.filtered.Load() {
 		err = g.store.get(key, decode)
 	} else {
 		err = g.store.getUnlikely(key, decode)

@@ -15,6 +15,7 @@ type Request struct {
 
 // Ask hands a request to the group's replica. If there is none, or it could not
 // finish a round, the answer is a refusal at once, so that the asker loses no time.
+// It never waits for the disk. The answer may, so the asker needs a timer.
 func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Asker) {
 	g := rs.group(group)
 	if !g.enter() {
@@ -22,6 +23,17 @@ func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Aske
 		return
 	}
 	defer g.leave(t)
+	if !g.replica.Voting() || g.inMemory(req.Slot) {
+		g.askOrRefuse(t, req, from)
+		return
+	}
+	later := *req
+	l := g.lookUp(func(t *turn.Turn) { g.askOrRefuse(t, &later, from) }, req.Slot)
+	l.asker = from
+	l.start(t, g.host.records)
+}
+
+func (g *group) askOrRefuse(t *turn.Turn, req *Request, from turn.Asker) {
 	if g.canRunRound() || g.replica.Knows(req.Slot) {
 		g.ask(req, from)
 	} else {
@@ -29,7 +41,7 @@ func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Aske
 	}
 }
 
-// AskIfDecided is Ask if the replica knows the slot's decision, and otherwise returns false.
+// AskIfDecided is Ask if the replica has the slot's decision in memory, and otherwise returns false.
 func (rs *Replicas) AskIfDecided(t *turn.Turn, group uint32, req *Request, from turn.Asker) bool {
 	g := rs.group(group)
 	if !g.enter() {

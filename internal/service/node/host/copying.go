@@ -87,7 +87,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	g.beginFetch(now)
 	if g.replica.CatchingUp() && !awaited {
 		g.replica.Settle()
-		if now.Sub(c.lossAccepted) < consentLasts && g.host.salvaged.Load() {
+		if now.Sub(c.lossAccepted) < consentLasts && g.host.salvaged.Load() && !g.forerunnerUp() {
 			g.replica.AcceptLoss()
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -14,8 +15,8 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-// loneReplica opens a replica and never flushes it, so nothing that it sends leaves.
-func loneReplica(t *testing.T) *group {
+// loneReplica opens a replica on fs, which does nothing unless the test makes it.
+func loneReplica(t *testing.T, fs vfs.FS) *group {
 	layout, _, err := topology.New([]topology.Node{
 		{Name: "a", Address: "a:7400"}, {Name: "b", Address: "b:7400"}, {Name: "c", Address: "c:7400"},
 	}, 1)
@@ -24,9 +25,10 @@ func loneReplica(t *testing.T) *group {
 	}
 	rs, err := Open(Node{
 		ID:      layout.Nodes[0].ID,
-		Store:   store.Options{Dir: t.TempDir(), MarkDir: t.TempDir()},
+		Store:   store.Options{FS: fs, Dir: t.TempDir(), MarkDir: t.TempDir()},
 		Map:     func() *topology.Map { return layout },
 		Outbox:  turn.NewOutbox(func() time.Duration { return 0 }),
+		Decided: func(string) {},
 		Log:     slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),
 	})
@@ -40,7 +42,7 @@ func loneReplica(t *testing.T) *group {
 // A node that is back with an empty disk goes by its old cluster file for a moment,
 // and may answer a probe from a seat that has since passed to the one who asked.
 func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
-	g := loneReplica(t)
+	g := loneReplica(t, vfs.Default)
 	header := g.replica.Header()
 	other := (header.Seat + 1) % 3
 	for _, seat := range []paxos.Seat{header.Seat, other} {

@@ -158,8 +158,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
 	for _, g := range queue {
 		if g.enter() {
-			g.queued = replica.Clean
-			batch := g.replica.BeginFlush()
+			batch := g.beginFlush()
 			g.mu.Unlock()
 			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
 			writes += len(batch.Writes)
@@ -175,7 +174,7 @@ func (f *flusher) release(groups []*group) {
 	t.AfterFlush()
 	for _, g := range groups {
 		if g.enter() {
-			g.replica.EndFlush()
+			g.endFlush()
 			g.leave(t)
 		}
 	}

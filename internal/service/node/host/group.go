@@ -1,6 +1,7 @@
 package host
 
 import (
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +23,11 @@ type group struct {
 
 	mu      sync.Mutex
 	replica *replica.Replica
+	memory  *memory
 	closed  bool
 	queued  replica.Urgency // how it stands in the flusher's queue
+	// flushing is the batch of the flush in progress.
+	flushing []replica.Write
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -39,9 +43,9 @@ type ask struct {
 	since time.Time
 }
 
-func newGroup(h *host, id uint32, disk *store.Group, r *replica.Replica) *group {
+func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 	return &group{
-		host: h, node: h.node, id: id, disk: disk, replica: r,
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r,
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{},
 	}
 }
@@ -84,7 +88,7 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 	if effects.Ballots > 0 {
 		g.host.metrics.ballots.Add(float64(effects.Ballots))
 	}
-	if effects.Err != nil {
+	if effects.Err != nil && !errors.Is(effects.Err, errCold) {
 		g.host.fail(effects.Err)
 	}
 	if g.host.flusher.enqueue(g) {
@@ -93,7 +97,20 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 	return len(effects.Learned)
 }
 
-// ask hands a request to the replica. The group must be entered.
+// beginFlush and endFlush are those of the replica. The group must be entered.
+func (g *group) beginFlush() replica.Batch {
+	batch := g.replica.BeginFlush()
+	g.queued, g.flushing = replica.Clean, batch.Writes
+	return batch
+}
+
+func (g *group) endFlush() {
+	g.memory.flushed(g.flushing)
+	g.flushing = nil
+	g.replica.EndFlush()
+}
+
+// ask hands a request to the replica. The group must be entered, and the slot in memory.
 func (g *group) ask(req *Request, from turn.Asker) {
 	g.lastRequest++
 	id := g.lastRequest

@@ -30,6 +30,9 @@ type host struct {
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
 	repair  *repair
+	// Records are read for callers and pages for copying, so neither queues behind the other.
+	records, pages *reader
+	tasks          sync.WaitGroup
 	// salvaged is set once nothing more is to be had from damaged files.
 	salvaged atomic.Bool
 	// fault takes the first error that this opening cannot survive.
@@ -47,6 +50,7 @@ func openHost(n *Node, m *metrics) (*host, error) {
 	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
+	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
 	for _, id := range layout.GroupsOf(n.ID) {
 		h.startReplica(layout, id, true)
 	}
@@ -63,11 +67,12 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
 		cfg.Term = seat.FromTerm // if it takes the seat back, reseat chooses the moment
 	}
-	r := replica.Start(cfg, disk, saved, evidence)
+	memory := newMemory(disk)
+	r := replica.Start(cfg, memory, saved, evidence)
 	if h.node.TrustDisk {
 		r.Vouch()
 	}
-	g := newGroup(h, id, disk, r)
+	g := newGroup(h, id, memory, r)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	h.flusher.enqueue(g)
@@ -102,29 +107,32 @@ func (h *host) fail(err error) {
 	}
 }
 
-// run keeps the replicas going until ctx ends or the store fails, and closes it.
+// run keeps the replicas going until ctx ends or the store fails, and then stops them.
 func (h *host) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var tasks sync.WaitGroup
-	tasks.Go(func() { h.flusher.run(ctx) })
-	tasks.Go(func() { h.repair.run(ctx) })
-	tasks.Go(func() { h.scrub(ctx) })
-	tasks.Go(func() { h.salvageIfNeeded(ctx) })
-	tasks.Go(func() { h.followMap(ctx) })
+	defer cancel()
+	h.tasks.Go(func() { h.flusher.run(ctx) })
+	h.tasks.Go(func() { h.repair.run(ctx) })
+	h.tasks.Go(func() { h.scrub(ctx) })
+	h.tasks.Go(func() { h.salvageIfNeeded(ctx) })
+	h.tasks.Go(func() { h.followMap(ctx) })
 	select {
 	case <-ctx.Done():
 	case err = <-h.fault:
 	case err = <-h.store.Failed():
 	}
-	cancel()
 	for _, g := range h.all() {
 		g.close()
 	}
-	tasks.Wait()
-	if closeErr := h.store.Close(); closeErr != nil {
-		h.node.Log.Warn("closing the store", "error", closeErr)
-	}
 	return err
+}
+
+// close follows run. It waits for whatever is using the disk, which may take long.
+func (h *host) close() {
+	h.tasks.Wait()
+	if err := h.store.Close(); err != nil {
+		h.node.Log.Warn("closing the store", "error", err)
+	}
 }
 
 // scrub reads the whole store over and over, slowly, to find rot while the other

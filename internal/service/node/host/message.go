@@ -17,6 +17,14 @@ const groupBytes = 2
 var ErrNoReplica = errors.New("it runs no replica of the group")
 
 func (g *group) send(t *turn.Turn, m *replica.Message) {
+	if m.Kind == replica.Page && !m.Pull.Probe {
+		g.host.pages.add(&blankPage{group: g, Message: *m})
+	} else {
+		g.transmit(t, m)
+	}
+}
+
+func (g *group) transmit(t *turn.Turn, m *replica.Message) {
 	lane := peer.Urgent
 	if m.Kind == replica.Pull || m.Kind == replica.Page {
 		lane = peer.Bulk
@@ -38,17 +46,46 @@ func (rs *Replicas) Receive(t *turn.Turn, from uint32, b []byte) error {
 		return ErrNoReplica
 	}
 	defer g.leave(t)
-	switch m.Kind {
-	case replica.Prepare, replica.Accept, replica.Decided, replica.Page:
-		if g.host.flusher.stalled() {
-			return nil // as if it were lost; the group does without this replica
-		}
-		g.host.flusher.charge(len(b))
-	}
-	if m.Kind == replica.Page {
-		g.takePage(t, &m)
-	} else {
-		g.replica.Receive(&m)
+	if g.admit(m.Kind, len(b)) {
+		g.receive(t, &m)
 	}
 	return nil
+}
+
+// admit reports whether the disk can take what a message may lead to. If not, it
+// is as if the message were lost, and the group does without this replica.
+func (g *group) admit(kind replica.Kind, size int) bool {
+	switch kind {
+	case replica.Prepare, replica.Accept, replica.Decided, replica.Page:
+		if g.host.flusher.stalled() {
+			return false
+		}
+		g.host.flusher.charge(size)
+	case replica.Pull:
+		return !g.host.pages.behind() // even a probe, or this seat would be chosen to fetch from
+	}
+	return true
+}
+
+// receive hands a message to the replica, now or once its records are in memory.
+func (g *group) receive(t *turn.Turn, m *replica.Message) {
+	switch {
+	case m.Kind == replica.Page:
+		later := *m
+		g.lookUp(func(t *turn.Turn) { g.takePage(t, &later) }, slotsOf(m.Page.Entries)...).start(t, g.host.pages)
+	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
+		later := *m
+		g.lookUp(func(*turn.Turn) { g.replica.Receive(&later) }, m.Slot).start(t, g.host.records)
+	default:
+		g.replica.Receive(m)
+	}
+}
+
+// needsRecord leaves out the replies, which count only for a slot that is open, and so pinned.
+func (g *group) needsRecord(kind replica.Kind) bool {
+	switch kind {
+	case replica.Prepare, replica.Accept, replica.Query:
+		return g.replica.Voting()
+	}
+	return kind == replica.Decided
 }

@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	ballots, retries          prometheus.Counter
+	turnedAway                prometheus.Counter
 	flushSeconds, flushWrites prometheus.Histogram
 }
 
@@ -22,8 +23,9 @@ func newMetrics(rs *Replicas, registry prometheus.Registerer) *metrics {
 	}
 	registry.MustRegister(statusCollector{rs})
 	return &metrics{
-		ballots: counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
-		retries: counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
+		ballots:    counter("verdict_ballots_total", "Rounds begun by this node's replicas."),
+		retries:    counter("verdict_retries_total", "Times that a slot stayed open until its retry timer."),
+		turnedAway: counter("verdict_disk_reads_refused_total", "Requests and messages left to other replicas because reads of the disk were far behind."),
 		flushSeconds: histogram("verdict_flush_seconds", "Time to make one batch durable.",
 			prometheus.ExponentialBuckets(50e-6, 2, 16)),
 		flushWrites: histogram("verdict_flush_writes", "Records in one batch.",

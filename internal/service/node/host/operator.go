@@ -18,10 +18,10 @@ func (rs *Replicas) Vouch() int {
 
 // AcceptLoss lets this node's replicas vote once they have copied all that can
 // still be reached, though that may not be all that was decided. It returns the
-// number of replicas that were waiting.
+// number of replicas that were waiting. An heir whose forerunner is up is not among them.
 func (rs *Replicas) AcceptLoss() int {
 	count := rs.eachGroup(func(g *group) bool {
-		if g.replica.Voting() || g.replica.Retired() {
+		if g.replica.Voting() || g.replica.Retired() || g.forerunnerUp() {
 			return false
 		}
 		g.copying.lossAccepted = time.Now()
@@ -29,6 +29,14 @@ func (rs *Replicas) AcceptLoss() int {
 	})
 	rs.node.Log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count)
 	return count
+}
+
+// forerunnerUp reports whether the replica is an heir, and the node that it is to take the
+// seat from is in reach. To accept a loss here would fence that node without copying it,
+// and it may have the last vote for a decision. Nor is there a need: the group can go on with it.
+func (g *group) forerunnerUp() bool {
+	seat := g.node.Map().Groups[g.id][g.replica.Header().Seat]
+	return g.heir() && seat.Moving() && seat.From != g.node.ID && g.node.Up(seat.From)
 }
 
 // eachGroup enters each group in turn, and counts those for which f is true.
@@ -47,19 +55,19 @@ func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
 }
 
 // Record returns what the group's replica holds for a slot, and the replica's state.
-func (rs *Replicas) Record(group uint32, slot string) (paxos.Record, State, error) {
-	t := rs.node.Outbox.Begin()
-	defer t.End()
+func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state State, err error) {
 	g := rs.group(group)
-	if !g.enter() {
-		return paxos.Record{}, "", ErrNoReplica
+	if g == nil {
+		return record, "", ErrNoReplica
 	}
-	defer g.leave(t)
-	record, ok := g.replica.Record(slot)
-	if !ok {
-		return record, "", errors.New("it cannot read its disk")
+	look := func() {
+		record, _ = g.replica.Record(slot)
+		state = g.state()
 	}
-	return record, g.state(), nil
+	if g.host.records.behind() || !g.withRecords(look, slot) {
+		err = errors.New("it cannot read its disk")
+	}
+	return record, state, err
 }
 
 // Scan is [store.Group.Scan] on the disk of a replica that has caught up. The

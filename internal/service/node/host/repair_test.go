@@ -5,10 +5,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestAFloodedNodeFetchesOnlyWhatItMustUntilTheFloodEnds(t *testing.T) {
-	h := loneReplica(t).host
+	h := loneReplica(t, vfs.Default).host
 	h.node.Busy = func() bool { return false }
 	synctest.Test(t, func(t *testing.T) {
 		idle := &host{node: h.node, flusher: h.flusher} // with no replica, so that only the test spends

@@ -9,6 +9,9 @@
 // There is no central loop. Whichever goroutine has an event, be it a client's, a
 // peer's or a timer's, locks the group and runs the replica itself, because each
 // hand-over between goroutines would add to every caller's wait.
+//
+// That takes one rule: nothing waits for the disk on such a goroutine, or under a group's
+// lock. A replica sees only memory.go. What else it needs is read aside (lookup.go, reader.go).
 package host
 
 import (
@@ -101,8 +104,10 @@ func (rs *Replicas) Run(ctx context.Context) error {
 	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
 		if err == nil {
-			err = rs.host.Load().run(ctx)
+			h := rs.host.Load()
+			err = h.run(ctx)
 			rs.host.Store(nil)
+			h.close()
 		}
 		switch {
 		case ctx.Err() != nil:

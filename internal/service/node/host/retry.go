@@ -15,12 +15,13 @@ type openSlot struct {
 	timer *time.Timer
 	tries int
 	asks  []replica.RequestID
+	pin   *pin // so that no reply and no timeout has to wait for the disk
 }
 
 func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
 	if s == nil {
-		s = &openSlot{}
+		s = &openSlot{pin: g.pin(slot)}
 		g.open[slot] = s
 	}
 	return s
@@ -46,6 +47,7 @@ func (g *group) disarm(slot string) {
 		if s.timer != nil {
 			s.timer.Stop()
 		}
+		g.unpin(s.pin)
 		delete(g.open, slot)
 	}
 }

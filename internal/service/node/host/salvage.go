@@ -25,11 +25,7 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 	err := h.store.Salvage(func(id uint32, entries []replica.Entry) error {
 		for !h.repair.mayFetch(true) && sleep(ctx, busyTick) {
 		}
-		t := h.node.Outbox.Begin()
-		defer t.End()
-		if g := h.group(id); g.enter() {
-			g.replica.Salvage(entries)
-			g.leave(t)
+		if g := h.group(id); g != nil && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
 			h.flusher.backlog.Add(int64(len(entries)) * writeOverhead)
 			records += len(entries)
 		}

@@ -97,7 +97,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	s := ReplicaStatus{
 		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
-		Heir: header.Epoch[header.Seat].Term < header.Term,
+		Heir: g.heir(),
 	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		s.Trouble = reach.explain(header.Epoch.Size())
@@ -109,6 +109,11 @@ func (g *group) status() (ReplicaStatus, bool) {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
 	return s, true
+}
+
+func (g *group) heir() bool {
+	header := g.replica.Header()
+	return header.Epoch[header.Seat].Term < header.Term
 }
 
 func (g *group) state() State {

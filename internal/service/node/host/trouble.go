@@ -37,16 +37,18 @@ func (rs *Replicas) WhyUnavailable(group uint32) string {
 	return reason
 }
 
-// census lists the addresses of a group's replicas in reach, by state.
+// census lists the addresses of a group's replicas in reach, by state. An heir
+// does not count itself: it has lost nothing, and the seat is still another's.
 type census map[State][]string
 
 func (g *group) census() census {
 	header, reach := g.replica.Header(), census{}
 	for seat, life := range header.Epoch[:header.Epoch.Size()] {
 		holder, _ := g.node.Map().Node(life.Holder)
-		if s := &g.copying.seats[seat]; paxos.Seat(seat) == header.Seat {
+		switch s, own := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat; {
+		case own && !g.heir():
 			reach[g.state()] = append(reach[g.state()], holder.Address)
-		} else if !s.heard.IsZero() && g.node.Up(life.Holder) {
+		case !own && !s.heard.IsZero() && g.node.Up(life.Holder):
 			state := stateOf(s.joined, s.standing)
 			reach[state] = append(reach[state], holder.Address)
 		}

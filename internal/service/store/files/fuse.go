@@ -133,6 +133,29 @@ func (f *Fuse) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (
 	return f.open(name, func() (vfs.File, error) { return f.FS.ReuseForWrite(old, name, category) })
 }
 
+// Open returns a table that cannot be read once the fuse has blown. On a bad checksum Pebble
+// tries each flip of one bit, which takes seconds for a large block. Every read that had
+// waited for that block would do so in its turn, and Close waits for them all.
+func (f *Fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, opts...)
+	if err != nil || !IsTable(name) {
+		return file, err
+	}
+	return fusedTable{file, f}, nil
+}
+
+type fusedTable struct {
+	vfs.File
+	fuse *Fuse
+}
+
+func (t fusedTable) ReadAt(p []byte, offset int64) (int, error) {
+	if err := t.fuse.Err(); err != nil {
+		return 0, err
+	}
+	return t.File.ReadAt(p, offset)
+}
+
 func (f *Fuse) OpenDir(name string) (vfs.File, error) {
 	dir, err := f.FS.OpenDir(name)
 	if err != nil {

@@ -1,0 +1,69 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// maxUnwrittenLines is how far the log may fall behind before lines are dropped.
+	maxUnwrittenLines = 4096
+	// lastLinesPatience is how long a node that stops waits for its log.
+	lastLinesPatience = time.Second
+)
+
+// nodeLog is a log that never makes its caller wait. A node's log often goes to the
+// very disk that has hung, and lines are written on the paths that keep links alive.
+type nodeLog struct {
+	*slog.Logger
+	lines   chan []byte // nil for the end
+	dropped atomic.Int64
+	ended   chan struct{}
+}
+
+func openLog(w io.Writer, format string, level slog.Level) (*nodeLog, error) {
+	l := &nodeLog{lines: make(chan []byte, maxUnwrittenLines), ended: make(chan struct{})}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		l.Logger = slog.New(slog.NewTextHandler(l, options))
+	case "json":
+		l.Logger = slog.New(slog.NewJSONHandler(l, options))
+	default:
+		return nil, usagef("--log-format is text or json, not %q", format)
+	}
+	go l.copyTo(w)
+	return l, nil
+}
+
+// Write takes one line.
+func (l *nodeLog) Write(line []byte) (int, error) {
+	select {
+	case l.lines <- bytes.Clone(line):
+	default:
+		l.dropped.Add(1)
+	}
+	return len(line), nil
+}
+
+func (l *nodeLog) copyTo(w io.Writer) {
+	defer close(l.ended)
+	for line := <-l.lines; line != nil; line = <-l.lines {
+		w.Write(line)
+		if len(l.lines) == 0 && l.dropped.Load() > 0 {
+			l.Warn("the log could not be written for a while", "lines_dropped", l.dropped.Swap(0))
+		}
+	}
+}
+
+// close waits a little for the lines so far to be written.
+func (l *nodeLog) close() {
+	go func() { l.lines <- nil }()
+	select {
+	case <-l.ended:
+	case <-time.After(lastLinesPatience):
+	}
+}
