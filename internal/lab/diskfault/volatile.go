@@ -9,7 +9,7 @@ import (
 )
 
 // volatileFS puts a cache in front of each write-ahead log. Logs are enough:
-// they alone stand between a write and its reply, and they are only appended to.
+// they alone stand between a write and its reply, and they are written in order.
 type volatileFS struct {
 	vfs.FS
 	disk *Disk
@@ -20,8 +20,8 @@ func (fs volatileFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 	return fs.cache(name, file), err
 }
 
-func (fs volatileFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.ReuseForWrite(old, name, category)
+func (fs volatileFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, opts...)
 	return fs.cache(name, file), err
 }
 

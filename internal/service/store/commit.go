@@ -62,7 +62,7 @@ func (s *Store) write(fill func(*stager)) error {
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
 		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
 		s.hurry.Store(st.batch.Len() > hurryBytes)
-		if err := st.batch.Commit(pebble.Sync); err != nil {
+		if err := s.persist(st.batch); err != nil {
 			return err
 		}
 		if s.mark != nil && s.fuse.Err() == nil {

@@ -45,6 +45,12 @@ func (n *node) logs() []string {
 	return slices.DeleteFunc(n.files(dataDir), func(p string) bool { return !strings.HasSuffix(p, ".log") })
 }
 
+// logInUse returns the log that holds an aged node's last commit.
+func (n *node) logInUse() string {
+	logs, last := n.logs(), []byte(decision(agedSlots-1).Slot)
+	return logs[slices.IndexFunc(logs, func(p string) bool { return bytes.Contains(n.readFile(p), last) })]
+}
+
 func (n *node) flip(path string, offset int, bit uint) {
 	b := n.readFile(path)
 	b[offset] ^= 1 << bit
@@ -142,10 +148,11 @@ func TestADamagedStoreNeverPassesForCurrentWithRecordsMissing(t *testing.T) {
 
 func TestAManifestThatLosesTablesIsNoticedWithoutAMark(t *testing.T) {
 	aged := agedNode(t)
-	// A log that waits to be recycled would make up for the table that it became.
-	logs := aged.logs()
-	for _, flushed := range logs[:len(logs)-1] {
-		aged.writeFile(flushed, nil)
+	// A log that waits to be overwritten would make up for the table that it became.
+	for _, log := range aged.logs() {
+		if log != aged.logInUse() {
+			aged.writeFile(log, nil)
+		}
 	}
 	manifest := aged.largest("MANIFEST")
 	whole := aged.readFile(manifest)
@@ -162,12 +169,24 @@ func TestAManifestThatLosesTablesIsNoticedWithoutAMark(t *testing.T) {
 
 func TestALogThatEndsEarlyIsKept(t *testing.T) {
 	n := agedNode(t)
-	log := slices.Max(n.logs())
+	log := n.logInUse()
 	cut := n.readFile(log)[:1000]
 	n.writeFile(log, cut)
 
 	n.open().expectEvidence(0, replica.Behind)
 	n.expectKeptAside(cut)
+}
+
+func TestRotInTheMiddleOfALogIsNoticedWithoutAMarkAndCostsOneCommit(t *testing.T) {
+	aged := agedNode(t)
+	log := aged.logInUse()
+	n := newNodeIn(t, t.TempDir()).swap(aged.disk)
+	n.flip(log, bytes.Index(n.readFile(log), []byte(decision(agedSlots-100).Slot)), 0)
+
+	n.open().expectEvidence(0, replica.Behind)
+	if missing, err := n.salvage().audit(); err != nil || missing != 20 {
+		t.Errorf("%d records are missing (%v)", missing, err)
+	}
 }
 
 func TestScrubFindsRotThatTheCacheHides(t *testing.T) {

@@ -37,6 +37,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
+	opts.EventListener.FlushEnd = func(pebble.FlushInfo) { s.tablesGrew.Store(true) }
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
 		s.fuse.Blow(classify(err))
@@ -56,9 +57,9 @@ func (s *Store) noteDamage(failure error) error {
 func pebbleOptions(f *files.Fuse, log *slog.Logger) *pebble.Options {
 	opts := &pebble.Options{
 		FS: f,
-		// Named, so that a newer Pebble does not change the format unasked. Older
-		// formats cannot tell a damaged log from a torn one.
+		// Named, so that a newer Pebble does not change the format unasked.
 		FormatMajorVersion: pebble.FormatValueSeparation,
+		DisableWAL:         true, // see replay.go
 		Merger:             tallyMerger,
 		CacheSize:          cacheBytes,
 		MemTableSize:       memTableBytes,

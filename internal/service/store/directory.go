@@ -128,8 +128,8 @@ func (d *directory) setAside(cause error) error {
 }
 
 // copyLogsAside keeps the logs of a database that ends too early. It may be an
-// old copy, or Pebble may have stopped at a flipped bit and be about to delete
-// the commits behind it. Catching up does not need them, so failure is only logged.
+// old copy, or its last commit may be damaged, and about to be
+// overwritten. Catching up does not need them, so failure is only logged.
 func (d *directory) copyLogsAside(n int) {
 	names, err := d.fs.List(d.live())
 	err = errors.Join(err, files.MakeDir(d.fs, d.damaged(n)))

@@ -59,7 +59,7 @@ func judge(p position, blank bool, marked *mark.File) finding {
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(marked *mark.File) (finding, error) {
-	err := cmp.Or(s.use(s.loadPosition), s.use(s.loadGroups))
+	err := cmp.Or(s.use(s.replay), s.use(s.loadGroups))
 	return judge(s.position, len(s.groups) == 0, marked), err
 }
 
@@ -83,6 +83,9 @@ func (s *Store) beginLineage(marked *mark.File, f finding) error {
 		}
 	})
 	if err != nil {
+		return err
+	}
+	if err := s.use(s.beginLog); err != nil {
 		return err
 	}
 	if err := marked.Begin(p.Stamp); err != nil {

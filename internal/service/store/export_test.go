@@ -37,3 +37,12 @@ func Reboot(t *testing.T) {
 	currentBoot = func() string { return was() + " again" }
 	t.Cleanup(func() { currentBoot = was })
 }
+
+// BeginFlushingTables is FlushTables in the background.
+func (s *Store) BeginFlushingTables() error {
+	_, err := s.db.AsyncFlush()
+	return err
+}
+
+// SayTablesGrew has the next commit look at the tables, as after a flush that moved little.
+func (s *Store) SayTablesGrew() { s.tablesGrew.Store(true) }

@@ -6,9 +6,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// FormatVersion covers the keys below and their values. It is part of the
+// FormatVersion covers the log, the keys below and their values. It is part of the
 // database's name, so another version is refused before anything is opened.
-const FormatVersion = 3
+const FormatVersion = 4
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (

@@ -3,15 +3,14 @@ package store
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/store/files"
+	"github.com/verdict-project/verdict/internal/service/store/wal"
 )
 
 // salvageBatchBytes is how much Salvage hands over at once.
@@ -57,12 +56,12 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 			}
 		}
 	}
-	logs, err := wal.Scan(wal.Dir{FS: s.dir.fs, Dirname: from})
+	commits, err := wal.Read(s.dir.fs, from, 0)
 	if err != nil {
-		s.dir.log.Warn("could not salvage the logs", "cause", err)
+		s.dir.log.Warn("could not salvage all of the logs", "cause", err)
 	}
-	for _, log := range logs {
-		sv.readLog(log.OpenForRead())
+	for _, commit := range commits {
+		sv.readCommit(commit.Batch)
 	}
 	sv.handOver()
 	return sv.err
@@ -108,26 +107,11 @@ func (sv *salvager) readTableFromOneEnd(table *sstable.Reader, backwards bool) e
 	return it.Close()
 }
 
-// readLog reads up to the first error, which is also how a sound log ends.
-func (sv *salvager) readLog(log wal.Reader) {
-	defer log.Close()
-	for {
-		commit, _, err := log.NextRecord()
-		if err != nil || sv.readCommit(commit) != nil {
-			return
-		}
-	}
-}
-
-func (sv *salvager) readCommit(commit io.Reader) error {
-	b, err := io.ReadAll(commit)
-	if err != nil {
-		return err
-	}
-	for writes := batchrepr.Read(b); ; {
-		_, key, value, ok, err := writes.Next()
+func (sv *salvager) readCommit(batch []byte) {
+	for writes := batchrepr.Read(batch); ; {
+		_, key, value, ok, _ := writes.Next() // it has passed its checksum
 		if !ok {
-			return err
+			return
 		}
 		sv.add(key, value)
 	}

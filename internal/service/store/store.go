@@ -1,8 +1,8 @@
 // Package store keeps all the replicas of one node in one Pebble database, so
 // that they share each flush. It does three things:
 //
-//   - It holds records. Start with commit.go, the only way to the disk; lookup.go reads
-//     them back, and keys.go shows the layout.
+//   - It holds records. Start with commit.go, the only way to the disk, and replay.go;
+//     lookup.go reads them back, and keys.go shows the layout.
 //   - It tells what another replica lacks (changes.go), from a log of each group's
 //     changes (changelog.go, journal.go) and a sketch of its records (summary.go).
 //   - It never takes a clean open for proof that nothing was forgotten (open.go). A tally
@@ -21,6 +21,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/store/files"
 	"github.com/verdict-project/verdict/internal/service/store/mark"
+	"github.com/verdict-project/verdict/internal/service/store/wal"
 )
 
 var (
@@ -52,14 +53,16 @@ type Store struct {
 	closing chan struct{}
 	close   func() error
 
-	writing  sync.Mutex // guards the three below
+	writing  sync.Mutex // guards the four below
+	log      *wal.Log   // nil until a lineage has begun
 	position position
 	journal  journal
 	stager   stager
 
-	hurry  atomic.Bool // the last commit was large
-	limits limits
-	filter *slotFilter
+	tablesGrew atomic.Bool // since the log was last told
+	hurry      atomic.Bool // the last commit was large
+	limits     limits
+	filter     *slotFilter
 
 	// doubts is fixed once Open has returned.
 	doubts doubts
@@ -81,6 +84,9 @@ func (s *Store) shutDown() error {
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
 	err := s.db.Close()
+	if s.log != nil {
+		err = errors.Join(err, s.log.Close())
+	}
 	if s.fuse.Err() != nil {
 		err = nil
 	}

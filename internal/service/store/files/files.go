@@ -31,7 +31,7 @@ func outOfRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// IsLog reports whether a file is one of Pebble's write-ahead logs.
+// IsLog reports whether a file is a write-ahead log.
 func IsLog(name string) bool { return strings.HasSuffix(name, ".log") }
 
 // IsTable reports whether a file is one of Pebble's tables.

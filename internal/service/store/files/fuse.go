@@ -129,8 +129,8 @@ func (f *Fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
-func (f *Fuse) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.open(name, func() (vfs.File, error) { return f.FS.ReuseForWrite(old, name, category) })
+func (f *Fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
 }
 
 // Open returns a table that cannot be read once the fuse has blown. On a bad checksum Pebble

@@ -7,8 +7,7 @@ import (
 )
 
 // Kept puts off every removal until the database is known to be whole.
-// Pebble's Open would otherwise delete the tables that a damaged manifest no
-// longer names, and a log that it could read only half of.
+// Pebble's Open would otherwise delete the tables that a damaged manifest no longer names.
 type Kept struct {
 	vfs.FS
 

@@ -2,30 +2,23 @@ package files
 
 import (
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ZeroedLogs writes zeros ahead of the end of each of Pebble's logs.
+// ZeroedLogs writes zeros ahead of the end of each log.
 //
 // A sync that makes a file longer, or first fills a block that was merely
 // allocated, must also write the file system's own records, and wait for its
-// journal. Pebble avoids that by recycling logs, but has none to recycle
-// until it has filled a few, which at a modest load takes minutes.
+// journal. A log is overwritten in the end, but its first pass takes
+// minutes at a modest load.
 type ZeroedLogs struct{ vfs.FS }
 
-func (fs ZeroedLogs) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.Create(name, category)
+func (fs ZeroedLogs) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, opts...)
 	if err != nil || !IsLog(name) {
 		return file, err
-	}
-	return &zeroedLog{File: file}, nil
-}
-
-func (fs ZeroedLogs) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := fs.FS.ReuseForWrite(old, name, category)
-	if err != nil {
-		return nil, err
 	}
 	info, err := file.Stat()
 	if err != nil {
@@ -39,17 +32,31 @@ func (fs ZeroedLogs) Unwrap() vfs.FS { return fs.FS }
 type zeroedLog struct {
 	vfs.File
 	written, size int64
+	syncTook      time.Duration
 }
 
-// zeroStep is the most that a log grows by at once. A short log only doubles.
-const zeroStep = 512 << 10
+const (
+	// zeroStep is what a log grows by on a quick disk. A short log only doubles.
+	zeroStep = 512 << 10
+	// A disk that is slow to sync is most likely short of operations, not of bytes. There a
+	// log grows by what any disk writes in the time of a sync, up to slowZeroStep.
+	bytesPerMillisecond = 32 << 10
+	slowZeroStep        = 4 << 20
+)
 
 func (f *zeroedLog) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
 	if f.written += int64(n); err == nil && f.written > f.size {
-		zeros := make([]byte, min(f.written, zeroStep))
+		zeros := make([]byte, max(min(f.written, zeroStep), min(f.syncTook.Milliseconds()*bytesPerMillisecond, slowZeroStep)))
 		_, err = f.WriteAt(zeros, f.written)
 		f.size = f.written + int64(len(zeros))
 	}
 	return n, err
+}
+
+func (f *zeroedLog) SyncData() error {
+	began := time.Now()
+	err := f.File.SyncData()
+	f.syncTook = time.Since(began)
+	return err
 }
