@@ -79,10 +79,10 @@ func TestALogIsNotOverwrittenWhileItsTableIsStillBeingWritten(t *testing.T) {
 	n.awaitRest()
 	n.decide(30, 40) // in the first again
 	n.SayTablesGrew()
-	n.decide(40, 50)
+	n.decide(40, 100)
 
 	n.crash().open().expectEvidence(0, replica.Current)
-	n.expectDecided(0, 50)
+	n.expectDecided(0, 100)
 	n.swap(during).open().expectDecided(0, 30)
 }
 

@@ -44,7 +44,8 @@ func Begin(disk vfs.FS, dir string, lineage uint64) (*Log, error) {
 	if err := l.turn(); err != nil {
 		return nil, err
 	}
-	if err := files.SyncDir(disk, dir); err != nil {
+	// The file is synced to show that it can be, before the node says that it is ready.
+	if err := errors.Join(l.file.SyncData(), files.SyncDir(disk, dir)); err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
