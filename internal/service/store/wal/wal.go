@@ -4,7 +4,7 @@
 // To make, rename or lengthen a file costs three times that, since it commits the file
 // system's journal too. Pebble's own log does so whenever a memtable fills, and starts
 // small after every restart. These two keep their names and their length for good.
-// journal/one-disk-operation.md has the measurements.
+// journal/the-cheapest-flush.md has the measurements.
 package wal
 
 import (
