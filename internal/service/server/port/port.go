@@ -1,4 +1,4 @@
-// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, turnstile.go),
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, turnstile.go, flight.go),
 // and sorts their connections by the first bytes.
 //
 // That lets gRPC use its own transport, and not its slower adapter for net/http. Any
@@ -61,7 +61,7 @@ type Port struct {
 	cfg          Config
 	http1, http2 *inbox
 	tokens       chan struct{} // holds one for each open connection
-	handshakes   turnstile
+	handshakes   *turnstile
 }
 
 // New returns a port, which takes no connection before Accept.
@@ -69,7 +69,7 @@ func New(cfg Config) *Port {
 	addr := cfg.Listener.Addr()
 	return &Port{
 		cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns),
-		handshakes: turnstile{free: max(1, runtime.GOMAXPROCS(0)/2)},
+		handshakes: newTurnstile(max(1, runtime.GOMAXPROCS(0)/2)),
 	}
 }
 
@@ -106,26 +106,56 @@ func (p *Port) Accept(stopping context.Context) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		select {
-		case p.tokens <- struct{}{}:
-			conns.Go(func() { p.sort(stopping, socket.Wrap(conn)) })
-		default:
-			if p.cfg.TLS == nil { // a handshake is too dear to spend on a refusal
-				conn.Write(errTooManyConns.HTTP.Last()) // a new socket has room for it
-			}
-			conn.Close()
+		if p.takeToken() {
+			p.handshakes.underWay.Add(1)
+			conns.Go(func() { p.open(stopping, socket.Wrap(conn), &conns) })
+		} else {
+			p.refuse(conn)
 		}
 	}
 }
 
-func (p *Port) sort(stopping context.Context, tcp net.Conn) {
-	release := sync.OnceFunc(func() { <-p.tokens })
-	keep := context.AfterFunc(stopping, func() { tcp.Close() })
-	var head []byte
-	conn, err := p.handshake(tcp)
-	if err == nil {
-		head, err = readHead(conn)
+func (p *Port) takeToken() bool {
+	if p.handshakes.full() {
+		return false
 	}
+	select {
+	case p.tokens <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// refuse must be cheap: while the kernel's backlog is full, TCP makes new clients wait for seconds.
+func (p *Port) refuse(conn net.Conn) {
+	if p.cfg.TLS == nil {
+		conn.Write(errTooManyConns.HTTP.Last()) // a new socket has room for it
+	} else if tcp, ok := conn.(*net.TCPConn); ok {
+		tcp.SetLinger(0) // a handshake is too dear to spend on a refusal, and a reset is one packet
+	}
+	conn.Close()
+}
+
+// open does the handshake, and leaves the rest to another goroutine. This one's stack
+// has then grown several times over, and is best freed for the next handshake.
+func (p *Port) open(stopping context.Context, tcp net.Conn, conns *sync.WaitGroup) {
+	keep := context.AfterFunc(stopping, func() { tcp.Close() })
+	conn, err := p.handshake(tcp)
+	p.handshakes.underWay.Add(-1)
+	if err != nil {
+		keep()
+		tcp.Close()
+		<-p.tokens
+		return
+	}
+	conns.Go(func() { p.sort(conn, keep) })
+}
+
+// sort passes conn on, unless keep says that it has been closed meanwhile.
+func (p *Port) sort(conn net.Conn, keep func() bool) {
+	release := sync.OnceFunc(func() { <-p.tokens })
+	head, err := readHead(conn)
 	if !keep() || err != nil {
 		conn.Close()
 		release()

@@ -30,9 +30,8 @@ func (p *Port) handshake(conn net.Conn) (net.Conn, error) {
 	if p.cfg.TLS == nil {
 		return conn, nil
 	}
-	outlet := socket.NewOutlet(conn)
-	taker := &turnTaker{Conn: outlet, turnstile: &p.handshakes}
-	c := &secureConn{Conn: tls.Server(taker, p.cfg.TLS), outlet: outlet}
+	taker := newTurnTaker(conn, p.handshakes)
+	c := &secureConn{Conn: tls.Server(taker, p.cfg.TLS), outlet: taker.Outlet}
 	conn.SetDeadline(time.Now().Add(RequestTimeout))
 	defer conn.SetDeadline(time.Time{})
 	err := c.Handshake()

@@ -2,124 +2,100 @@ package port
 
 import (
 	"container/list"
-	"errors"
-	"math/rand/v2"
-	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // A handshake costs as much as dozens of requests, and after an outage thousands arrive
 // at once. Run together they starve the replicas, so calls wait, so clients open yet
 // more connections, and the node never recovers. They therefore take turns.
+// journal/handshake-storms.md has the measurements.
 
-// A handshake waits for its turn until its request is late anyway, and then for up to
-// turnSpread more, so that a crowd which is sent away does not all land on the next node at once.
-const turnPatience, turnSpread = 2 * time.Second, time.Second
+const (
+	// patience is how long a request may take. Until a handshake has really waited
+	// for so long, all may yet be in time, and none is sent away.
+	patience = 2 * time.Second
+	// crowdSpell is how long the queue is then kept short. Clients that found a frozen
+	// node's backlog full go on arriving for about so long, as TCP tries again.
+	crowdSpell = 3 * time.Second
+	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
+	shortQueue = 128
+)
 
-var errNoTurn = errors.New("too many handshakes are waiting")
-
-// turnstile lets a few handshakes compute at a time. Those that are half done go
-// first. Of the rest the newest does, since the oldest may have no client any more.
+// turnstile lets a few handshakes compute at a time, in the order of their arrival
+// but for those that are half done, which go first.
 type turnstile struct {
+	underWay atomic.Int64 // handshakes, from the moment that they are accepted
+
 	mu           sync.Mutex
 	free         int
-	begun, fresh list.List // of chan struct{}, closed to give the turn
+	begun, fresh list.List // of chan bool, which says whether the turn is given
+	short        int       // the most fresh ones that may wait before shortUntil
+	shortUntil   time.Time
 }
 
-func (t *turnstile) enter(begun bool) bool {
-	t.mu.Lock()
-	if t.free > 0 {
-		t.free--
-		t.mu.Unlock()
-		return true
-	}
-	queue, turn := &t.fresh, make(chan struct{})
-	if begun {
-		queue = &t.begun
-	}
-	place := queue.PushFront(turn)
-	t.mu.Unlock()
+func newTurnstile(turns int) *turnstile { return &turnstile{free: turns, short: turns * shortQueue} }
 
-	select {
-	case <-turn:
-		return true
-	case <-time.After(turnPatience + rand.N(turnSpread)):
-	}
+// enter waits for a turn, and reports whether it was given one.
+func (t *turnstile) enter(begun bool) bool { return <-t.join(begun) }
+
+func (t *turnstile) join(begun bool) <-chan bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	select {
-	case <-turn:
-		return true
+	turn := make(chan bool, 1)
+	switch {
+	case t.free > 0:
+		t.free--
+		turn <- true
+	case begun:
+		t.begun.PushBack(turn)
 	default:
-		queue.Remove(place)
-		return false
+		t.fresh.PushBack(turn)
+		t.trim()
 	}
+	return turn
 }
 
 func (t *turnstile) leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, queue := range []*list.List{&t.begun, &t.fresh} {
-		if first := queue.Front(); first != nil {
-			close(queue.Remove(first).(chan struct{}))
-			return
-		}
-	}
-	t.free++
-}
-
-// flightBytes has room for all that a client usually sends at once. On a busy
-// machine each turn takes a while to pass on, so a flight should need only one.
-const flightBytes = 4 << 10
-
-// turnTaker holds a turn from each flight of a handshake until it needs the next, so
-// never while it waits for its client. Its writes must not block.
-type turnTaker struct {
-	net.Conn
-	turnstile      *turnstile // nil once the handshake is over
-	unread         []byte
-	holding, begun bool
-}
-
-func (c *turnTaker) Read(b []byte) (int, error) {
-	if len(c.unread) == 0 {
-		if c.turnstile == nil {
-			return c.Conn.Read(b)
-		}
-		if err := c.awaitFlight(); err != nil {
-			return 0, err
-		}
-	}
-	n := copy(b, c.unread)
-	if c.unread = c.unread[n:]; len(c.unread) == 0 {
-		c.unread = nil
-	}
-	return n, nil
-}
-
-func (c *turnTaker) awaitFlight() error {
-	c.yield()
-	flight := make([]byte, flightBytes)
-	n, err := c.Conn.Read(flight)
-	if err != nil {
-		return err
-	}
-	if c.holding = c.turnstile.enter(c.begun); !c.holding {
-		return errNoTurn
-	}
-	c.unread, c.begun = flight[:n], true
-	return nil
-}
-
-func (c *turnTaker) yield() {
-	if c.holding {
-		c.holding = false
-		c.turnstile.leave()
+	switch {
+	case t.begun.Len() > 0:
+		tellFirst(&t.begun, true)
+	case t.fresh.Len() > 0:
+		tellFirst(&t.fresh, true)
+	default:
+		t.free++
 	}
 }
 
-func (c *turnTaker) finish() {
-	c.yield()
-	c.turnstile = nil
+func tellFirst(queue *list.List, given bool) { queue.Remove(queue.Front()).(chan bool) <- given }
+
+// full reports whether a new connection should be sent away unread.
+func (t *turnstile) full() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return int(t.underWay.Load()) > t.short && time.Now().Before(t.shortUntil)
+}
+
+// observe learns how long a client has waited for its turn. If that was too long, a crowd
+// behind it is better off at another node. It goes in one lump: a pool takes each broken
+// connection as a sign to drop its idle ones, so a trickle would keep it dialling.
+func (t *turnstile) observe(waited time.Duration) {
+	if waited < patience {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if now := time.Now(); !now.Before(t.shortUntil) {
+		t.shortUntil = now.Add(crowdSpell)
+	}
+	t.trim()
+}
+
+func (t *turnstile) trim() {
+	for t.fresh.Len() > t.short && time.Now().Before(t.shortUntil) {
+		tellFirst(&t.fresh, false)
+	}
 }

@@ -1,16 +1,16 @@
 package port
 
 import (
-	"errors"
 	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
-func TestHandshakesThatAreBegunGoFirstAndThenTheNewest(t *testing.T) {
+func TestHandshakesThatAreBegunGoFirstAndThenTheOldest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := turnstile{free: 1}
+		gate := newTurnstile(1)
 		gate.enter(false)
 		var order []string
 		for _, name := range []string{"old", "begun", "new"} {
@@ -23,31 +23,70 @@ func TestHandshakesThatAreBegunGoFirstAndThenTheNewest(t *testing.T) {
 		}
 		gate.leave()
 		synctest.Wait()
-		if want := []string{"begun", "new", "old"}; !slices.Equal(order, want) || gate.free != 1 {
+		if want := []string{"begun", "old", "new"}; !slices.Equal(order, want) || gate.free != 1 {
 			t.Errorf("they went in the order %v, want %v, and left %d turns free", order, want, gate.free)
 		}
 	})
 }
 
-func TestASilentClientHoldsNoTurnAndOneThatGetsNoneIsSentAway(t *testing.T) {
+func TestASilentClientHoldsNoTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		gate := &turnstile{free: 1}
-		hello := func() (*turnTaker, error) {
-			client, server := net.Pipe()
-			go client.Write([]byte{1})
-			c := &turnTaker{Conn: server, turnstile: gate}
+		gate := newTurnstile(1)
+		client, server := net.Pipe()
+		defer client.Close()
+		c := newTurnTaker(server, gate)
+		go client.Write([]byte{handshakeRecord})
+		if _, err := c.Read(make([]byte, 1)); err != nil || gate.free != 0 {
+			t.Fatalf("a flight was read with %v, and left %d turns free", err, gate.free)
+		}
+		go c.Read(make([]byte, 1))
+		if !gate.enter(false) {
+			t.Error("the next client got no turn")
+		}
+	})
+}
+
+// burst has so many clients say hello at once, to a machine that takes that long for each.
+// It returns how many were sent away, and when the last of those was.
+func burst(gate *turnstile, clients int, cost time.Duration) (sentAway int, last time.Duration) {
+	began, outcomes := time.Now(), make(chan error)
+	for range clients {
+		client, server := net.Pipe()
+		go client.Write([]byte{handshakeRecord})
+		go func() {
+			c := newTurnTaker(server, gate)
 			_, err := c.Read(make([]byte, 1))
-			return c, err
+			if err == nil {
+				time.Sleep(cost)
+			}
+			c.finish()
+			outcomes <- err
+		}()
+	}
+	for range clients {
+		if <-outcomes != nil {
+			sentAway, last = sentAway+1, time.Since(began)
 		}
-		silent, _ := hello()
-		if _, err := hello(); !errors.Is(err, errNoTurn) {
-			t.Errorf("while the first computes, the second gets %v", err)
+	}
+	return sentAway, last
+}
+
+func TestACrowdIsSentAwayOnlyOnceOneOfItIsLateAndThenAllAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newTurnstile(1)
+		const cost, inTime = time.Millisecond, int(patience / time.Millisecond)
+		if sentAway, _ := burst(gate, inTime, cost); sentAway != 0 {
+			t.Errorf("of a crowd that could be served in time, %d were sent away", sentAway)
 		}
-		go silent.Read(make([]byte, 1))
-		defer silent.Close()
-		third, err := hello()
-		if third.finish(); err != nil || gate.free != 1 {
-			t.Errorf("while the first waits for its client, the third gets %v and leaves %d turns free", err, gate.free)
+		if sentAway, last := burst(gate, 2*inTime, cost); sentAway != inTime-1-shortQueue || last != patience {
+			t.Errorf("of twice as many, %d were sent away, the last after %v", sentAway, last)
+		}
+		gate.underWay.Store(shortQueue + 1)
+		if !gate.full() {
+			t.Error("just after that, the queue may grow long again")
+		}
+		if time.Sleep(crowdSpell); gate.full() {
+			t.Error("when that is over, the queue is still kept short")
 		}
 	})
 }

@@ -1,0 +1,105 @@
+package port
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// frozenPort takes no connection until it wakes, so its clients gather in the kernel's backlog.
+type frozenPort struct {
+	*Port
+	t        *testing.T
+	computed atomic.Int64  // how many hellos it has begun to answer
+	proceed  chan struct{} // each of those holds its turn until this is closed
+}
+
+func freeze(t *testing.T) *frozenPort {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &frozenPort{t: t, proceed: make(chan struct{})}
+	p.Port = New(Config{Listener: listener, MaxConns: 1 << 16, TLS: &tls.Config{
+		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			p.computed.Add(1)
+			<-p.proceed
+			return nil, errors.New("that is far enough")
+		},
+	}})
+	p.handshakes = newTurnstile(1)
+	return p
+}
+
+func (p *frozenPort) wake() {
+	var accepting sync.WaitGroup
+	accepting.Go(func() { p.Accept(p.t.Context()) })
+	p.t.Cleanup(func() {
+		p.cfg.Listener.Close()
+		accepting.Wait()
+	})
+}
+
+// deaf lets a TLS client say hello, and no more.
+type deaf struct{ net.Conn }
+
+func (deaf) Read([]byte) (int, error) { return 0, context.Canceled }
+
+func (p *frozenPort) hello() *net.TCPConn {
+	conn, err := net.Dial("tcp", p.cfg.Listener.Addr().String())
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	p.t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	if err := tls.Client(deaf{conn}, &tls.Config{ServerName: "node"}).Handshake(); !errors.Is(err, context.Canceled) {
+		p.t.Fatal(err)
+	}
+	return conn.(*net.TCPConn)
+}
+
+func TestNothingIsComputedForAClientThatHasGone(t *testing.T) {
+	p := freeze(t)
+	close(p.proceed)
+	gone, waiting := p.hello(), p.hello()
+	gone.CloseWrite()
+	time.Sleep(patience) // so that its end has surely arrived
+	p.wake()
+	io.Copy(io.Discard, gone)
+	io.Copy(io.Discard, waiting)
+	if computed := p.computed.Load(); computed != 1 {
+		t.Errorf("%d hellos were answered, want only that of the client which waited", computed)
+	}
+}
+
+func TestAfterAFreezeACrowdIsSentAwayWithoutWaitingForATurn(t *testing.T) {
+	const excess = 50
+	p := freeze(t)
+	ended := make(chan struct{}, 1+shortQueue+excess)
+	for range cap(ended) {
+		conn := p.hello()
+		go func() {
+			io.Copy(io.Discard, conn)
+			ended <- struct{}{}
+		}()
+	}
+	time.Sleep(patience + patience/10)
+	p.wake()
+	for range excess {
+		<-ended
+	}
+	close(p.proceed)
+	for range 1 + shortQueue {
+		<-ended
+	}
+	if computed := p.computed.Load(); computed != 1+shortQueue {
+		t.Errorf("%d hellos were answered, want only those of a short queue", computed)
+	}
+}
