@@ -1,5 +1,6 @@
 # A short run of every fuzz target. It is bounded by a count, because a run that
 # is bounded by time can fail spuriously as its deadline passes.
+export GOGC=800 # the targets keep almost nothing, and would spend half their time collecting
 git grep -E -o '^func Fuzz\w+' -- '*_test.go' | while IFS=': ' read -r file _ target; do
-	echo "go test ./$(dirname "$file") -run - -fuzz '^$target\$' -fuzztime 20000x -fuzzminimizetime 100x -parallel 8 | tail -n 20"
+	echo "go test ./$(dirname "$file") -run - -fuzz '^$target\$' -fuzztime 20000x -fuzzminimizetime 100x -parallel $((($(nproc) + 1) / 2)) | tail -n 20"
 done | .ci/together $(($(nproc) / 4))
