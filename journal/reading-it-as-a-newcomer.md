@@ -27,7 +27,11 @@ have paged someone about a healthy cluster. It now ends with a read, and is coun
 Some clients send a stray CRLF after a body, and RFC 9112 advises a server to skip it. The fast path did; net/http does only after a `POST`.
 We first left it so, believing that net/http's read-ahead hides where a body ends. It need not: `httpapi/lines.go` hands net/http a request's
 head one line at a time, so none of the body has been read when the handler learns its length. A second parser of headers was rejected, since
-one that disagreed with net/http could drop bytes from a value. After a chunked body, a connection skips no more empty lines.
+one that disagreed with net/http could drop bytes from a value. A stray line straight after a chunked body may still be refused.
+
+The audit then smuggled a request inside one that had both `Content-Length` and `Transfer-Encoding`. net/http goes by the chunks and deletes the other
+header, so no handler can tell. Closing every connection after a chunked request would have cost honest clients a handshake each time. The same
+reader now notes the two names as they pass, and such a request gets `400` and ends its connection.
 
 ## HTTP/2 without gRPC
 

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -153,4 +154,25 @@ func TestHTTP2WithoutGRPCIsRefusedWithAProblem(t *testing.T) {
 		refusal.has("HTTP/1.1")
 	}
 	a.read("owner").isProblem(404, "undecided")
+}
+
+func TestARequestWithTwoLengthsIsRefusedWithWhatItCarries(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	const chunks = "Transfer-Encoding: chunked"
+	body := "0\r\n\r\n" + put("/v1/slots/hidden", "v")
+	carrier := head("PUT", "/v1/slots/carrier", fmt.Sprint("content-LENGTH: ", len(body)), chunks) + body
+	// An honest request in chunks keeps its connection, whatever its value says.
+	honest := head("PUT", "/v1/slots/honest", chunks, "Idempotency-Key: k") + "12\r\nContent-Length: 1\n\r\n0\r\n\r\n"
+	for _, request := range []string{carrier, strings.Replace(carrier, "HTTP/1.1", "HTTP/1.0\r\nConnection: keep-alive", 1)} {
+		c := a.dial().send(honest + honest + request)
+		c.receive().is(201, "Content-Length: 1\n")
+		c.receive().is(201, "Content-Length: 1\n")
+		c.receive().isProblem(400, "bad-request")
+		if rest, _ := io.ReadAll(c.answers); len(rest) > 0 {
+			t.Errorf("after the refusal came %q", rest)
+		}
+	}
+	a.read("carrier").isProblem(404, "undecided")
+	a.read("hidden").isProblem(404, "undecided")
 }

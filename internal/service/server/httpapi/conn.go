@@ -14,11 +14,11 @@ import (
 
 // httpConn mends what net/http does on its own. A request that it cannot parse,
 // such as one for the slot "100%", reaches no handler and is refused in plain
-// text; here that refusal becomes a problem like any other. And it is shown no
-// empty lines between requests (lines.go).
+// text; here that refusal becomes a problem like any other. What net/http reads is
+// looked over first (lines.go).
 type httpConn struct {
 	net.Conn
-	input     lineSkipper
+	input     lineReader
 	answering atomic.Bool // what is written now comes from a handler
 }
 
@@ -31,7 +31,7 @@ func (l Listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &httpConn{Conn: conn, input: lineSkipper{from: bufio.NewReaderSize(conn, port.BufferBytes)}}, nil
+	return &httpConn{Conn: conn, input: lineReader{from: bufio.NewReaderSize(conn, port.BufferBytes)}}, nil
 }
 
 type connKey struct{}
@@ -42,18 +42,29 @@ func withConn(ctx context.Context, conn net.Conn) context.Context {
 
 func connOf(r *http.Request) *httpConn { return r.Context().Value(connKey{}).(*httpConn) }
 
-func beginAnswer(r *http.Request) {
+var errTwoLengths = reply.BadRequest.Because("send Content-Length or Transfer-Encoding, and not both")
+
+// beginAnswer reports whether the request may be served, and otherwise answers it.
+func beginAnswer(w http.ResponseWriter, r *http.Request) bool {
 	c := connOf(r)
 	c.answering.Store(true)
 	c.input.expectBody(r.ContentLength)
+	if c.input.ambiguous() {
+		// What follows may be a request that a proxy has taken for part of this one.
+		w.Header().Set("Connection", "close")
+		errTwoLengths.ServeHTTP(w, r)
+		return false
+	}
+	return true
 }
 
 func endAnswer(conn net.Conn, state http.ConnState) {
 	switch c := conn.(*httpConn); state {
 	case http.StateIdle:
 		c.answering.Store(false)
+		c.input.endRequest()
 	case http.StateHijacked:
-		c.input.expectBody(unknownLength)
+		c.input.expectBody(hijacked)
 	}
 }
 

@@ -84,7 +84,9 @@ func (a *API) NewServer() *http.Server {
 	slots, others := a.restrict(identified, a.serveSlot), a.router()
 	return &http.Server{
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			beginAnswer(r)
+			if !beginAnswer(w, r) {
+				return
+			}
 			if httpslots.Matches(r) {
 				slots(w, r)
 			} else {

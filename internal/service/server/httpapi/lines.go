@@ -5,68 +5,96 @@ import (
 	"bytes"
 )
 
-// unknownLength is that of a body in chunks, as in [net/http.Request], or of a stream.
-const unknownLength = -1
+// Two values of lineReader.body that are no lengths.
+const (
+	chunked  = -1 // as in [net/http.Request]
+	hijacked = -2
+)
 
-// lineSkipper drops the empty lines that some clients send between requests (RFC 9112,
-// section 2.2), which net/http forgives only after a POST.
+// lineReader stands between a connection and net/http, and makes up for two things in RFC 9112.
+// It drops the empty lines that some clients send between requests, which net/http forgives
+// only after a POST. And it notices a request that gives its length in two ways, of which
+// net/http hides one from the handler.
 //
-// It must never drop a byte of a value, so it takes a body's length from net/http and parses
-// no header itself. It hands out a request's head a line at a time: then net/http has read
-// none of the body when the handler calls expectBody. After a body of unknown length it
-// cannot tell where requests begin, and drops nothing more.
-type lineSkipper struct {
-	from    *bufio.Reader
-	inHead  bool
-	hasText bool  // the line being read is not empty
-	body    int64 // the bytes still to come, or unknownLength
+// It must never drop a byte of a value, so it takes a body's length from net/http and parses no
+// header's value itself. All else it hands out a line at a time: then net/http never reads
+// ahead, and has read none of the body when the handler calls expectBody.
+//
+// It needs no lock. net/http reads in the background only after a request's body, and only one byte.
+type lineReader struct {
+	from   *bufio.Reader
+	body   int64 // the bytes still to come, or one of the values above
+	inHead bool
+	line   []byte // the start of the line being read
+
+	sawLength, sawEncoding bool
 }
 
-// expectBody needs no lock: net/http reads in the background only once a request has no more body.
-func (s *lineSkipper) expectBody(length int64) {
-	if length != 0 && s.body != unknownLength {
-		s.body = length
+const lengthHeader, encodingHeader = "content-length:", "transfer-encoding:"
+
+// ambiguous reports whether a proxy could take the request to end elsewhere than net/http does.
+func (r *lineReader) ambiguous() bool { return r.sawLength && r.sawEncoding }
+
+func (r *lineReader) expectBody(length int64) {
+	if length != 0 {
+		r.body = length
 	}
 }
 
-func (s *lineSkipper) Read(b []byte) (int, error) {
+// endRequest is called once net/http has read all of a request, and answered it.
+func (r *lineReader) endRequest() { r.body, r.sawLength, r.sawEncoding = 0, false, false }
+
+func (r *lineReader) Read(b []byte) (int, error) {
 	switch {
-	case s.body == unknownLength:
-		return s.from.Read(b)
-	case s.body > 0:
-		n, err := s.from.Read(b[:min(int64(len(b)), s.body)])
-		s.body -= int64(n)
+	case r.body == hijacked:
+		return r.from.Read(b)
+	case r.body > 0:
+		n, err := r.from.Read(b[:min(int64(len(b)), r.body)])
+		r.body -= int64(n)
 		return n, err
 	}
-	if err := s.awaitHead(); err != nil {
+	if err := r.skipEmptyLines(); err != nil {
 		return 0, err
 	}
-	return s.readLine(b)
+	return r.readLine(b)
 }
 
-// awaitHead returns once a byte of a request's head is buffered.
-func (s *lineSkipper) awaitHead() error {
+// skipEmptyLines returns once a byte for net/http is buffered.
+func (r *lineReader) skipEmptyLines() error {
 	for {
-		next, err := s.from.Peek(1)
+		next, err := r.from.Peek(1)
 		if err != nil {
 			return err
 		}
-		if s.inHead = s.inHead || next[0] != '\r' && next[0] != '\n'; s.inHead {
+		if r.inHead || r.body == chunked || next[0] != '\r' && next[0] != '\n' {
+			r.inHead = true
 			return nil
 		}
-		s.from.Discard(1)
+		r.from.Discard(1)
 	}
 }
 
-// readLine reads what is buffered of one line. An empty one ends the head.
-func (s *lineSkipper) readLine(b []byte) (int, error) {
-	buffered, _ := s.from.Peek(min(len(b), s.from.Buffered()))
-	line, _, complete := bytes.Cut(buffered, []byte("\n"))
-	s.hasText = s.hasText || len(bytes.Trim(line, "\r")) > 0
-	size := len(line)
-	if complete {
-		size++
-		s.inHead, s.hasText = s.hasText, false
+// readLine reads what is buffered of one line.
+func (r *lineReader) readLine(b []byte) (int, error) {
+	buffered, _ := r.from.Peek(min(len(b), r.from.Buffered()))
+	text, _, complete := bytes.Cut(buffered, []byte("\n"))
+	r.line = append(r.line, text[:min(len(text), len(encodingHeader)-len(r.line))]...)
+	if !complete {
+		return r.from.Read(b[:len(text)])
 	}
-	return s.from.Read(b[:size])
+	r.endLine()
+	return r.from.Read(b[:len(text)+1])
+}
+
+func (r *lineReader) endLine() {
+	begins := func(name string) bool { return bytes.EqualFold(r.line[:min(len(name), len(r.line))], []byte(name)) }
+	switch {
+	case len(r.line) == 0 || string(r.line) == "\r":
+		r.inHead = false
+	case begins(lengthHeader):
+		r.sawLength = true
+	case begins(encodingHeader):
+		r.sawEncoding = true
+	}
+	r.line = r.line[:0]
 }
