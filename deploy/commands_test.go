@@ -2,6 +2,7 @@ package deploy
 
 import (
 	"os/exec"
+	"path"
 	"regexp"
 	"strings"
 	"testing"
@@ -26,8 +27,9 @@ func TestTheUnitAndTheContainersGiveServeFlagsThatItHas(t *testing.T) {
 
 // The linker says nothing if it is told to set a variable that does not exist.
 func TestTheImageSetsAVersionThatExists(t *testing.T) {
-	variable := regexp.MustCompile(`-X (\S+)=`).FindStringSubmatch(read(t, "Dockerfile"))[1]
-	if out, err := exec.Command("go", "doc", "-u", variable).CombinedOutput(); err != nil || !strings.Contains(string(out), "var version string") {
-		t.Errorf("the Dockerfile sets %s, of which go doc says: %s", variable, out)
+	set := regexp.MustCompile(`-X github.com/verdict-project/verdict/(\S+)\.(\w+)=`).FindStringSubmatch(read(t, "Dockerfile"))
+	folder, variable := set[1], set[2]
+	if source := read(t, path.Join("..", folder, path.Base(folder)+".go")); !strings.Contains(source, "\nvar "+variable+" string") {
+		t.Errorf("the Dockerfile sets %s, and %s has no such variable", variable, folder)
 	}
 }

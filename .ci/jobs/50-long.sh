@@ -13,8 +13,8 @@ test_long() {
 export -f list test_long
 
 commands=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -ur | sed 's/^/test_long /')
-searches=' (check/.*|internal/lab/plant)$'
+searches=' (check/.*|internal/lab/plant|internal/service/store)$' # these start no cluster
 status=0
-grep -E "$searches" <<<"$commands" | .ci/together 2 || status=1
+grep -E "$searches" <<<"$commands" | .ci/together 3 || status=1
 grep -v -E "$searches" <<<"$commands" | .ci/together $(($(nproc) / 8)) || status=1
 exit $status
