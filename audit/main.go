@@ -9,12 +9,16 @@ import (
 )
 
 const usage = `usage: audit record [FLAGS] NAME=HOST:PORT... > RECORD
+       audit notes [HOST]:PORT > NOTES
+       audit timeline < NOTES > TIMELINE
        audit judge [FLAGS] RECORD TIMELINE`
 
 var errBroken = errors.New("a promise was broken")
 
 func main() {
-	commands := map[string]func(args []string) error{"record": recordCommand, "judge": judgeCommand}
+	commands := map[string]func(args []string) error{
+		"record": recordCommand, "notes": notesCommand, "timeline": timelineCommand, "judge": judgeCommand,
+	}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprintln(os.Stderr, usage)
 		os.Exit(2)
