@@ -24,6 +24,7 @@ const Timeout = 10 * time.Second
 // Node is the way to one node.
 type Node struct {
 	Name         string
+	Patience     time.Duration // for an answer
 	base         string
 	http1, http2 http.RoundTripper
 }
@@ -37,7 +38,7 @@ func NewNode(name, address string, config *tls.Config) *Node {
 		scheme = "http://"
 		only2.SetUnencryptedHTTP2(true)
 	}
-	return &Node{Name: name, base: scheme + address, http1: &pool{address: address, config: config}, http2: &http.Transport{
+	return &Node{Name: name, Patience: Timeout, base: scheme + address, http1: &pool{address: address, config: config}, http2: &http.Transport{
 		Protocols:       &only2,
 		TLSClientConfig: config.Clone(),
 		MaxConnsPerHost: 2,
@@ -71,7 +72,7 @@ func (n *Node) HTTP(call record.Call) record.Answer {
 }
 
 func (n *Node) exchange(via http.RoundTripper, method, path string, header http.Header, body []byte) (*http.Response, []byte, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	ctx, cancel := context.WithTimeout(context.Background(), n.Patience)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, method, n.base+path, bytes.NewReader(body))
 	if err != nil {

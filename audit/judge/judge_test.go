@@ -197,3 +197,20 @@ func TestAnExportHoldsWhatWasToldBeforeIt(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoOfThreeAreAMajority(t *testing.T) {
+	for faults, broken := range map[string]rules{
+		"10 40 down c":                 {judge.Progress},
+		"10 40 down b,c":               nil,
+		"10 12 reboot b\n10 40 down c": nil,
+		"10 12 reboot a,b,c":           {judge.Progress},
+		"10 40 cut a":                  nil,
+	} {
+		entries := []*record.Entry{new(ready(0, "b", decided)), new(ready(0, "c", decided)), new(get(20, 21, "a", unavailable, ""))}
+		report, err := judge.Judge(entries, strings.NewReader(faults))
+		if err != nil {
+			t.Fatal(err)
+		}
+		expectBroken(t, report, broken...)
+	}
+}

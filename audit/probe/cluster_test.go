@@ -8,12 +8,14 @@ import (
 	"crypto/x509"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -49,31 +51,40 @@ func build(path, pkg string, flags ...string) string {
 	return path
 }
 
-// cluster is five nodes a to e with TLS, and an identity "app" that may propose anywhere.
+// cluster is some nodes, as a rule a to e, with TLS, and an identity "app" that may propose anywhere.
 type cluster struct {
 	*testing.T
 	dir, binary string
 	members     []string // as NAME=HOST:PORT
+	wrapper     []string // a command that runs the nodes that are started next
 	addresses   map[rune]string
 	running     map[rune]*exec.Cmd
 }
 
-func newCluster(t *testing.T, initFlags ...string) *cluster {
+func newCluster(t *testing.T, initFlags ...string) *cluster { return found(t, "abcde", initFlags...) }
+
+func found(t *testing.T, nodes string, initFlags ...string) *cluster {
 	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: map[rune]string{}, running: map[rune]*exec.Cmd{}}
-	for _, node := range "abcde" {
-		c.addresses[node] = freeAddress()
-		c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
+	for _, node := range nodes {
+		c.member(node)
 	}
 	c.write("cluster.yaml", c.expect(0, append(append([]string{"init"}, initFlags...), c.members...)...))
 	c.expect(0, "certs")
 	c.expect(0, "certs", "--client", "app", "--propose", "")
 	t.Cleanup(func() {
-		c.stop("abcde", syscall.SIGKILL)
+		c.stop("abcdefg", syscall.SIGKILL)
 		if log, _ := os.ReadFile(c.path("log")); t.Failed() {
 			t.Logf("the nodes' log ends:\n%s", log[max(0, len(log)-3000):])
 		}
 	})
 	return c
+}
+
+// member gives a node an address, and returns it as NAME=HOST:PORT.
+func (c *cluster) member(node rune) string {
+	c.addresses[node] = freeAddress()
+	c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
+	return c.members[len(c.members)-1]
 }
 
 func startCluster(t *testing.T, initFlags ...string) *cluster {
@@ -111,10 +122,7 @@ func (c *cluster) write(name, content string) {
 }
 
 func (c *cluster) command(args ...string) *exec.Cmd {
-	var endpoints []string
-	for _, node := range "abcde" {
-		endpoints = append(endpoints, c.addresses[node])
-	}
+	endpoints := slices.Sorted(maps.Values(c.addresses))
 	command := exec.Command(c.binary, args...)
 	command.Dir = c.dir
 	command.Env = append(os.Environ(), "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem", "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
@@ -138,10 +146,12 @@ func (c *cluster) expect(want int, args ...string) string {
 	return stdout
 }
 
-func (c *cluster) start(nodes string) {
+func (c *cluster) start(nodes string, flags ...string) {
 	for _, node := range nodes {
 		name := string(node)
 		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--mark-dir", "mark-"+name, "--tls", "certs")
+		c.running[node].Args = slices.Concat(c.wrapper, c.running[node].Args, flags)
+		c.running[node].Path = must(exec.LookPath(c.running[node].Args[0]))
 		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 		defer log.Close()
 		c.running[node].Stderr = log

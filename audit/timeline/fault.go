@@ -1,5 +1,5 @@
 // Package timeline works out, from the faults alone, what each node owed its clients at each moment.
-// It never asks a node. It takes the cluster to be one of five seats, in which every node is in every group.
+// It never asks a node. It takes every node to be in every group, of five seats or of three.
 package timeline
 
 import (

@@ -12,6 +12,7 @@ type history struct {
 }
 
 func (h *history) advance(w world, nodes int) {
+	majority := majorityOf(nodes)
 	var sound, voters set
 	for node := range nodes {
 		if w.rebooted.has(node) {
@@ -33,10 +34,10 @@ func (h *history) advance(w world, nodes int) {
 		var served, witnessed bool
 		for i := range 1 << nodes {
 			s := set(i)
-			four := s.size() >= witnesses && s&sound == s
-			holds := (four || s.size() >= majority && s&voters == s) && w.reaches.connects(s|1<<node)
+			ample := s.size() > majority && s&sound == s
+			holds := (ample || s.size() >= majority && s&voters == s) && w.reaches.connects(s|1<<node)
 			extend(&h.together[node][s], holds)
-			served, witnessed = served || holds, witnessed || holds && four
+			served, witnessed = served || holds, witnessed || holds && ample
 		}
 		if witnessed {
 			h.comparing[node] -= tick

@@ -14,11 +14,16 @@ const (
 	CatchUp = time.Minute     // a node that forgot votes again after this long with a majority
 )
 
-const (
-	tick      = 10 * time.Millisecond
-	majority  = 3
-	witnesses = 4 // so many must be present for a rebooted node to count
-)
+const tick = 10 * time.Millisecond
+
+// majorityOf is that of a group of five seats, or of three where there are too few nodes for five.
+// One more must be present for a rebooted node to count.
+func majorityOf(nodes int) int {
+	if nodes < 5 {
+		return 2
+	}
+	return 3
+}
 
 // Timeline answers for the span of one record.
 type Timeline struct {
@@ -99,7 +104,7 @@ func (l *Timeline) Apart(node string, start, end time.Duration) (unheard, deaf b
 			open[from] |= to
 		}
 		if open != before || t == max(start, l.begin) {
-			if unheard, deaf = open.apart(l.named(node)); !unheard && !deaf {
+			if unheard, deaf = open.apart(l.named(node), majorityOf(len(l.names))); !unheard && !deaf {
 				break
 			}
 		}
@@ -107,7 +112,7 @@ func (l *Timeline) Apart(node string, start, end time.Duration) (unheard, deaf b
 	return unheard, deaf
 }
 
-func (l links) apart(nodes set) (unheard, deaf bool) {
+func (l links) apart(nodes set, majority int) (unheard, deaf bool) {
 	unheard, deaf = true, true
 	for node := range l {
 		if nodes.has(node) {
