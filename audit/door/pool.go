@@ -14,6 +14,11 @@ import (
 
 const maxIdle = 3 * time.Second
 
+// A machine that loses power closes no connection, and no server can answer on one of those. Only a packet from the
+// client shows that it is gone, so one is sent before the machine can have been back for five seconds.
+// A node that is frozen or slow gains nothing: its kernel answers, and the request goes on waiting.
+var dialer = &net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 4 * time.Second}}
+
 // pool speaks HTTP/1.1 to one node. Unlike http.Transport it never repeats a request
 // unasked, which would hide a broken connection, and it has no limit behind which one could wait.
 type pool struct {
@@ -70,9 +75,9 @@ func (p *pool) take(ctx context.Context) (*connection, error) {
 		return c, nil
 	}
 	p.mu.Unlock()
-	dial := new(net.Dialer).DialContext
+	dial := dialer.DialContext
 	if p.config != nil {
-		dial = (&tls.Dialer{Config: p.config}).DialContext
+		dial = (&tls.Dialer{NetDialer: dialer, Config: p.config}).DialContext
 	}
 	c, err := dial(ctx, "tcp", p.address)
 	if err != nil {
