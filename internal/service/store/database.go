@@ -18,6 +18,8 @@ import (
 
 const (
 	memTableBytes = 16 << 20
+	memTableStep  = 1 << 20
+	tableBytes    = 16 << 20
 	cacheBytes    = 64 << 20 // a limit: an idle node's cache is empty
 )
 
@@ -37,6 +39,9 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
+	// A group's nodes take in the same writes. With memtables of one size they would all be
+	// busy with tables at the same moment, and no majority would be left to hide that.
+	opts.MemTableSize += uint64(dir.opts.Node%5) * memTableStep
 	opts.EventListener.FlushEnd = func(pebble.FlushInfo) { s.tablesGrew.Store(true) }
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
@@ -81,6 +86,11 @@ func pebbleOptions(f *files.Fuse, log *slog.Logger) *pebble.Options {
 			},
 		},
 	}
+	// A table costs ten operations of the disk to make and sync, whatever its size, and the
+	// log waits its turn among them. So a memtable becomes one table, written in large pieces.
+	opts.TargetFileSizes = [...]int64{tableBytes, tableBytes, tableBytes, 2 * tableBytes, 4 * tableBytes, 4 * tableBytes, 4 * tableBytes}
+	opts.FlushSplitBytes = 4 * tableBytes
+	opts.BytesPerSync = 2 << 20
 	// Other levels inherit from the first.
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	opts.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.SnappyCompression }

@@ -36,22 +36,34 @@ type zeroedLog struct {
 }
 
 const (
-	// zeroStep is what a log grows by on a quick disk. A short log only doubles.
-	zeroStep = 512 << 10
-	// A disk that is slow to sync is most likely short of operations, not of bytes. There a
-	// log grows by what any disk writes in the time of a sync, up to slowZeroStep.
-	bytesPerMillisecond = 32 << 10
-	slowZeroStep        = 4 << 20
+	// slowSync is the sign of a disk that is short of operations.
+	slowSync = 50 * time.Millisecond
+	// The most that a log grows by at once, on a quick disk and on a slow one.
+	quickStep = 512 << 10
+	slowStep  = 4 << 20
 )
 
 func (f *zeroedLog) Write(p []byte) (int, error) {
 	n, err := f.File.Write(p)
-	if f.written += int64(n); err == nil && f.written > f.size {
-		zeros := make([]byte, max(min(f.written, zeroStep), min(f.syncTook.Milliseconds()*bytesPerMillisecond, slowZeroStep)))
-		_, err = f.WriteAt(zeros, f.written)
-		f.size = f.written + int64(len(zeros))
+	f.written += int64(n)
+	f.size = max(f.size, f.written)
+	if step := f.growth(); err == nil && step > 0 {
+		_, err = f.WriteAt(make([]byte, step), f.size)
+		f.size += step
 	}
 	return n, err
+}
+
+// growth returns how many zeros to add. A quick disk keeps the log half as long again as
+// it need be, so that one which turns slow seldom has to grow it at all.
+func (f *zeroedLog) growth() int64 {
+	switch spare, slow := f.size-f.written, f.syncTook > slowSync; {
+	case slow && spare == 0:
+		return min(16*f.written, slowStep)
+	case !slow && spare < f.written/2:
+		return min(f.written/2, quickStep)
+	}
+	return 0
 }
 
 func (f *zeroedLog) SyncData() error {
