@@ -40,6 +40,7 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 	if err != nil {
 		return replica.Changes{}, err
 	}
+	p.at.lagging = p.have.count > p.log.head.count+uint64(sketch.Full.Capacity())
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
 }
 

@@ -68,6 +68,21 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	n.expectDecided(0, 3000)
 }
 
+func TestASourceThatLagsSaysSoUntilItHasCaughtUpAndCanBeCopiedAllTheSame(t *testing.T) {
+	slow, n := newNode(t), newNode(t)
+	n.decide(0, 1000)
+	slow.decide(1000, 1001)
+	if !store.Lagging(n.pullPage(slow, "", true).Next) || store.Lagging(slow.pullPage(n, "", true).Next) {
+		t.Error("the probes do not tell which of the two lags")
+	}
+	cursor, _ := n.pull(slow, "")
+	n.expectDecided(0, 1001)
+	slow.pull(n, "")
+	if store.Lagging(n.pullPage(slow, cursor, true).Next) {
+		t.Error("it has caught up, and is still said to lag")
+	}
+}
+
 func TestWithoutACursorACopyStillCostsWhatWasMissed(t *testing.T) {
 	for name, missed := range map[string]int{"lately": 19_000, "longer ago than the log goes": 300} {
 		t.Run(name, func(t *testing.T) {

@@ -19,6 +19,8 @@ type cursor struct {
 	from     string
 	// width is that of the sketch which the source would like next. It is only advice.
 	width sketch.Width
+	// lagging says that the source held far fewer records than the caller. It too is only advice.
+	lagging bool
 }
 
 var noCursor = cursor{width: sketch.Narrow}
@@ -28,13 +30,13 @@ func (c cursor) encode() replica.Cursor {
 		return ""
 	}
 	b := wire.AppendString(wire.AppendBool(c.point.append(nil), c.scanning), c.from)
-	return replica.Cursor(wire.AppendUint(b, uint64(c.width)))
+	return replica.Cursor(wire.AppendBool(wire.AppendUint(b, uint64(c.width)), c.lagging))
 }
 
 // decodeCursor takes what it cannot read to stand for nothing.
 func decodeCursor(encoded replica.Cursor) cursor {
 	r := wire.NewReader([]byte(encoded))
-	c := cursor{point: readPoint(&r), scanning: r.Bool(), from: r.Text(), width: sketch.ReadWidth(&r)}
+	c := cursor{point: readPoint(&r), scanning: r.Bool(), from: r.Text(), width: sketch.ReadWidth(&r), lagging: r.Bool()}
 	if r.Finish() != nil {
 		return noCursor
 	}
@@ -49,3 +51,7 @@ func Scanning(encoded replica.Cursor) bool {
 	c := decodeCursor(encoded)
 	return c.scanning || c.seq == 0
 }
+
+// Lagging reports whether a cursor's source, when it last answered, lacked more of the
+// caller's records than a sketch tells. To copy it is then mostly waste, until it has caught up.
+func Lagging(encoded replica.Cursor) bool { return decodeCursor(encoded).lagging }

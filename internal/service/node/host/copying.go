@@ -134,13 +134,14 @@ func (g *group) beginFetch(now time.Time) {
 // bestSource prefers a seat whose change log can be followed to one that may
 // have to be scanned. A seat that is itself being filled comes last, and a voter
 // leaves it alone: until it is full it differs in much, and has little to give.
+// So it does with a voter that lags. That one copies first, and then differs in little.
 func (g *group) bestSource() (best paxos.Seat, found bool) {
 	const follow, scan, filling, none = 0, 1, 2, 3
 	least := none
 	for seat, cursor := range g.replica.Header().Cursors {
 		s, cost := &g.copying.seats[seat], follow
 		switch lost := !s.joined || s.standing == replica.Behind; {
-		case s.misses == 0, lost && g.replica.Voting():
+		case s.misses == 0, (lost || store.Lagging(cursor)) && g.replica.Voting():
 			cost = none
 		case lost:
 			cost = filling
