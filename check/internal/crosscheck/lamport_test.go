@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 
@@ -29,7 +28,7 @@ func TestLamportsPaxosHasAsManyStatesAsTLCCounts(t *testing.T) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			var sets sync.Map
-			sys := lamport(func(set string) { sets.Store(set, true) })
+			sys := lamport(func(set messageSet) { sets.Store(set, true) })
 			if s.run != nil {
 				s.mustPass(t, sys, nil)
 			} else if testing.Short() {
@@ -53,21 +52,21 @@ func TestSealsHideNoStateOfLamportsPaxos(t *testing.T) {
 	t.Parallel()
 	var unsealed, sealed sync.Map
 	for without, sets := range map[merge.Reductions]*sync.Map{merge.Seals: &unsealed, 0: &sealed} {
-		report, err := merge.Search(t.Context(), lamport(func(set string) { sets.Store(set, true) }), merge.Options{Without: without})
+		report, err := merge.Search(t.Context(), lamport(func(set messageSet) { sets.Store(set, true) }), merge.Options{Without: without})
 		if err != nil || report.Outcome != check.Safe {
 			t.Fatal(report, err)
 		}
 	}
 	for set := range unsealed.Range {
 		if _, ok := sealed.Load(set); !ok {
-			t.Fatalf("with seals the monitor never sees %s", set)
+			t.Fatalf("with seals the monitor never sees %x", set)
 		}
 	}
 }
 
 const acceptors = 3
 
-func lamport(visit func(set string)) *check.System {
+func lamport(visit func(set messageSet)) *check.System {
 	return &check.System{
 		Name:  "Lamport's Paxos",
 		Nodes: []string{"a1", "a2", "a3", "leader0", "leader1"},
@@ -158,14 +157,27 @@ func (n *leader) Receive(_ *check.Env, from int, message any) {
 	}
 }
 
+// messageSet has a bit for each message: a word for each phase, and in it a place
+// for each acceptor, ballot and vote.
+type messageSet [4]uint64
+
+var (
+	phases = []string{"1a", "1b", "2a", "2b"}
+	votes  = []vote{{}, {ballot: -1}, {0, "v1"}, {0, "v2"}, {1, "v1"}, {1, "v2"}}
+)
+
 type sentSet struct {
-	messages []string
-	visit    func(set string) `check:"-"`
+	sent  messageSet
+	visit func(messageSet) `check:"-"`
 }
 
-func (m *sentSet) Observe(_ int, event any) error {
-	m.messages = append(m.messages, fmt.Sprint(event))
-	slices.Sort(m.messages)
-	m.visit(strings.Join(m.messages, " "))
+func (s *sentSet) Observe(_ int, event any) error {
+	m := event.(paxosMessage)
+	vote := slices.Index(votes, m.vote)
+	if vote < 0 {
+		return fmt.Errorf("%v is no message of the specification", m)
+	}
+	s.sent[slices.Index(phases, m.phase)] |= 1 << ((2*m.acceptor+m.ballot)*len(votes) + vote)
+	s.visit(s.sent)
 	return nil
 }

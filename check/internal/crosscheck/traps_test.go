@@ -174,7 +174,7 @@ func TestASearchThatIsStoppedIsNoPass(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for _, s := range append(everySearch(), byCases(t, new(tally)), oneNodeAtATime) {
-		report, err := s.run(ctx, lamport(func(string) {}))
+		report, err := s.run(ctx, lamport(func(messageSet) {}))
 		if err != nil || report.Outcome != check.Incomplete || !strings.Contains(report.String(), "NOT complete") {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
 		}

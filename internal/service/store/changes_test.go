@@ -84,6 +84,7 @@ func TestASourceThatLagsSaysSoUntilItHasCaughtUpAndCanBeCopiedAllTheSame(t *test
 }
 
 func TestWithoutACursorACopyStillCostsWhatWasMissed(t *testing.T) {
+	t.Parallel()
 	for name, missed := range map[string]int{"lately": 19_000, "longer ago than the log goes": 300} {
 		t.Run(name, func(t *testing.T) {
 			source, n := newNode(t), newNode(t)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
@@ -17,6 +18,7 @@ import (
 // The power fails just before each sync, and keeps some of the blocks that were not synced.
 // A commit spans several blocks, and tables are written while commits go on.
 func TestAPowerLossAtAnySyncKeepsEveryConfirmedCommitAndNoPartOfAnother(t *testing.T) {
+	t.Parallel()
 	const commits, slots = 30, 100
 	type loss struct {
 		disk      *vfs.MemFS
@@ -46,13 +48,16 @@ func TestAPowerLossAtAnySyncKeepsEveryConfirmedCommitAndNoPartOfAnother(t *testi
 	close(losses)
 
 	for l := range losses {
-		n := newNodeIn(t, t.TempDir()).swap(l.disk).open()
-		n.expectEvidence(0, replica.Unknown) // it has no mark, and is not damaged
-		n.expectDecided(0, int(l.confirmed))
-		if got := n.Group(0).Count(); got%slots != 0 {
-			t.Errorf("%d records are left", got)
-		}
-		n.stop()
+		t.Run(fmt.Sprint("after ", l.confirmed), func(t *testing.T) {
+			t.Parallel()
+			n := newNodeIn(t, t.TempDir()).swap(l.disk).open()
+			n.expectEvidence(0, replica.Unknown) // it has no mark, and is not damaged
+			n.expectDecided(0, int(l.confirmed))
+			if got := n.Group(0).Count(); got%slots != 0 {
+				t.Errorf("%d records are left", got)
+			}
+			n.stop()
+		})
 	}
 }
 
