@@ -20,9 +20,10 @@ type attempt struct {
 
 	// These are under the link's lock until it has sent the last event.
 	events   chan<- event // nil once nobody waits
-	sentAt   time.Time    // zero until written
-	among    int          // how many were in the window then, itself included
-	reported bool         // as late
+	madeAt   time.Time
+	sentAt   time.Time // zero until written
+	among    int       // how many were in the window then, itself included
+	reported bool      // as late
 	reply    stream.Reply
 	err      error
 

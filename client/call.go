@@ -200,8 +200,8 @@ func (call *call) endPause() {
 // finish returns the answer that an attempt brought, and learns from the race.
 //
 // Being late is no proof of sickness: the whole cluster may be slow. But a node
-// is sick if it refused what another could do, or if another did it in less than
-// half the time that the first has had.
+// is sick if it refused at once what another could do, or if another did it in less
+// than half the time that the first has had.
 func (call *call) finish(winner *attempt) (stream.Reply, error) {
 	call.withdraw()
 	if winner.reply.Outcome == stream.Invalid {
@@ -216,7 +216,7 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 	took := time.Since(winner.sentAt)
 	call.client.observe(call.request.Slot, winner.reply.Outcome, took)
 	for _, a := range call.attempts[:slices.Index(call.attempts, winner)] {
-		refused := a.ended && errors.Is(a.err, errRefused)
+		refused := a.ended && errors.Is(a.err, errRefused) && winner.sentAt.Sub(a.sentAt) < quietLimit
 		overtaken := !a.ended && winner.sentAt.Sub(a.sentAt) > took
 		if refused || overtaken {
 			a.link.convict()

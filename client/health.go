@@ -89,6 +89,8 @@ func (l *link) judge(took time.Duration, err error) {
 	switch {
 	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
+	case !h.suspect.Load() && err == nil:
+		l.sounded(took, time.Now())
 	case !h.suspect.Load():
 	case err == nil && took < l.hedgeDelay():
 		h.suspect.Store(false)

@@ -28,10 +28,12 @@ type link struct {
 
 	// In an outage, tens of thousands of calls look at every link again and
 	// again, so what they look at takes no lock.
-	open   atomic.Bool
-	taken  atomic.Bool           // it is opening, open, or resting after a failure
-	fault  atomic.Pointer[error] // why it is not open, if it has failed
-	denial atomic.Pointer[error] // set while it rests because the credential was refused
+	open    atomic.Bool
+	crowded atomic.Bool           // its window is narrowed, or half full
+	oldest  atomic.Int64          // when the oldest attempt that is waited for was sent; 0 for none
+	taken   atomic.Bool           // it is opening, open, or resting after a failure
+	fault   atomic.Pointer[error] // why it is not open, if it has failed
+	denial  atomic.Pointer[error] // set while it rests because the credential was refused
 
 	mu      sync.Mutex
 	conn    *stream.ClientEnd   // nil unless open
@@ -101,6 +103,7 @@ func (l *link) opened(conn *stream.ClientEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: usualWindow}
+	l.noteRoom()
 	l.startWatch()
 	l.fault.Store(nil)
 	l.open.Store(true)
@@ -161,6 +164,7 @@ func (l *link) write(a *attempt) {
 	if a.prompt {
 		l.window.used++
 		a.among = l.window.used
+		l.noteRoom()
 	}
 	l.watchAttempt(a)
 	l.conn.Space(l.writeGap())
@@ -198,7 +202,9 @@ func (l *link) deliver(replies []stream.Reply) {
 		}
 	}
 	l.watch.heard = true
-	l.refill(again)
+	l.noteOldest()
+	l.noteRoom()
+	l.refill(again, now)
 }
 
 // abandon fails every attempt, so that its call moves on.
@@ -210,4 +216,5 @@ func (l *link) abandon(cause error) {
 		a.end(stream.Reply{}, cause)
 	}
 	l.window.queue = nil
+	l.noteOldest()
 }

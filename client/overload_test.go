@@ -29,6 +29,8 @@ func slowStandIn(t testing.TB, serve func(slot string, reply func(stream.Outcome
 			for _, call := range calls {
 				if call.Kind == stream.Propose {
 					serve(call.Slot, func(o stream.Outcome) { conn.Send(stream.Reply{ID: call.ID, Outcome: o, Value: call.Value}) })
+				} else if call.Kind == stream.Probe {
+					conn.Send(stream.Reply{ID: call.ID, Outcome: stream.Undecided})
 				}
 			}
 		}
@@ -133,6 +135,22 @@ func TestCallsQueueInTheClientAndThoseGivenUpThereAreNeverSent(t *testing.T) {
 	if _, sent := served.Load(givenUp); sent {
 		t.Error("the node got a proposal whose caller was told that it had not been sent")
 	}
+}
+
+func TestCallsThatWaitForSlowDisksDoNotAlsoQueueInTheClient(t *testing.T) {
+	t.Parallel()
+	const calls = 3000 // three times the usual window
+	var arrived sync.WaitGroup
+	arrived.Add(calls)
+	c := connect(t, slowStandIn(t, func(_ string, reply func(stream.Outcome)) {
+		arrived.Done()
+		go func() { arrived.Wait(); reply(stream.Won) }() // one flush for all
+	}))
+	var callers sync.WaitGroup
+	for range calls {
+		callers.Go(func() { mustWin(t, c, freshSlot()) })
+	}
+	callers.Wait()
 }
 
 // BenchmarkPropose measures the client and the stream alone.

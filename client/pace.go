@@ -81,14 +81,21 @@ func (l *link) writeGap() time.Duration {
 
 // median estimates the median of recent durations, in nanoseconds, by stepping
 // towards each by a share of itself. The first steps are long, because the first
-// answers are slow. Racing updates may be lost, which does no harm.
+// answers are slow, and it starts afresh when many in a row are far slower. Racing updates may be lost, which does no harm.
 type median struct {
 	atomic.Int64
-	steps atomic.Int64 // the share is one in this many
+	steps  atomic.Int64 // the share is one in this many
+	misses atomic.Int64 // durations in a row that were far slower
 }
 
 func (m *median) observe(d time.Duration) {
-	const maxSteps = 32
+	const maxSteps, maxMisses, far = 32, 8, 4
+	if now := time.Duration(m.Load()); d < far*now {
+		m.misses.Store(0)
+	} else if m.misses.Add(1) >= maxMisses {
+		m.misses.Store(0)
+		m.steps.Store(0)
+	}
 	steps := m.steps.Load()
 	if steps < maxSteps {
 		steps = m.steps.Add(1)

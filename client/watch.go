@@ -15,6 +15,9 @@ const (
 	idleLimit = time.Minute
 )
 
+// origin is the zero of times that are kept in atomics.
+var origin = time.Now()
+
 var errSilent = errors.New("the node has fallen silent")
 
 // watch is a link's one timer, which notices late attempts, silence and idleness.
@@ -27,6 +30,7 @@ type watch struct {
 	due   time.Time
 
 	cursor uint64 // no attempt before this id is left to report
+	first  uint64 // no attempt before this id is waited for
 
 	heard    bool      // a reply has come since the timer last fired
 	owedFrom time.Time // since when a reply is owed and none has come; zero if none is
@@ -36,13 +40,14 @@ type watch struct {
 
 func (l *link) startWatch() {
 	now := time.Now()
-	l.watch = watch{timer: time.AfterFunc(idleLimit, l.look), due: now.Add(idleLimit), cursor: l.lastID + 1, usedAt: now}
+	l.watch = watch{timer: time.AfterFunc(idleLimit, l.look), due: now.Add(idleLimit), cursor: l.lastID + 1, first: l.lastID + 1, usedAt: now}
 }
 
 // watchAttempt makes sure that the timer fires in time for a new attempt.
 func (l *link) watchAttempt(a *attempt) {
 	w := &l.watch
 	w.usedAt = a.sentAt
+	l.noteOldest()
 	if w.owedFrom.IsZero() {
 		w.owedFrom = a.sentAt
 	}
@@ -102,6 +107,9 @@ func (l *link) reportLate(now time.Time, all bool) time.Duration {
 		if age := now.Sub(a.sentAt); age < delay {
 			return delay - age
 		}
+		if !all && l.client.links.heldUp(a, now) {
+			return delay / 2
+		}
 		a.reported = true
 		a.events <- event{attempt: a, late: true}
 		if !all {
@@ -110,4 +118,32 @@ func (l *link) reportLate(now time.Time, all bool) time.Duration {
 		}
 	}
 	return quietLimit
+}
+
+// noteOldest lets the other links know since when this one has kept a caller waiting.
+func (l *link) noteOldest() {
+	for w := &l.watch; w.first <= l.lastID; w.first++ {
+		if a := l.pending[w.first]; a != nil && a.prompt && a.events != nil {
+			l.oldest.Store(int64(a.sentAt.Sub(origin)))
+			return
+		}
+	}
+	l.oldest.Store(0)
+}
+
+// heldUp reports whether most replicas of a late attempt's slot have kept callers waiting
+// for half as long, as when all disks have suddenly grown slow. No decision can do without
+// them, and a scout would only undo the round that is on its way.
+func (ls *links) heldUp(a *attempt, now time.Time) bool {
+	m, age := ls.layout.Load(), now.Sub(a.sentAt)
+	if m == nil || age >= quietLimit {
+		return false
+	}
+	holders, slow := m.holders[m.Locate(a.request.Slot).Group], 0
+	for _, l := range holders {
+		if since := l.oldest.Load(); since != 0 && now.Sub(origin)-time.Duration(since) > age/2 && !l.health.suspect.Load() {
+			slow++
+		}
+	}
+	return slow > len(holders)/2
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -18,7 +19,16 @@ const (
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
 	windowGrowth = 4
+	// While calls queue, the node is probed every soundingGap. A probe is farQuicker
+	// than a call if it takes less than that part of its time.
+	soundingGap = 25 * time.Millisecond
+	farQuicker  = 16
+	// maxQueued is how long an attempt waits for one node while another replica has room.
+	// That one needs a round more, so a short wait is the better bargain.
+	maxQueued = 250 * time.Millisecond
 )
+
+var errCrowded = errors.New("calls queue for it, and not for other replicas")
 
 // window keeps an overload in the client. What is written cannot be withdrawn,
 // so a node behind a long queue would spend itself on calls whose callers have
@@ -38,6 +48,7 @@ type window struct {
 	narrowedAt uint64
 	// servedAt is when the node last did not shed, and shedAt when it last did.
 	servedAt, shedAt time.Time
+	soundedAt        time.Time
 	// wait is the mean of recent answers, and usualWait what it last was within usualWindow.
 	wait, usualWait time.Duration
 }
@@ -47,10 +58,35 @@ func (w *window) full() bool { return w.used >= int(w.size) }
 // enqueue writes the attempt, or keeps it until there is room. A scout does not
 // queue, or a node that froze during an overload would never be overtaken.
 func (l *link) enqueue(a *attempt) {
-	if a.prompt && !a.scout && l.window.full() {
+	if a.madeAt = time.Now(); a.prompt && !a.scout && l.window.full() {
 		l.window.queue = append(l.window.queue, a)
+		l.soundIfDue(a)
 	} else {
 		l.write(a)
+	}
+}
+
+// soundIfDue probes a node for which calls queue, although it sheds none.
+func (l *link) soundIfDue(a *attempt) {
+	if w := &l.window; a.madeAt.Sub(w.shedAt) > quietLimit && a.madeAt.Sub(w.soundedAt) > soundingGap {
+		w.soundedAt = a.madeAt
+		l.probe(a.request.Slot)
+	}
+}
+
+// sounded takes note of a probe's answer. A probe waits wherever a call does, except for
+// flushes. If it is far quicker, the calls wait for disks, which take any number at once.
+func (l *link) sounded(took time.Duration, now time.Time) {
+	w := &l.window
+	if len(w.queue) == 0 || now.Sub(w.shedAt) <= quietLimit {
+		return
+	}
+	for _, a := range l.pending {
+		if a.prompt && now.Sub(a.sentAt) > farQuicker*took {
+			w.size = min(2*w.size, maxWindow)
+			l.refill(nil, now)
+			return
+		}
 	}
 }
 
@@ -92,22 +128,39 @@ func (w *window) adapt(a *attempt, now time.Time) {
 	}
 }
 
-// refill writes the attempts that are to go again and then those queued, while there
-// is room. It turns away any with too little time left, as the oldest have in a lasting overload.
-func (l *link) refill(again []*attempt) {
+// refill writes the attempts that are to go again and then those queued, while there is
+// room. It turns away any with too little time left, as the oldest have in a lasting
+// overload, and any that have long waited for this node alone.
+func (l *link) refill(again []*attempt, now time.Time) {
 	w := &l.window
 	if len(again) > 0 {
 		w.queue = slices.Concat(again, w.queue)
 	}
-	for !w.full() && len(w.queue) > 0 {
-		a := w.queue[0]
-		w.queue[0], w.queue = nil, w.queue[1:]
-		switch {
+	for len(w.queue) > 0 {
+		switch a := w.queue[0]; {
 		case a.events == nil:
-		case !a.deadline.IsZero() && time.Until(a.deadline) < l.hedgeDelay():
+		case !a.deadline.IsZero() && a.deadline.Sub(now) < l.hedgeDelay():
 			a.end(stream.Reply{}, ErrOverloaded)
-		default:
+		case !w.full():
 			l.write(a)
+		case now.Sub(a.madeAt) > maxQueued && l.client.links.anyRoomFor(a.request.Slot):
+			a.end(stream.Reply{}, errCrowded)
+		default:
+			return
 		}
+		w.queue[0], w.queue = nil, w.queue[1:]
 	}
+}
+
+// noteRoom lets the other links know whether this one could take calls from them.
+func (l *link) noteRoom() {
+	l.crowded.Store(l.window.size < usualWindow || l.window.used > usualWindow/2)
+}
+
+// anyRoomFor reports whether a replica of the slot is well, and far from full.
+func (ls *links) anyRoomFor(slot string) bool {
+	m := ls.layout.Load()
+	return m != nil && slices.ContainsFunc(m.holders[m.Locate(slot).Group], func(l *link) bool {
+		return l.open.Load() && !l.crowded.Load() && !l.health.suspect.Load()
+	})
 }

@@ -3,6 +3,8 @@ package client
 import (
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // widest fills a link's window and has it answered, twenty times, and returns the
@@ -17,6 +19,38 @@ func widest(w window, wait func(attempts int) time.Duration) (most int) {
 		}
 	}
 	return most
+}
+
+func TestACallLeavesALongQueueOnlyForAReplicaWithRoom(t *testing.T) {
+	c, err := New([]string{"a:1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	m, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.links.adopt(m)
+	narrowed, other := c.links.to("a:1"), c.links.to("b:1")
+	other.open.Store(true)
+	leaves := func(waited time.Duration, elsewhere window) bool {
+		now, events := time.Now(), make(chan event, 1)
+		narrowed.window = window{size: minWindow, used: minWindow, queue: []*attempt{{events: events, madeAt: now.Add(-waited)}}}
+		other.window = elsewhere
+		other.noteRoom()
+		narrowed.refill(nil, now)
+		return len(events) > 0
+	}
+
+	if !leaves(time.Second, window{size: usualWindow}) {
+		t.Error("it stays, while another replica idles")
+	}
+	if leaves(time.Millisecond, window{size: usualWindow}) {
+		t.Error("it leaves its home after a moment's wait")
+	}
+	if leaves(time.Second, window{size: usualWindow / 2}) {
+		t.Error("it leaves for a replica that sheds too")
+	}
 }
 
 func TestTheWindowOpensForABacklogOnlyIfThatDoesNotSlowTheNode(t *testing.T) {

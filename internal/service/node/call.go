@@ -22,44 +22,48 @@ const minorityDeadline = time.Second
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
-	node   *Node
-	req    host.Request
-	direct bool // as in Request
-	route  topology.Route
-	began  time.Time
+	node  *Node
+	req   host.Request
+	route topology.Route
+	began time.Time
+	wait  pace.Wait
+
+	direct, holdsConnection bool // as in Request
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	tried    paxos.Seats  // since the last time that all had been
+	awaited  int          // the replicas in reach that were asked, less those that refused
 	expiries int          // of the timer, so far
 	target   uint32       // the node asked last; 0 if none was left
 	asked    time.Time
-	timer    *time.Timer
-	forwards []uint64 // the ids under which other nodes were asked
+	timer    *time.Timer // nil unless the call was admitted
+	forwards []uint64    // the ids under which other nodes were asked
 }
 
 func (c *call) start(t *turn.Turn) {
 	if c.req.Propose && c.req.Proposal.At == 0 {
 		c.req.Proposal.At = uint64(c.began.UnixMilli())
 	}
-	switch {
-	case c.node.replicas.AskIfDecided(t, c.route.Group, &c.req, c):
+	switch n := c.node; {
+	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
 		c.finish(c.unavailable())
+	case c.crowdsRecovery() || !n.door.Admit(len(c.req.Proposal.Value), c.began):
+		c.finish(Result{Outcome: Overloaded})
 	default:
-		c.advance(t)
+		c.setOut(t)
 	}
 }
 
-// futile reports whether the call would only join a crowd that waits to be refused.
-// Over HTTP each of those holds a connection, so in an outage clients would open
-// thousands, and the node would still be busy with them when its majority is back.
-func (c *call) futile() bool {
-	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
-		return false
+// setOut begins a call that has been admitted.
+func (c *call) setOut(t *turn.Turn) {
+	n := c.node
+	c.wait = n.pace.Wait(c.req.Propose, c.began)
+	if n.door.PingDue(c.began) {
+		n.pingAny(t, c.route.Group)
 	}
-	status, member := c.node.replicas.StatusOf(c.route.Group)
-	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
+	c.advance(t)
 }
 
 // advance asks the next replica, if any is left, and sets the timer.
@@ -73,6 +77,9 @@ func (c *call) advance(t *turn.Turn) {
 	target, ok := c.choose()
 	c.target, c.asked = target, time.Now()
 	c.setTimer(c.asked)
+	if ok && (target == n.id || n.up(target)) {
+		c.awaited++
+	}
 	if ok && target != n.id {
 		id := n.forwards.add(c)
 		c.forwards = append(c.forwards, id)
@@ -128,7 +135,7 @@ func (c *call) expired() {
 // hopeless reports whether the call has had its time, and if so tells the door.
 func (c *call) hopeless(now time.Time) bool {
 	age := now.Sub(c.began)
-	if age < minorityDeadline && !c.node.door.Crowded() {
+	if age < minorityDeadline && (!c.node.door.Crowded() || c.awaits()) {
 		return false
 	}
 	status, member := c.node.replicas.StatusOf(c.route.Group)
@@ -142,21 +149,40 @@ func (c *call) hopeless(now time.Time) bool {
 	return true
 }
 
-// passOver reports whether it is time to ask another replica, and otherwise sets
-// the timer again. A silent node may be dead. One that talks is most likely just
-// busy, like all the others, and a rival round would only add to their load.
+// awaits reports whether a replica in reach is working on the call. It may
+// have a majority that this node has not.
+func (c *call) awaits() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.awaited > 0
+}
+
+// passOver reports whether it is time to ask another replica, and otherwise sets the timer again.
 func (c *call) passOver(now time.Time) bool {
-	n := c.node
 	c.expiries++
 	if c.target == 0 {
 		c.tried = 0 // all were tried; some may have recovered since
 		return true
 	}
-	if c.target != n.id && n.peers.Silence(c.target) >= n.pace.Limit() || now.Sub(c.asked) >= n.pace.Forbearance() {
+	if c.letDown(now) {
 		return true
 	}
 	c.setTimer(now)
 	return false
+}
+
+// letDown reports whether the replica asked last will probably not answer. A silent node
+// may be dead. One that talks is most likely just busy, like all the others, and a
+// rival round would only add to their load.
+func (c *call) letDown(now time.Time) bool {
+	n, waited := c.node, now.Sub(c.asked)
+	switch remote := c.target != n.id; {
+	case remote && n.peers.BrokeWithin(c.target, waited):
+		return true
+	case remote && n.peers.Silence(c.target) >= n.pace.Limit():
+		return !n.pace.HeldUp(c.wait, now)
+	}
+	return waited >= n.pace.Forbearance() && !n.pace.Excused(c.wait, now)
 }
 
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}
@@ -165,12 +191,15 @@ var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen
 func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
 	switch {
 	case outcome != replica.Refused:
-		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && outcome == replica.Won && c.timer != nil {
-			c.node.pace.Observe(time.Since(c.began))
+		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && c.timer != nil {
+			c.node.pace.End(c.wait, outcome, time.Now())
 		}
 	case c.alone():
 		c.finish(c.unavailable())
 	default:
+		c.mu.Lock()
+		c.awaited--
+		c.mu.Unlock()
 		c.advance(t)
 	}
 }
@@ -188,15 +217,15 @@ func (c *call) finish(result Result) bool {
 	if done == nil {
 		return false
 	}
-	var took time.Duration
 	if c.timer != nil {
 		c.timer.Stop()
+		c.node.forwards.remove(c.forwards)
+		var took time.Duration
 		if result.Outcome != Unavailable {
 			took = time.Since(c.began)
 		}
+		c.node.door.Release(len(c.req.Proposal.Value), took)
 	}
-	c.node.forwards.remove(c.forwards)
-	c.node.door.Release(len(c.req.Proposal.Value), took)
 	done(result)
 	return true
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -32,6 +33,7 @@ type member struct {
 	fs         vfs.FS // disk, or a wrapper of it
 	markDir    string
 	trustDisk  bool
+	metrics    *prometheus.Registry
 	file       *topology.Map // its cluster file, if it is no founder
 }
 
@@ -91,9 +93,10 @@ func (c *cluster) start(nodes ...int) {
 		file := cmp.Or(m.file, c.layout)
 		self, _ := file.NodeNamed("n" + strconv.Itoa(i))
 		listener, err := net.Listen("tcp", self.PeerAddress())
-		if err == nil {
+		if m.metrics = prometheus.NewRegistry(); err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir, TrustDisk: m.trustDisk,
+				Metrics: m.metrics,
 			})
 		}
 		if err != nil {

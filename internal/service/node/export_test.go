@@ -1,5 +1,7 @@
 package node
 
+import "time"
+
 // Crowd stands in for many reads that wait, without the cost of their polling.
 func (n *Node) Crowd(reads int) {
 	for range reads {
@@ -12,3 +14,6 @@ func (n *Node) Waiting() int { return int(n.watchers.count.Load()) }
 
 // Reaches reports whether the link to another node is up.
 func (n *Node) Reaches(id uint32) bool { return n.up(id) }
+
+// Excuse makes it seem that the calls in flight are held up, together with a later proposal.
+func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }

@@ -130,6 +130,47 @@ func TestAStalledDiskDoesNotStallTheGroup(t *testing.T) {
 	c.decide(1, "at-another/", 100)
 }
 
+func TestWhenAllDisksGrowSlowNoRoundIsRivalled(t *testing.T) {
+	const slots = 100
+	c := newCluster(t, 5, 4)
+	var flush atomic.Int64
+	for i := range c.members {
+		c.beforeSync(i, func() error { time.Sleep(time.Duration(flush.Load())); return nil })
+	}
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	for i := range c.members {
+		c.decide(i, fmt.Sprint("quick/", i, "/"), slots)
+	}
+
+	flush.Store(int64(300 * time.Millisecond))
+	before := c.ballots()
+	var callers sync.WaitGroup
+	for i := range slots {
+		slot := fmt.Sprint("slow/", i)
+		callers.Go(func() { c.expect(i%5, propose(slot, "key", "value"), node.Won, "value") })
+		time.Sleep(2 * time.Millisecond)
+		callers.Go(func() { c.insist((i+1)%5, read(slot)) }) // it meets a vote, and could finish the round itself
+	}
+	callers.Wait()
+	if used := c.ballots() - before; used > slots*6/5 {
+		t.Errorf("%d slots took %v ballots", slots, used)
+	}
+}
+
+// ballots returns how many rounds the nodes have begun.
+func (c *cluster) ballots() (total float64) {
+	for _, m := range c.members {
+		families, _ := m.metrics.Gather()
+		for _, f := range families {
+			if f.GetName() == "verdict_ballots_total" {
+				total += f.Metric[0].GetCounter().GetValue()
+			}
+		}
+	}
+	return total
+}
+
 func TestThousandsOfWritesShareOneFlush(t *testing.T) {
 	const slots = 6000
 	c := newCluster(t, 5, 4)

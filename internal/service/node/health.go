@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -29,7 +30,7 @@ func (n *Node) suspect(t *turn.Turn, id uint32) {
 }
 
 func (n *Node) pingUntilCleared(t *turn.Turn, id uint32) {
-	t.Send(id, peer.Urgent, wire.AppendWord(t.Message(turn.TagPing), uint64(pace.Now())))
+	ping(t, id)
 	time.AfterFunc(pingInterval, func() {
 		if _, member := n.Map().Node(id); !member || n.ctx.Err() != nil {
 			n.suspected.Delete(id)
@@ -41,6 +42,18 @@ func (n *Node) pingUntilCleared(t *turn.Turn, id uint32) {
 	})
 }
 
+// pingAny pings one of a group's other replicas, for the door to learn how long messages queue.
+func (n *Node) pingAny(t *turn.Turn, group uint32) {
+	seats := n.Map().Groups[group]
+	if id := seats[rand.N(len(seats))].Node; id != n.id && n.up(id) {
+		ping(t, id)
+	}
+}
+
+func ping(t *turn.Turn, id uint32) {
+	t.Send(id, peer.Urgent, wire.AppendWord(t.Message(turn.TagPing), uint64(pace.Now())))
+}
+
 // receivePing acts on a ping, or on the pong that brings its time back.
 func (n *Node) receivePing(t *turn.Turn, from uint32, tag byte, r *wire.Reader) error {
 	sent := r.Word()
@@ -49,7 +62,10 @@ func (n *Node) receivePing(t *turn.Turn, from uint32, tag byte, r *wire.Reader) 
 	}
 	if tag == turn.TagPing {
 		t.Send(from, peer.Urgent, wire.AppendWord(t.Message(turn.TagPong), sent))
-	} else if pace.Now()-time.Duration(sent) < n.pace.Limit() {
+		return nil
+	}
+	took := pace.Now() - time.Duration(sent)
+	if n.door.Echo(took); took < n.pace.Limit() {
 		n.suspected.Delete(from)
 	}
 	return nil

@@ -66,8 +66,9 @@ type Node struct {
 	replicas *host.Replicas
 
 	door      *admission.Door
+	began     time.Time
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
-	pace      pace.Pace
+	pace      *pace.Pace
 	forwards  forwards
 	watchers  watchers
 	suspected sync.Map // the ids of nodes that have let a call down; see health.go
@@ -98,6 +99,7 @@ func Start(cfg Config) (*Node, error) {
 		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
 	})
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.began = time.Now()
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {
@@ -124,6 +126,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.layout.Store(cfg.Map)
 	n.gossip.init()
 	n.forwards.init()
+	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
 	n.door = admission.NewDoor()
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
@@ -151,7 +154,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		LearnMap:   n.learn,
 		NewMap:     n.gossip.reseat,
 		Outbox:     n.outbox,
-		Pace:       &n.pace,
+		Pace:       n.pace,
 		Up:         n.up,
 		Answering:  n.answering,
 		FullCopies: n.fullCopies,

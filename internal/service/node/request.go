@@ -24,6 +24,8 @@ type Request struct {
 	// Direct says that the caller chose this node and will itself try others.
 	// A member of the slot's group then answers or refuses, and does not forward.
 	Direct bool
+	// HoldsConnection says that the caller's connection can carry nothing else meanwhile.
+	HoldsConnection bool
 }
 
 // Outcome is how a Request ended.
@@ -99,17 +101,12 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
 	}
-	now := time.Now()
-	if !n.door.Admit(len(req.Proposal.Value), now) {
-		done(Result{Outcome: Overloaded})
-		return
-	}
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()
 	}
 	c := &call{
-		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}, direct: req.Direct,
-		route: n.Map().Locate(req.Slot), began: now, done: done,
+		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
+		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, holdsConnection: req.HoldsConnection, done: done,
 	}
 	c.start(t)
 }

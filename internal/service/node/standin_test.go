@@ -183,6 +183,58 @@ func TestAHomeThatLetACallDownIsAskedFirstAgainOnceItAnswersAPing(t *testing.T) 
 	})
 }
 
+// A node that restarts at once is never silent for long, but has lost what it was asked.
+func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	home, next := c.standIn(c.seatHolder("slot", 0)), c.standIn(c.seatHolder("slot", 1))
+	c.start(outsider)
+	c.eventually(func() error {
+		defer func() { home = c.standIn(c.seatHolder("slot", 0)) }()
+		home.settle(c, outsider)
+		next.settle(c, outsider)
+		began, result := time.Now(), c.begin(outsider, read("slot"))
+		c.members[outsider].Excuse() // so neither silence nor slowness can move the call
+		_, err := home.forwarded("slot")
+		if home.Close(); err != nil {
+			return err
+		}
+		id, err := next.forwarded("slot")
+		if err != nil || time.Since(began) >= time.Second {
+			return errors.New("the call waited for a request that was lost")
+		}
+		next.tell(outsider, decidedReply(id, "value"))
+		<-result
+		return nil
+	})
+}
+
+func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	neighbour := c.standIn(2)
+	c.start(0)
+	c.eventually(func() error {
+		neighbour.settle(c, 0)
+		var results []<-chan node.Result
+		for i := range 500 {
+			results = append(results, c.begin(0, read(fmt.Sprint("crowd/", i))))
+			c.members[0].Excuse()
+		}
+		time.Sleep(200 * time.Millisecond) // every call's timer expires meanwhile
+		for len(neighbour.heard) > 0 {
+			if m := <-neighbour.heard; m[0] == turn.TagForward {
+				neighbour.tell(0, decidedReply(new(wire.NewReader(m[1:])).Word(), "value"))
+			}
+		}
+		var err error
+		for _, result := range results {
+			if got := <-result; got.Outcome != node.Decided {
+				err = fmt.Errorf("got %+v", got)
+			}
+		}
+		return err
+	})
+}
+
 // wasAsked reports whether s has been passed a request, and forgets all that it has heard.
 func (s *standIn) wasAsked() (asked bool) {
 	for len(s.heard) > 0 {

@@ -166,6 +166,7 @@ func (l *link) adopt(c *conn) {
 		return
 	default:
 		old.retire()
+		l.noteBreak()
 	}
 	l.conn = c
 	if l.lane == Urgent {
@@ -202,6 +203,7 @@ func (l *link) lose(c *conn) {
 		return
 	}
 	l.conn = nil
+	l.noteBreak()
 	wanted := l.steady.Load() || l.queue.messages > 0 || c.pulse.waiting()
 	switch {
 	case !wanted:
@@ -219,8 +221,15 @@ func (l *link) fail(cause error) {
 	}
 	l.metrics.dropped.Add(float64(l.queue.messages))
 	l.conn, l.queue = nil, l.queue.emptied()
+	l.noteBreak()
 	if l.lane == Urgent && !l.closed {
 		l.remote.found(cause)
+	}
+}
+
+func (l *link) noteBreak() {
+	if l.lane == Urgent {
+		l.remote.broke.Store(int64(l.network.clock.now()))
 	}
 }
 

@@ -140,6 +140,13 @@ func (n *Network) Silence(node uint32) time.Duration {
 	return n.clock.awakeSince(instant(r.heard.Load()))
 }
 
+// BrokeWithin reports whether the connection to the node has ended in the last while,
+// so that urgent messages, to it or from it, may have been lost.
+func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
+	r := n.find(node)
+	return r != nil && r.broke.Load() > max(int64(n.clock.now())-int64(while), 0)
+}
+
 // Close ends every connection, and returns once the Handler will be called no more.
 func (n *Network) Close() {
 	n.mu.Lock()

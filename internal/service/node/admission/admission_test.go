@@ -14,8 +14,14 @@ type queueing struct {
 	now      time.Time
 	perMilli int // calls served
 	distance time.Duration
+	disk     time.Duration // a call waits for it, and a ping does not
 	majority bool
-	queue    []time.Time
+	queue    []queued
+}
+
+type queued struct {
+	since  time.Time
+	pinged bool
 }
 
 type tally struct {
@@ -31,16 +37,18 @@ func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 	for range length.Milliseconds() {
 		for range perMilli {
 			if q.door.Admit(32, q.now) {
-				q.queue = append(q.queue, q.now)
+				q.queue = append(q.queue, queued{q.now, q.door.PingDue(q.now)})
 			} else {
 				t.shed++
 			}
 		}
 		q.now = q.now.Add(time.Millisecond)
 		for served := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
-			took := q.now.Sub(q.queue[0])
-			if served < q.perMilli && took >= q.distance {
-				q.door.Release(32, took)
+			took := q.now.Sub(q.queue[0].since)
+			if served < q.perMilli && took >= q.distance+q.disk {
+				if q.door.Release(32, took); q.queue[0].pinged {
+					q.door.Echo(took - q.disk)
+				}
 				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
 			} else if took >= pace.Deadline {
 				q.door.TimedOut(q.majority)
@@ -153,6 +161,27 @@ func TestLinksThatGrewSlowerAreNotTakenForOverload(t *testing.T) {
 		if got := q.offer(3, 5*time.Second); got.shed > 0 {
 			t.Errorf("%v away, at a seventh of capacity: %+v", q.distance, got)
 		}
+	}
+}
+
+func TestSlowDisksAreNotTakenForOverload(t *testing.T) {
+	for _, disk := range []time.Duration{300, 700, 1400} {
+		q := newQueueing(20, time.Millisecond)
+		q.offer(3, time.Second)
+		q.disk = disk * time.Millisecond
+		if got := q.offer(3, 5*time.Second); got.shed > 0 {
+			t.Errorf("with %v spent on flushes, at a seventh of capacity: %+v", q.disk, got)
+		}
+	}
+}
+
+func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
+	q := newQueueing(5, time.Millisecond)
+	q.disk = 400 * time.Millisecond
+	q.offer(1, time.Second)
+	q.offer(10, 4*time.Second)
+	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > 2*(q.disk+maxQueueing) {
+		t.Errorf("at twice capacity: %+v", got)
 	}
 }
 

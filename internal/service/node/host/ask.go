@@ -60,7 +60,7 @@ func (rs *Replicas) AskIfDecided(t *turn.Turn, group uint32, req *Request, from 
 // The group must be entered.
 func (g *group) canRunRound() bool {
 	flusher := g.host.flusher
-	if flusher.stalled() || g.replica.Gated() && flusher.slowerThan(g.node.Pace.Forbearance()) {
+	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > g.node.Pace.Forbearance() {
 		return false
 	}
 	header := g.replica.Header()

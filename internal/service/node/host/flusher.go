@@ -80,10 +80,13 @@ func (f *flusher) Prompt() bool {
 	return f.began.Load() == 0 && f.took.Load() < int64(turn.PromptFlush)
 }
 
-// slowerThan reports whether the last flush, or the one in progress, took longer than limit.
-func (f *flusher) slowerThan(limit time.Duration) bool {
-	began := time.Duration(f.began.Load())
-	return f.took.Load() > int64(limit) || began != 0 && pace.Now()-began > limit
+// flushTime returns how long the last flush took, or the one in progress if that is longer.
+func (f *flusher) flushTime() time.Duration {
+	took := time.Duration(f.took.Load())
+	if began := time.Duration(f.began.Load()); began != 0 {
+		return max(took, pace.Now()-began)
+	}
+	return took
 }
 
 // charge counts a message or request that may lead to a write.

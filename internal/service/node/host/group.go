@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
@@ -41,6 +42,7 @@ type ask struct {
 	slot  string
 	asker turn.Asker
 	since time.Time
+	wait  pace.Wait // zero if the answer was known
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
@@ -114,7 +116,7 @@ func (g *group) endFlush() {
 func (g *group) ask(req *Request, from turn.Asker) {
 	g.lastRequest++
 	id := g.lastRequest
-	g.asks[id] = ask{slot: req.Slot, asker: from, since: time.Now()}
+	a := ask{slot: req.Slot, asker: from, since: time.Now()}
 	if req.Propose {
 		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
 		g.replica.Propose(id, req.Slot, req.Proposal)
@@ -124,12 +126,17 @@ func (g *group) ask(req *Request, from turn.Asker) {
 	if g.replica.Open(req.Slot) {
 		s := g.openSlot(req.Slot)
 		s.asks = append(s.asks, id)
+		a.wait = g.node.Pace.Wait(req.Propose, a.since)
 	}
+	g.asks[id] = a
 }
 
 func (g *group) answer(t *turn.Turn, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
+	if a.wait != (pace.Wait{}) {
+		g.node.Pace.End(a.wait, answer.Outcome, time.Now())
+	}
 	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
 	g.disarm(a.slot)
 }

@@ -13,6 +13,7 @@ import (
 // openSlot is the retry timer of a slot that the replica has open.
 type openSlot struct {
 	timer *time.Timer
+	wait  pace.Wait // begun when the timer was last armed
 	tries int
 	asks  []replica.RequestID
 	pin   *pin // so that no reply and no timeout has to wait for the disk
@@ -33,6 +34,7 @@ func (g *group) arm(slot string) {
 		return
 	}
 	s := g.openSlot(slot)
+	s.wait = g.node.Pace.Wait(false, time.Now())
 	delay := g.node.Pace.Retry(s.tries)
 	if s.timer == nil {
 		s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
@@ -63,6 +65,10 @@ func (g *group) timeout(slot string, s *openSlot) {
 		return // the timer fired just as the slot was closed
 	}
 	g.expire(slot, s)
+	if g.replica.Open(slot) && g.node.Pace.Excused(s.wait, time.Now()) {
+		s.timer.Reset(g.node.Pace.Retry(s.tries))
+		return
+	}
 	s.tries++
 	g.host.metrics.retries.Inc()
 	g.replica.Timeout(slot)

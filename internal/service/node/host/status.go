@@ -71,6 +71,14 @@ func (rs *Replicas) Status() Status {
 // StatusOf describes the replica of a group, if the node runs one.
 func (rs *Replicas) StatusOf(group uint32) (ReplicaStatus, bool) { return rs.group(group).status() }
 
+// FlushTime returns how long the node's disk now takes for a flush.
+func (rs *Replicas) FlushTime() time.Duration {
+	if h := rs.host.Load(); h != nil {
+		return h.flusher.flushTime()
+	}
+	return 0
+}
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {

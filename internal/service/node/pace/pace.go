@@ -17,6 +17,9 @@ const (
 	firstPatience = 50 * time.Millisecond
 	// minPatience keeps the scheduler's own hiccups from looking like failures.
 	minPatience = 5 * time.Millisecond
+	// minRetry leaves time for other decisions to show whether a round has failed. No
+	// caller waits for it when a node fails, since its call goes to another replica.
+	minRetry = 25 * time.Millisecond
 	// maxPatience leaves room for several tries before the deadline.
 	maxPatience = 400 * time.Millisecond
 )
@@ -24,13 +27,21 @@ const (
 // Pace learns how long a decision usually takes, as TCP learns a round trip, so
 // that the same timers suit one rack and three continents.
 type Pace struct {
+	flush func() time.Duration
+
 	mu              sync.Mutex
 	mean, deviation time.Duration
-	patience        atomic.Int64
+	usual           atomic.Int64 // what nearly all decisions stay within; 0 until one is timed
+
+	lastWon      atomic.Int64 // as read from Now
+	begun, ended atomic.Int64 // proposals that needed a round
 }
 
-// Observe takes in how long one decision took.
-func (p *Pace) Observe(took time.Duration) {
+// New returns the pace of a node, which asks flush how long its disk now takes for one.
+func New(flush func() time.Duration) *Pace { return &Pace{flush: flush} }
+
+// observe takes in how long one decision took.
+func (p *Pace) observe(took time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.mean == 0 {
@@ -40,13 +51,13 @@ func (p *Pace) Observe(took time.Duration) {
 	took = min(took, 2*p.Limit())
 	p.deviation += ((took - p.mean).Abs() - p.deviation) / 16
 	p.mean += (took - p.mean) / 16
-	p.patience.Store(int64(min(max(2*p.mean+4*p.deviation, minPatience), maxPatience)))
+	p.usual.Store(int64(2*p.mean + 4*p.deviation))
 }
 
 // Limit returns the wait beyond which something is probably wrong.
 func (p *Pace) Limit() time.Duration {
-	if patience := p.patience.Load(); patience != 0 {
-		return time.Duration(patience)
+	if usual := time.Duration(p.usual.Load()); usual != 0 {
+		return min(max(usual, minPatience), maxPatience)
 	}
 	return firstPatience
 }
@@ -62,7 +73,7 @@ func (p *Pace) Forbearance() time.Duration { return min(7*p.Limit(), Deadline/2)
 // Retry returns how long a replica waits before it tries a slot again. The
 // spread lets one of two duelling proposers get ahead of the other.
 func (p *Pace) Retry(earlier int) time.Duration {
-	delay := p.Hedge(earlier)
+	delay := max(p.Hedge(earlier), minRetry)
 	return delay + rand.N(delay)
 }
 

@@ -4,13 +4,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
+var start = time.Now()
+
+func win(p *pace.Pace, at time.Time, took time.Duration) {
+	p.End(p.Wait(true, at), replica.Won, at.Add(took))
+}
+
 func after(decisions int, each time.Duration) *pace.Pace {
-	p := new(pace.Pace)
+	p := pace.New(func() time.Duration { return 0 })
 	for range decisions {
-		p.Observe(each)
+		win(p, start, each)
 	}
 	return p
 }
@@ -26,7 +33,7 @@ func TestTheSameTimersSuitARackAndThreeContinents(t *testing.T) {
 func TestOneStallDoesNotHideTheNextFailure(t *testing.T) {
 	p := after(200, 3*time.Millisecond)
 	before := p.Limit()
-	if p.Observe(time.Second); p.Limit() > 2*before {
+	if win(p, start, time.Second); p.Limit() > 2*before {
 		t.Errorf("one wait of a second moved the limit from %v to %v", before, p.Limit())
 	}
 }
