@@ -75,18 +75,21 @@ func (l *link) soundIfDue(a *attempt) {
 }
 
 // sounded takes note of a probe's answer. A probe waits wherever a call does, except for
-// flushes. If it is far quicker, the calls wait for disks, which take any number at once.
+// flushes. If it is far quicker than most, they wait for disks, which take any number at once.
 func (l *link) sounded(took time.Duration, now time.Time) {
 	w := &l.window
 	if len(w.queue) == 0 || now.Sub(w.shedAt) <= quietLimit {
 		return
 	}
+	slower := 0
 	for _, a := range l.pending {
 		if a.prompt && now.Sub(a.sentAt) > farQuicker*took {
-			w.size = min(2*w.size, maxWindow)
-			l.refill(nil, now)
-			return
+			slower++
 		}
+	}
+	if slower > w.used/2 {
+		w.size = min(2*w.size, maxWindow)
+		l.refill(nil, now)
 	}
 }
 

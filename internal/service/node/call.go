@@ -12,9 +12,15 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is so
-// after an outage, when every client connects at once and the queue is longest.
-const minorityDeadline = time.Second
+const (
+	// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is so
+	// after an outage, when every client connects at once and the queue is longest.
+	minorityDeadline = time.Second
+	// slowDiskDeadline replaces it while a flush takes more than slowFlush. Then the answer
+	// is most likely on its way, and worth nearly all of the time that is promised.
+	slowDiskDeadline = 1900 * time.Millisecond
+	slowFlush        = 200 * time.Millisecond
+)
 
 // call takes one request to the replicas of its slot until one answers.
 //
@@ -22,13 +28,12 @@ const minorityDeadline = time.Second
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
-	node  *Node
-	req   host.Request
-	route topology.Route
-	began time.Time
-	wait  pace.Wait
-
-	direct, holdsConnection bool // as in Request
+	node   *Node
+	req    host.Request
+	direct bool // as in Request
+	route  topology.Route
+	began  time.Time
+	wait   pace.Wait
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
@@ -49,7 +54,7 @@ func (c *call) start(t *turn.Turn) {
 	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
 		c.finish(c.unavailable())
-	case c.crowdsRecovery() || !n.door.Admit(len(c.req.Proposal.Value), c.began):
+	case !n.door.Admit(len(c.req.Proposal.Value), c.began):
 		c.finish(Result{Outcome: Overloaded})
 	default:
 		c.setOut(t)
@@ -64,6 +69,17 @@ func (c *call) setOut(t *turn.Turn) {
 		n.pingAny(t, c.route.Group)
 	}
 	c.advance(t)
+}
+
+// futile reports whether the call would only join a crowd that waits to be refused.
+// Over HTTP each of those holds a connection, so in an outage clients would open
+// thousands, and the node would still be busy with them when its majority is back.
+func (c *call) futile() bool {
+	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
+		return false
+	}
+	status, member := c.node.replicas.StatusOf(c.route.Group)
+	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
 }
 
 // advance asks the next replica, if any is left, and sets the timer.
@@ -93,9 +109,11 @@ func (c *call) advance(t *turn.Turn) {
 
 // setTimer has expired called at the next deadline, or sooner if another replica could be asked.
 func (c *call) setTimer(now time.Time) {
-	delay := minorityDeadline - now.Sub(c.began)
-	if delay <= 0 {
-		delay += pace.Deadline - minorityDeadline
+	var delay time.Duration
+	for _, deadline := range [...]time.Duration{minorityDeadline, pace.Deadline, slowDiskDeadline} {
+		if delay = deadline - now.Sub(c.began); delay > 0 {
+			break
+		}
 	}
 	if !c.alone() {
 		delay = min(delay, c.node.pace.Hedge(c.expiries))
@@ -142,7 +160,8 @@ func (c *call) hopeless(now time.Time) bool {
 	// An heir may not have heard from the others yet, so it does not hurry.
 	if member && status.Voters < paxos.Majority(c.route.Size) && (age >= minorityDeadline || !status.Heir) {
 		c.node.outage.Store(new(now))
-	} else if age < pace.Deadline {
+		c.node.door.ExpectBacklog(now)
+	} else if age < pace.Deadline || age < slowDiskDeadline && c.node.replicas.FlushTime() > slowFlush {
 		return false
 	}
 	c.node.door.TimedOut(member && status.Trouble == "")

@@ -66,7 +66,6 @@ type Node struct {
 	replicas *host.Replicas
 
 	door      *admission.Door
-	began     time.Time
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	pace      *pace.Pace
 	forwards  forwards
@@ -99,7 +98,7 @@ func Start(cfg Config) (*Node, error) {
 		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
 	})
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.began = time.Now()
+	n.door.ExpectBacklog(time.Now())
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {
@@ -127,7 +126,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.gossip.init()
 	n.forwards.init()
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	n.door = admission.NewDoor()
+	n.door = admission.NewDoor(func() time.Duration { return n.replicas.SyncTime() })
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Inform(topicSeating, n.informSeating)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -30,11 +31,16 @@ func (s *Store) persist(batch *pebble.Batch) error {
 			return err
 		}
 	}
+	began := time.Now()
 	if err := s.log.Append(s.position.Flushes, batch.Repr()); err != nil {
 		return err
 	}
+	s.syncTime.Store(int64(time.Since(began)))
 	return batch.Commit(pebble.NoSync)
 }
+
+// SyncTime returns how long the last commit waited for the disk.
+func (s *Store) SyncTime() time.Duration { return time.Duration(s.syncTime.Load()) }
 
 // beginLog follows the first commit of a lineage.
 func (s *Store) beginLog() error {

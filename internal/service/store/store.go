@@ -61,6 +61,7 @@ type Store struct {
 
 	tablesGrew atomic.Bool // since the log was last told
 	hurry      atomic.Bool // the last commit was large
+	syncTime   atomic.Int64
 	limits     limits
 	filter     *slotFilter
 

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 const (
@@ -28,6 +30,8 @@ const (
 
 // Door counts the calls in flight, and sheds those that would only lengthen a queue.
 type Door struct {
+	sync func() time.Duration
+
 	mu           sync.Mutex
 	calls, bytes int // in flight
 	trusted      int // the bound that time-outs lower and answers raise
@@ -41,8 +45,11 @@ type Door struct {
 	slowed atomic.Int64 // the last period's mean wait, less the best
 }
 
-// NewDoor returns a Door that stands wide open.
-func NewDoor() *Door { return &Door{trusted: maxAdmitted, queue: newQueue(), best: never} }
+// NewDoor returns a Door that stands wide open. It asks sync how long the node's
+// disk last kept a flush waiting.
+func NewDoor(sync func() time.Duration) *Door {
+	return &Door{sync: sync, trusted: maxAdmitted, queue: newQueue(), best: never}
+}
 
 // Admit reports whether a call with a value of the given size may start. If so,
 // it must be released.
@@ -113,7 +120,7 @@ func (d *Door) endPeriod(now time.Time) {
 	}
 	d.slowed.Store(int64(slowed))
 	if now.Sub(d.since) < 2*period {
-		d.queue.revise(d.calls, d.answered, mean, slowed, now)
+		d.queue.revise(d.calls, d.answered, mean, max(slowed-pace.FlushesPerRound*d.sync(), 0), now)
 	} else {
 		d.queue.lapse(now) // no call came for a while, so what was seen was a burst that is over
 	}

@@ -24,13 +24,16 @@ type queued struct {
 	pinged bool
 }
 
+// quickDisk leaves the door to find out by itself that other disks are slow.
+func quickDisk() time.Duration { return 0 }
+
 type tally struct {
 	answered, shed int
 	longest        time.Duration
 }
 
 func newQueueing(perMilli int, distance time.Duration) *queueing {
-	return &queueing{door: NewDoor(), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
+	return &queueing{door: NewDoor(quickDisk), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
 }
 
 func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
@@ -185,6 +188,31 @@ func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
 	}
 }
 
+func TestAQueueIsNotBlamedForTheWaitOfTheNodesOwnSlowDisk(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.door = NewDoor(func() time.Duration { return q.disk / 2 })
+	q.offer(10, time.Second)
+	q.disk = 700 * time.Millisecond
+	q.offer(2000, time.Millisecond)
+	if got := q.offer(19, 3*time.Second); got.shed > 0 {
+		t.Errorf("with a tenth of a second's work waiting: %+v", got)
+	}
+}
+
+func TestTheBacklogOfAnOutageIsServedButAnOverloadThatOutlastsItIsShed(t *testing.T) {
+	q := newQueueing(10, time.Millisecond)
+	q.offer(5, time.Second)
+	q.door.ExpectBacklog(q.now)
+	q.offer(10_000, time.Millisecond)
+	if got := q.offer(8, 6*time.Second); got.shed > 0 {
+		t.Errorf("with a second's work waiting, and a fifth of capacity to spare: %+v", got)
+	}
+	q.offer(20, 3*time.Second)
+	if got := q.offer(20, time.Second); got.longest > 2*maxQueueing {
+		t.Errorf("at twice capacity: %+v", got)
+	}
+}
+
 func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	q.offer(10, time.Second)
@@ -197,7 +225,7 @@ func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
-		door, admitted := NewDoor(), 0
+		door, admitted := NewDoor(quickDisk), 0
 		for door.Admit(size, time.Unix(0, 0)) {
 			admitted++
 		}

@@ -13,9 +13,9 @@ const (
 	// pingGap is the time between pings.
 	pingGap = period / 8
 
-	// echoesPerCall bounds how much more a call queues than the quickest echo. It makes
-	// up to three round trips, and not by the quickest way.
-	echoesPerCall = 6
+	// echoesPerCall bounds how much more a call queues than the quickest echo. It makes up to
+	// three round trips, not by the quickest way, and its writes need processors too.
+	echoesPerCall = 16
 
 	// Shedding begins when calls queue for firstQueueing. Answers are old news, so
 	// any later the newest calls would miss their deadline.
@@ -24,6 +24,9 @@ const (
 	maxQueueing = 100 * time.Millisecond
 	// calmAfter is how long nothing must be shed for the overload to be over.
 	calmAfter = 500 * time.Millisecond
+
+	// backlogLasts is how long a majority has to answer what an outage has left.
+	backlogLasts = 7 * time.Second
 
 	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little,
 	// and clients that each wait for an answer slow down of their own accord.
@@ -42,6 +45,7 @@ type queue struct {
 
 	limit   int       // 0 unless in an overload
 	shed    time.Time // when the limit last turned a call away
+	backlog time.Time // until when a queue is put down to an outage
 	crowded time.Time // when more than minShedding calls were last in flight
 }
 
@@ -65,6 +69,15 @@ func (d *Door) Echo(took time.Duration) {
 	d.queue.echo = min(d.queue.echo, took)
 }
 
+// ExpectBacklog says that the node has just started, or lacks a majority. The queue that
+// follows will pass, and sooner if it is served: on a small machine a refusal costs nearly
+// as much as an answer, and brings its caller back.
+func (d *Door) ExpectBacklog(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.queue.backlog, d.queue.limit = now.Add(backlogLasts), 0
+}
+
 func (q *queue) admits(calls int, now time.Time) bool {
 	if calls > minShedding {
 		q.crowded = now
@@ -77,12 +90,12 @@ func (q *queue) admits(calls int, now time.Time) bool {
 }
 
 // revise ends a period, in which so many calls were answered after the mean wait,
-// of which slowed is beyond the best.
+// of which slowed is neither the best nor due to this node's disk.
 func (q *queue) revise(calls, answered int, mean, slowed time.Duration, now time.Time) {
 	late, known := q.measure(now)
 	queueing := min(slowed, echoesPerCall*late)
 	switch {
-	case q.limit == 0 && known && queueing > firstQueueing && calls > minAdmitted:
+	case q.limit == 0 && known && queueing > firstQueueing && calls > minAdmitted && now.After(q.backlog):
 		q.limit, q.shed = calls, now
 	case now.Sub(q.shed) > calmAfter:
 		q.limit = 0

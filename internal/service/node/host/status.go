@@ -79,6 +79,14 @@ func (rs *Replicas) FlushTime() time.Duration {
 	return 0
 }
 
+// SyncTime returns how much of the last flush was spent waiting for the disk.
+func (rs *Replicas) SyncTime() time.Duration {
+	if h := rs.host.Load(); h != nil {
+		return h.store.SyncTime()
+	}
+	return 0
+}
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {
