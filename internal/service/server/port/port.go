@@ -1,5 +1,5 @@
-// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, turnstile.go, flight.go),
-// and sorts their connections by the first bytes.
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go) by turns
+// (turnstile.go, flight.go, lobby.go), and sorts their connections by the first bytes.
 //
 // That lets gRPC use its own transport, and not its slower adapter for net/http. Any
 // other connection goes to a fast path until it asks for more than that can do, and
@@ -96,6 +96,11 @@ var errTooManyConns = reply.Overloaded.Because("this node has as many connection
 func (p *Port) Accept(stopping context.Context) {
 	var conns sync.WaitGroup
 	defer conns.Wait()
+	admit := func(conn net.Conn) {
+		p.handshakes.underWay.Add(1)
+		conns.Go(func() { p.open(stopping, conn, &conns) })
+	}
+	crowd := lobby{turnstile: p.handshakes, admit: admit, sendAway: p.drop}
 	for {
 		conn, err := p.cfg.Listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -106,19 +111,28 @@ func (p *Port) Accept(stopping context.Context) {
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
-		if p.takeToken() {
-			p.handshakes.underWay.Add(1)
-			conns.Go(func() { p.open(stopping, socket.Wrap(conn), &conns) })
-		} else {
+		if !p.takeToken() {
 			p.refuse(conn)
+			continue
+		}
+		conn = socket.Wrap(conn)
+		switch room, spell := p.handshakes.outlook(); {
+		case spell > 0 && hasGone(conn):
+			p.drop(conn)
+		case spell == 0 || room > 0:
+			admit(conn)
+		case crowd.add(conn):
+			conns.Go(func() { crowd.disperse(stopping) })
 		}
 	}
 }
 
+func hasGone(conn net.Conn) bool {
+	_, closed := socket.LastHeard(conn)
+	return closed
+}
+
 func (p *Port) takeToken() bool {
-	if p.handshakes.full() {
-		return false
-	}
 	select {
 	case p.tokens <- struct{}{}:
 		return true
@@ -127,14 +141,17 @@ func (p *Port) takeToken() bool {
 	}
 }
 
-// refuse must be cheap: while the kernel's backlog is full, TCP makes new clients wait for seconds.
 func (p *Port) refuse(conn net.Conn) {
-	if p.cfg.TLS == nil {
+	if p.cfg.TLS == nil { // a handshake is too dear to spend on a refusal
 		conn.Write(errTooManyConns.HTTP.Last()) // a new socket has room for it
-	} else if tcp, ok := conn.(*net.TCPConn); ok {
-		tcp.SetLinger(0) // a handshake is too dear to spend on a refusal, and a reset is one packet
 	}
 	conn.Close()
+}
+
+// drop closes a connection that has a token, and was not passed on.
+func (p *Port) drop(conn net.Conn) {
+	conn.Close()
+	<-p.tokens
 }
 
 // open does the handshake, and leaves the rest to another goroutine. This one's stack
@@ -145,8 +162,7 @@ func (p *Port) open(stopping context.Context, tcp net.Conn, conns *sync.WaitGrou
 	p.handshakes.underWay.Add(-1)
 	if err != nil {
 		keep()
-		tcp.Close()
-		<-p.tokens
+		p.drop(tcp)
 		return
 	}
 	conns.Go(func() { p.sort(conn, keep) })

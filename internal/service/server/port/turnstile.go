@@ -13,12 +13,12 @@ import (
 // journal/handshake-storms.md has the measurements.
 
 const (
-	// patience is how long a request may take. Until a handshake has really waited
-	// for so long, all may yet be in time, and none is sent away.
-	patience = 2 * time.Second
-	// crowdSpell is how long the queue is then kept short. Clients that found a frozen
-	// node's backlog full go on arriving for about so long, as TCP tries again.
-	crowdSpell = 3 * time.Second
+	// patience is how long a handshake must really have waited before any is sent away. It is
+	// more than a request may take: a queue that is barely late drains, as pools get their connections.
+	patience = 3 * time.Second
+	// maxSpell is the longest that the queue is then kept short. A node that
+	// wakes from a pause owes an answer to every client that is still there after 5 s.
+	maxSpell = 4 * time.Second
 	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
 	shortQueue = 128
 )
@@ -72,24 +72,24 @@ func (t *turnstile) leave() {
 
 func tellFirst(queue *list.List, given bool) { queue.Remove(queue.Front()).(chan bool) <- given }
 
-// full reports whether a new connection should be sent away unread.
-func (t *turnstile) full() bool {
+// outlook returns how many more handshakes fit a short queue, and for how long it must stay short.
+func (t *turnstile) outlook() (room int, spell time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return int(t.underWay.Load()) > t.short && time.Now().Before(t.shortUntil)
+	return max(0, t.short+1-int(t.underWay.Load())), max(0, time.Until(t.shortUntil))
 }
 
-// observe learns how long a client has waited for its turn. If that was too long, a crowd
-// behind it is better off at another node. It goes in one lump: a pool takes each broken
-// connection as a sign to drop its idle ones, so a trickle would keep it dialling.
+// observe learns how long a client has waited for its turn. If that was too long, the crowd
+// behind it is better off at other nodes, and is given as long to disperse as it took to gather.
 func (t *turnstile) observe(waited time.Duration) {
 	if waited < patience {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if now := time.Now(); !now.Before(t.shortUntil) {
-		t.shortUntil = now.Add(crowdSpell)
+	// The last of one crowd do not announce another.
+	if now := time.Now(); now.Add(-waited).After(t.shortUntil) {
+		t.shortUntil = now.Add(min(waited, maxSpell))
 	}
 	t.trim()
 }

@@ -81,12 +81,22 @@ func TestACrowdIsSentAwayOnlyOnceOneOfItIsLateAndThenAllAtOnce(t *testing.T) {
 		if sentAway, last := burst(gate, 2*inTime, cost); sentAway != inTime-1-shortQueue || last != patience {
 			t.Errorf("of twice as many, %d were sent away, the last after %v", sentAway, last)
 		}
-		gate.underWay.Store(shortQueue + 1)
-		if !gate.full() {
-			t.Error("just after that, the queue may grow long again")
+	})
+}
+
+func TestTheLastOfACrowdDoNotBeginAnotherSpell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gate := newTurnstile(1)
+		gate.observe(time.Minute)
+		time.Sleep(maxSpell + time.Millisecond)
+		gate.observe(patience)
+		if _, spell := gate.outlook(); spell != 0 {
+			t.Errorf("one that came during the last spell began another, of %v", spell)
 		}
-		if time.Sleep(crowdSpell); gate.full() {
-			t.Error("when that is over, the queue is still kept short")
+		time.Sleep(patience)
+		gate.observe(patience)
+		if _, spell := gate.outlook(); spell != patience {
+			t.Errorf("one that came after it began a spell of %v, want %v", spell, patience)
 		}
 	})
 }
