@@ -203,8 +203,8 @@ func (l *link) deliver(replies []stream.Reply) {
 	}
 	l.watch.heard = true
 	l.noteOldest()
-	l.noteRoom()
 	l.refill(again, now)
+	l.noteRoom()
 }
 
 // abandon fails every attempt, so that its call moves on.

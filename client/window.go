@@ -157,7 +157,8 @@ func (l *link) refill(again []*attempt, now time.Time) {
 
 // noteRoom lets the other links know whether this one could take calls from them.
 func (l *link) noteRoom() {
-	l.crowded.Store(l.window.size < usualWindow || l.window.used > usualWindow/2)
+	w := &l.window
+	l.crowded.Store(len(w.queue) > 0 || w.size < usualWindow || w.used > usualWindow/2)
 }
 
 // anyRoomFor reports whether a replica of the slot is well, and far from full.

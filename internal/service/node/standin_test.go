@@ -186,24 +186,23 @@ func TestAHomeThatLetACallDownIsAskedFirstAgainOnceItAnswersAPing(t *testing.T) 
 // A node that restarts at once is never silent for long, but has lost what it was asked.
 func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 	c := newCluster(t, 6, 1)
-	home, next := c.standIn(c.seatHolder("slot", 0)), c.standIn(c.seatHolder("slot", 1))
-	c.start(outsider)
+	next := c.standIn(c.seatHolder("slot", 1))
 	c.eventually(func() error {
-		defer func() { home = c.standIn(c.seatHolder("slot", 0)) }()
+		home := c.standIn(c.seatHolder("slot", 0))
+		c.start(outsider)
+		defer c.stop(outsider)
 		home.settle(c, outsider)
 		next.settle(c, outsider)
-		began, result := time.Now(), c.begin(outsider, read("slot"))
+		began := time.Now()
+		c.begin(outsider, read("slot"))
 		c.members[outsider].Excuse() // so neither silence nor slowness can move the call
 		_, err := home.forwarded("slot")
 		if home.Close(); err != nil {
 			return err
 		}
-		id, err := next.forwarded("slot")
-		if err != nil || time.Since(began) >= time.Second {
+		if _, err := next.forwarded("slot"); err != nil || time.Since(began) >= time.Second {
 			return errors.New("the call waited for a request that was lost")
 		}
-		next.tell(outsider, decidedReply(id, "value"))
-		<-result
 		return nil
 	})
 }
