@@ -160,7 +160,6 @@ func (c *call) hopeless(now time.Time) bool {
 	// An heir may not have heard from the others yet, so it does not hurry.
 	if member && status.Voters < paxos.Majority(c.route.Size) && (age >= minorityDeadline || !status.Heir) {
 		c.node.outage.Store(new(now))
-		c.node.door.ExpectBacklog(now)
 	} else if age < pace.Deadline || age < slowDiskDeadline && c.node.replicas.FlushTime() > slowFlush {
 		return false
 	}

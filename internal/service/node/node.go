@@ -98,7 +98,6 @@ func Start(cfg Config) (*Node, error) {
 		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
 	})
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.door.ExpectBacklog(time.Now())
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {

@@ -199,20 +199,6 @@ func TestAQueueIsNotBlamedForTheWaitOfTheNodesOwnSlowDisk(t *testing.T) {
 	}
 }
 
-func TestTheBacklogOfAnOutageIsServedButAnOverloadThatOutlastsItIsShed(t *testing.T) {
-	q := newQueueing(10, time.Millisecond)
-	q.offer(5, time.Second)
-	q.door.ExpectBacklog(q.now)
-	q.offer(10_000, time.Millisecond)
-	if got := q.offer(8, 6*time.Second); got.shed > 0 {
-		t.Errorf("with a second's work waiting, and a fifth of capacity to spare: %+v", got)
-	}
-	q.offer(20, 3*time.Second)
-	if got := q.offer(20, time.Second); got.longest > 2*maxQueueing {
-		t.Errorf("at twice capacity: %+v", got)
-	}
-}
-
 func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	q.offer(10, time.Second)

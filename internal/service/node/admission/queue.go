@@ -25,9 +25,6 @@ const (
 	// calmAfter is how long nothing must be shed for the overload to be over.
 	calmAfter = 500 * time.Millisecond
 
-	// backlogLasts is how long a majority has to answer what an outage has left.
-	backlogLasts = 7 * time.Second
-
 	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little,
 	// and clients that each wait for an answer slow down of their own accord.
 	minAdmitted = 1 << 10
@@ -45,7 +42,6 @@ type queue struct {
 
 	limit   int       // 0 unless in an overload
 	shed    time.Time // when the limit last turned a call away
-	backlog time.Time // until when a queue is put down to an outage
 	crowded time.Time // when more than minShedding calls were last in flight
 }
 
@@ -69,15 +65,6 @@ func (d *Door) Echo(took time.Duration) {
 	d.queue.echo = min(d.queue.echo, took)
 }
 
-// ExpectBacklog says that the node has just started, or lacks a majority. The queue that
-// follows will pass, and sooner if it is served: on a small machine a refusal costs nearly
-// as much as an answer, and brings its caller back.
-func (d *Door) ExpectBacklog(now time.Time) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.queue.backlog, d.queue.limit = now.Add(backlogLasts), 0
-}
-
 func (q *queue) admits(calls int, now time.Time) bool {
 	if calls > minShedding {
 		q.crowded = now
@@ -95,7 +82,7 @@ func (q *queue) revise(calls, answered int, mean, slowed time.Duration, now time
 	late, known := q.measure(now)
 	queueing := min(slowed, echoesPerCall*late)
 	switch {
-	case q.limit == 0 && known && queueing > firstQueueing && calls > minAdmitted && now.After(q.backlog):
+	case q.limit == 0 && known && queueing > firstQueueing && calls > minAdmitted:
 		q.limit, q.shed = calls, now
 	case now.Sub(q.shed) > calmAfter:
 		q.limit = 0
