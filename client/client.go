@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // For those who change this package: a call (call.go) makes attempts (attempt.go) on
@@ -26,7 +27,8 @@ type Client struct {
 	open  context.Context // ends with Close
 	close context.CancelFunc
 
-	answers atomic.Uint64 // from all nodes so far
+	answers    atomic.Uint64             // from all nodes so far
+	slowDiskAt atomic.Pointer[time.Time] // when a node last said that its disk is slow
 }
 
 // Option configures a Client.

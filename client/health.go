@@ -75,13 +75,13 @@ func (l *link) probe(slot string) {
 	go func() {
 		request := stream.Call{Kind: stream.Probe, Slot: l.client.links.unusedSlot(l, slot)}
 		began := time.Now()
-		_, err := l.exchange(request)
-		l.judge(time.Since(began), err)
+		reply, err := l.exchange(request)
+		l.judge(reply, time.Since(began), err)
 	}()
 }
 
 // judge takes the result of a probe.
-func (l *link) judge(took time.Duration, err error) {
+func (l *link) judge(reply stream.Reply, took time.Duration, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	h := &l.health
@@ -90,7 +90,7 @@ func (l *link) judge(took time.Duration, err error) {
 	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
 	case !h.suspect.Load() && err == nil:
-		l.sounded(took, time.Now())
+		l.sounded(reply, time.Now())
 	case !h.suspect.Load():
 	case err == nil && took < l.hedgeDelay():
 		h.suspect.Store(false)

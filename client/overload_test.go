@@ -30,7 +30,7 @@ func slowStandIn(t testing.TB, serve func(slot string, reply func(stream.Outcome
 				if call.Kind == stream.Propose {
 					serve(call.Slot, func(o stream.Outcome) { conn.Send(stream.Reply{ID: call.ID, Outcome: o, Value: call.Value}) })
 				} else if call.Kind == stream.Probe {
-					conn.Send(stream.Reply{ID: call.ID, Outcome: stream.Undecided})
+					conn.Send(stream.Reply{ID: call.ID, Outcome: stream.Undecided, Value: stream.SlowDisk})
 				}
 			}
 		}

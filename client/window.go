@@ -19,10 +19,8 @@ const (
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
 	windowGrowth = 4
-	// While calls queue, the node is probed every soundingGap. A probe is farQuicker
-	// than a call if it takes less than that part of its time.
-	soundingGap = 25 * time.Millisecond
-	farQuicker  = 16
+	// soundingGap is how often a node is probed while calls queue for it.
+	soundingGap = 50 * time.Millisecond
 	// maxQueued is how long an attempt waits for one node while another replica has room.
 	// That one needs a round more, so a short wait is the better bargain.
 	maxQueued = 250 * time.Millisecond
@@ -74,20 +72,14 @@ func (l *link) soundIfDue(a *attempt) {
 	}
 }
 
-// sounded takes note of a probe's answer. A probe waits wherever a call does, except for
-// flushes. If it is far quicker than most, they wait for disks, which take any number at once.
-func (l *link) sounded(took time.Duration, now time.Time) {
-	w := &l.window
-	if len(w.queue) == 0 || now.Sub(w.shedAt) <= quietLimit {
-		return
+// sounded takes note of a probe's answer. Calls that wait for slow disks are many at
+// once without being too many, and the slow disks need not be this node's own.
+func (l *link) sounded(reply stream.Reply, now time.Time) {
+	if reply.Value == stream.SlowDisk {
+		l.client.slowDiskAt.Store(&now)
 	}
-	slower := 0
-	for _, a := range l.pending {
-		if a.prompt && now.Sub(a.sentAt) > farQuicker*took {
-			slower++
-		}
-	}
-	if slower > w.used/2 {
+	w, slowAt := &l.window, l.client.slowDiskAt.Load()
+	if slowAt != nil && now.Sub(*slowAt) < quietLimit && len(w.queue) > 0 && now.Sub(w.shedAt) > quietLimit {
 		w.size = min(2*w.size, maxWindow)
 		l.refill(nil, now)
 	}

@@ -30,6 +30,9 @@ const (
 // ProbePrefix begins the slot of every Probe.
 const ProbePrefix = "probe/"
 
+// SlowDisk is the Value of the reply to a Probe, from a node whose flushes are slow.
+const SlowDisk = "slow disk"
+
 // Call is a client's request.
 type Call struct {
 	ID   uint64 // chosen by the client, and repeated in the reply

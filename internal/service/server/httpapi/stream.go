@@ -80,7 +80,7 @@ func toReply(result node.Result, p *reply.Problem) stream.Reply {
 	case p == nil && result.Outcome == node.Won:
 		return stream.Reply{Outcome: stream.Won, Value: result.Value}
 	case p == nil && result.Outcome == node.Undecided:
-		return stream.Reply{Outcome: stream.Undecided}
+		return stream.Reply{Outcome: stream.Undecided, Value: result.Value}
 	case p == nil:
 		return stream.Reply{Outcome: stream.Decided, Value: result.Value}
 	case p.Kind == reply.Unavailable:
