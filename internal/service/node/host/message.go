@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
@@ -61,6 +62,9 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 			return false
 		}
 		g.host.flusher.charge(size)
+	case replica.Query:
+		// Behind the gate each reply is held, so on a hung disk they would pile up without end.
+		return !g.replica.Gated() || g.host.flusher.flushTime() < pace.Deadline
 	case replica.Pull:
 		return !g.host.pages.behind() // even a probe, or this seat would be chosen to fetch from
 	}
