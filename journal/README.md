@@ -19,6 +19,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Copying what was missed](store-change-log.md) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
 | [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
+| [A disk that hangs](a-disk-that-hangs.md) | A replica sees only memory, and reads are made aside: hung reads broke promise 4 for 2,566 requests, and now for none | Only writes hang. |
 | [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
 
 ## Speed

@@ -78,7 +78,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](shedding-load.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
 | A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
 | A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
-| A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | **Not established.** On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up holds its group's lock. That would fit. | **None yet.** Refusing needs that lock too, and should not. |
+| A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up held its group's lock. `bad-blocks` shows the same in 20 s. | [Reads are made aside](a-disk-that-hangs.md) (a8a19a6). |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
 logged showed the cause at the first try.
