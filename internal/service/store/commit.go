@@ -35,8 +35,9 @@ func (s *Store) Commit(updates []Update) error {
 	if err != nil {
 		return err
 	}
+	cacheSize := s.cacheSize()
 	for _, u := range updates {
-		u.Group.remember(u.Batch.Writes)
+		u.Group.remember(u.Batch.Writes, cacheSize)
 	}
 	for _, u := range updates {
 		u.Group.publish()

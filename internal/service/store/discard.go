@@ -42,7 +42,7 @@ func (g *Group) Discard() error {
 		return err
 	}
 	g.mu.Lock()
-	g.synced, g.sketch, g.written = g.staged, sketch.NewLive(empty), writeCache{}
+	g.synced, g.sketch, g.written = g.staged, sketch.NewLive(empty), nil
 	g.mu.Unlock()
 	go s.compact(groupBounds(recordSpace, g.id))
 	return nil

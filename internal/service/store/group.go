@@ -139,9 +139,12 @@ func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
 
 // remember caches writes that are synced. All of a commit's must be cached
 // before it is published, or a page could name it and hold an older record.
-func (g *Group) remember(writes []replica.Write) {
+func (g *Group) remember(writes []replica.Write, cacheSize int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if len(writes) > 0 && len(g.written) != cacheSize {
+		g.written = make(writeCache, cacheSize)
+	}
 	for i := range writes {
 		g.written.put(&writes[i])
 	}
