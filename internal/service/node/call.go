@@ -117,6 +117,9 @@ func (c *call) setTimer(now time.Time) {
 	}
 	if !c.alone() {
 		delay = min(delay, c.node.pace.Hedge(c.expiries))
+		if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 {
+			delay = min(delay, left)
+		}
 	}
 	if c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.expired)

@@ -88,13 +88,14 @@ func (l *link) write() {
 // heard takes in the stamps of a frame that arrived on c.
 func (l *link) heard(c *conn, s stamps) {
 	now := l.network.clock.now()
-	l.remote.heard.Store(int64(now))
 	if s.asks() {
 		l.remote.used.Store(int64(now))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	c.pulse.receive(s)
+	if c.pulse.receive(s) {
+		l.remote.heard.Store(int64(now))
+	}
 }
 
 func (l *link) beat() {

@@ -130,8 +130,8 @@ func (n *Network) Up(node uint32) bool {
 }
 
 // Silence returns how long it is since the node was heard, not counting time
-// for which this process was itself paused. An idle neighbour is heard once a
-// Beat. It is zero for a node with no link.
+// for which this process was itself paused. One that talks but does not hear this
+// node is silent too. An idle neighbour is heard once a Beat. It is zero for a node with no link.
 func (n *Network) Silence(node uint32) time.Duration {
 	r := n.find(node)
 	if r == nil {

@@ -32,13 +32,16 @@ func (p *pulse) send(now instant, ask bool) stamps {
 	return s
 }
 
-func (p *pulse) receive(s stamps) {
+// receive reports whether the frame is a sign of life: its echo advances, or none is awaited.
+func (p *pulse) receive(s stamps) (alive bool) {
 	if s.asks() {
 		p.theirs, p.owes = s.Sent, true
 	}
 	if p.proven < s.Echo && s.Echo <= p.asked {
 		p.proven, p.missed = s.Echo, 0
+		return true
 	}
+	return !p.waiting()
 }
 
 func (p *pulse) waiting() bool { return p.asked > p.proven }

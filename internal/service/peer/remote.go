@@ -18,7 +18,7 @@ type remote struct {
 	links   [lanes]*link
 
 	reach   atomic.Uint32          // a state; written under the Urgent link's lock
-	heard   atomic.Int64           // the instant of its latest frame
+	heard   atomic.Int64           // the instant of its latest sign of life
 	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us, in case our map lacks it
