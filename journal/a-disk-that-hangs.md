@@ -22,7 +22,7 @@ The bad disk now hangs and slows reads too. Each of three new schedules first re
 
 The second case did not come back as a breach. On five one-core machines at the peak, one of them at 10 operations a second for 70 s, a fresh node had no trouble at all.
 One that had been restarted with 1.4 million records was caught in the act, by a dump of its goroutines five times a second: a `pread` for another replica's *repair*
-under a group's lock, and for a second and a half two to four goroutines behind a lock. No caller waited 0.9 s. That this was also the audit's stall is likely, and not proved.
+under a group's lock, and in three dumps within a second and a half, two to four goroutines behind a lock. No caller waited 0.9 s. That this was also the audit's stall is likely, and not proved.
 
 ## Everything that could wait for the disk
 
