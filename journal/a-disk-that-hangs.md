@@ -35,7 +35,8 @@ under a group's lock, and in three dumps within a second and a half, two to four
 | closing a damaged store | `/readyz`, which said yes for a node with no replicas left; and Go clients, which were refused instead of passed on | the store counts as closed from the first moment, and its tables cannot be read after the first error |
 | replies to queries, held while a new epoch waits for its flush | nobody, but they grew without bound | dropped once that flush has taken 1.5 s |
 
-What is left is the program itself: a page of code that must come from a hung disk stops its thread, and with the next collection all of them.
+Pebble's search cannot be switched off. It still takes a processor for about a second for each 64 KiB of the block, and the damage is reported only after it.
+What is left besides is the program itself: a page of code that must come from a hung disk stops its thread, and with the next collection all of them.
 
 ## The options
 
