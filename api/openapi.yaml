@@ -148,7 +148,7 @@ paths:
   /v1/cluster:
     get:
       operationId: cluster
-      summary: The cluster file, as this node knows it
+      summary: The newest cluster file, or without a majority the last that this node knows
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "200":

@@ -31,7 +31,7 @@ type Client struct {
 	next int // the address to try first
 }
 
-// Map returns the cluster's map, as the first node that answers knows it.
+// Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
 func (c *Client) Map(ctx context.Context) (*topology.Map, error) {
 	file, err := c.callAny(ctx, http.MethodGet, "/v1/cluster", nil)
 	if err != nil {

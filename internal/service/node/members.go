@@ -47,7 +47,7 @@ type Progress struct {
 // it has come. The caller repeats the call, at any node, until it is Done.
 func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progress, error) {
 	for {
-		layout, err := n.latestMap(ctx)
+		layout, err := n.LatestMap(ctx)
 		if err != nil {
 			return Progress{}, err
 		}
@@ -107,8 +107,9 @@ func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
 	}
 }
 
-// latestMap returns a map that was the newest at some time during the call.
-func (n *Node) latestMap(ctx context.Context) (*topology.Map, error) {
+// LatestMap returns a map that was the newest at some time during the call.
+// With an error, it returns the newest that this node knows.
+func (n *Node) LatestMap(ctx context.Context) (*topology.Map, error) {
 	for {
 		layout := n.Map()
 		if newer, err := n.askMap(ctx, Request{Slot: mapSlot(layout.Version + 1)}); !newer {

@@ -95,6 +95,22 @@ func TestDecisionsOutliveEveryFounder(t *testing.T) {
 	}
 }
 
+func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewcomer(t *testing.T) {
+	c := startCluster(t, 3, 4)
+	c.stop(2)
+	newcomer := c.newcomer()
+	c.changeUntil(0, topology.Change{Add: newcomer}, begun)
+	c.start(2)
+	var layout *topology.Map
+	c.eventually(func() (err error) {
+		layout, err = c.members[2].LatestMap(t.Context())
+		return err
+	})
+	if _, named := layout.NodeNamed(newcomer.Name); !named {
+		t.Errorf("version %d of the map lacks %s", layout.Version, newcomer.Name)
+	}
+}
+
 func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
 	c := startCluster(t, 5, 12)
 	c.decide(0, "s", 200)

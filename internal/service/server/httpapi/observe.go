@@ -18,9 +18,12 @@ func (a *API) serveReady(w http.ResponseWriter, r *http.Request) {
 	io.WriteString(w, "ready\n")
 }
 
-func (a *API) serveCluster(w http.ResponseWriter, _ *http.Request) {
+// serveCluster looks for a newer map first: the file is mostly wanted for a node that
+// was added a moment ago, perhaps through another. Without a majority the last known will do.
+func (a *API) serveCluster(w http.ResponseWriter, r *http.Request) {
+	layout, _ := a.Node.LatestMap(r.Context())
 	w.Header().Set("Content-Type", "application/yaml")
-	w.Write(a.Node.Map().Marshal())
+	w.Write(layout.Marshal())
 }
 
 func (a *API) serveStatus(w http.ResponseWriter, _ *http.Request) {
