@@ -76,7 +76,7 @@ func (g *group) leave(t *turn.Turn) {
 func (g *group) apply(t *turn.Turn) (learned int) {
 	effects := g.replica.Effects()
 	for i := range effects.Messages {
-		g.send(t, &effects.Messages[i], len(effects.Learned) > 0)
+		g.send(t, &effects.Messages[i])
 	}
 	for _, slot := range effects.Timers {
 		g.arm(slot)

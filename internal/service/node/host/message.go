@@ -17,14 +17,10 @@ const groupBytes = 2
 // ErrNoReplica says that the node runs no replica of a group.
 var ErrNoReplica = errors.New("it runs no replica of the group")
 
-// send queues m. A Decided is a mere notice if the replica has just learned it, and otherwise answers a question.
-func (g *group) send(t *turn.Turn, m *replica.Message, learned bool) {
-	switch {
-	case m.Kind == replica.Page && !m.Pull.Probe:
+func (g *group) send(t *turn.Turn, m *replica.Message) {
+	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m})
-	case m.Kind == replica.Decided && learned:
-		t.Notify(m.To, g.encode(t, m))
-	default:
+	} else {
 		g.transmit(t, m)
 	}
 }
@@ -34,11 +30,7 @@ func (g *group) transmit(t *turn.Turn, m *replica.Message) {
 	if m.Kind == replica.Pull || m.Kind == replica.Page {
 		lane = peer.Bulk
 	}
-	t.Send(m.To, lane, g.encode(t, m))
-}
-
-func (g *group) encode(t *turn.Turn, m *replica.Message) []byte {
-	return m.Append(binary.LittleEndian.AppendUint16(t.Message(turn.TagReplica), uint16(g.id)))
+	t.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(t.Message(turn.TagReplica), uint16(g.id))))
 }
 
 // Receive hands another node's message, without its tag, to the replica that it is for.

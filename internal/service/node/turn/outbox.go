@@ -2,6 +2,7 @@ package turn
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -39,7 +40,6 @@ type Outbox struct {
 	queueing func() time.Duration
 	began    time.Time
 	cost     time.Duration // of one write, to the budget
-	notices  notices
 
 	mu        sync.Mutex
 	nextWrite time.Duration // when the budget allows a write again, since began
@@ -55,7 +55,6 @@ func NewOutbox(queueing func() time.Duration) *Outbox {
 	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
 	o := &Outbox{queueing: queueing, began: time.Now(), cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
 	o.timer = time.AfterFunc(maxHold, o.expired)
-	o.notices.timer = time.AfterFunc(maxNoticeDelay, o.noticesOverdue)
 	return o
 }
 
@@ -87,7 +86,6 @@ func (o *Outbox) release(t *Turn) {
 	}
 	o.mu.Unlock()
 
-	o.notices.carried(t.peers)
 	for _, to := range t.peers {
 		o.network.Flush(to)
 	}
@@ -98,7 +96,12 @@ func (o *Outbox) release(t *Turn) {
 
 // collect moves what t has to do into the outbox.
 func (o *Outbox) collect(t *Turn) {
-	o.peers, t.peers = union(o.peers, t.peers...), t.peers[:0]
+	for _, to := range t.peers {
+		if !slices.Contains(o.peers, to) {
+			o.peers = append(o.peers, to)
+		}
+	}
+	t.peers = t.peers[:0]
 	if t.flusher != nil {
 		o.flusher = t.flusher
 	}
@@ -143,10 +146,4 @@ func (o *Outbox) expired() {
 	o.mu.Unlock()
 	t.peers = t.peers[:0]
 	t.End()
-}
-
-func (o *Outbox) noticesOverdue() {
-	t := o.Begin()
-	defer t.End()
-	o.notices.takeOverdue(t)
 }

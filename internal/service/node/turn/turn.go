@@ -7,8 +7,8 @@
 package turn
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/peer"
@@ -16,13 +16,12 @@ import (
 
 // Turn gathers the output of a burst of events on one goroutine.
 type Turn struct {
-	outbox   *Outbox
-	scratch  []byte
-	peers    []uint32 // those with messages queued
-	notified []uint32 // and those with notices
-	answers  []answer
-	flusher  Flusher // set if it has urgent work
-	flushed  bool    // this is the turn that ends a flush
+	outbox  *Outbox
+	scratch []byte
+	peers   []uint32 // those with messages queued
+	answers []answer
+	flusher Flusher // set if it has urgent work
+	flushed bool    // this is the turn that ends a flush
 }
 
 // An Asker waits for a replica's answer: a local call, or another node.
@@ -61,14 +60,9 @@ func (t *Turn) Message(tag byte) []byte { return append(t.scratch, tag) }
 func (t *Turn) Send(to uint32, lane peer.Lane, message []byte) {
 	t.scratch = message[:0]
 	t.outbox.network.Send(to, lane, message)
-	t.peers = union(t.peers, to)
-}
-
-// Notify is Send for a message that may wait a little for another to the same node.
-func (t *Turn) Notify(to uint32, message []byte) {
-	t.scratch = message[:0]
-	t.outbox.network.Send(to, peer.Urgent, message)
-	t.notified = union(t.notified, to)
+	if !slices.Contains(t.peers, to) {
+		t.peers = append(t.peers, to)
+	}
 }
 
 // Answer queues an answer.
@@ -89,13 +83,10 @@ func (t *Turn) End() {
 		a := t.answers[i]
 		a.to.Answered(t, a.outcome, a.value)
 	}
-	if len(t.notified) > 0 {
-		t.outbox.notices.postpone(t, time.Since(t.outbox.began))
-	}
 	if len(t.peers) > 0 || t.flusher != nil || t.flushed {
 		t.outbox.release(t)
 	}
 	clear(t.answers)
-	*t = Turn{scratch: t.scratch, peers: t.peers[:0], notified: t.notified[:0], answers: t.answers[:0]}
+	*t = Turn{scratch: t.scratch, peers: t.peers[:0], answers: t.answers[:0]}
 	turns.Put(t)
 }
