@@ -55,7 +55,8 @@ Serving alone, client included (`go test ./internal/service/server -run - -bench
 
 The own path. It is no faster than fasthttp, but it need not be a whole server: `parsePlain` takes only a valid PUT or GET of a
 slot with ordinary framing, refuses nothing, and passes any other connection to net/http with its bytes unread. A fuzz test
-holds the two parsers to the same meaning. Such a connection stays with net/http, which costs it about 10 µs a request.
+holds the two parsers to the same meaning. At first such a connection stayed with net/http, at about 10 µs a request;
+now it [comes back](two-cores-at-the-peak.md).
 
 Whoever learns the result writes the answer. That too measured no better than waiting. It is kept because the connection's goroutine
 is then free to notice a hang-up.

@@ -22,6 +22,13 @@ import (
 // maxStreams is how many calls one connection may have open. More wait in the client.
 const maxStreams = 1 << 14
 
+// How many bytes a client may send ahead. Unless these are fixed, gRPC measures the
+// link with a ping for nearly every call.
+const (
+	streamWindow = 256 << 10
+	connWindow   = 4 << 20
+)
+
 // Service answers the calls of the API.
 type Service struct {
 	verdictv1.UnimplementedVerdictServiceServer
@@ -34,6 +41,8 @@ func NewServer(stopping context.Context, s *Service) *grpc.Server {
 	rpc := grpc.NewServer(append(checkCallers(s.Gate),
 		grpc.Creds(handshaken{insecure.NewCredentials()}),
 		grpc.MaxConcurrentStreams(maxStreams),
+		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticConnWindowSize(connWindow),
 		grpc.ConnectionTimeout(port.StopGrace), // stopping waits for handshakes
 		grpc.MaxHeaderListSize(port.MaxHeaderBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, MaxConnectionIdle: port.IdleTimeout}),

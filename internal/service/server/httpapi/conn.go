@@ -3,6 +3,7 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -20,6 +21,7 @@ type httpConn struct {
 	net.Conn
 	input     lineReader
 	answering atomic.Bool // what is written now comes from a handler
+	idle      atomic.Bool // an answer has ended, and net/http has not read since
 }
 
 // Listener wraps the listener of the server that [API.NewServer] returns.
@@ -63,12 +65,19 @@ func endAnswer(conn net.Conn, state http.ConnState) {
 	case http.StateIdle:
 		c.answering.Store(false)
 		c.input.endRequest()
+		c.idle.Store(true)
 	case http.StateHijacked:
 		c.input.expectBody(hijacked)
 	}
 }
 
-func (c *httpConn) Read(b []byte) (int, error) { return c.input.Read(b) }
+// Read lets the fast path serve all that it can, while net/http waits for its next request.
+func (c *httpConn) Read(b []byte) (int, error) {
+	if c.idle.Swap(false) && !c.input.inHead && !port.Lend(c.Conn, c.input.takeBuffered()) {
+		return 0, io.EOF
+	}
+	return c.input.Read(b)
+}
 
 func (c *httpConn) Write(b []byte) (int, error) {
 	// Server.WriteTimeout would count from the request, and cut a waiting read off.

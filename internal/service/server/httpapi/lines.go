@@ -44,6 +44,13 @@ func (r *lineReader) expectBody(length int64) {
 // endRequest is called once net/http has read all of a request, and answered it.
 func (r *lineReader) endRequest() { r.body, r.sawLength, r.sawEncoding = 0, false, false }
 
+// takeBuffered returns what has arrived and net/http has not read.
+func (r *lineReader) takeBuffered() []byte {
+	b := make([]byte, r.from.Buffered())
+	_, _ = r.from.Read(b) // cannot fail
+	return b
+}
+
 func (r *lineReader) Read(b []byte) (int, error) {
 	switch {
 	case r.body == hijacked:

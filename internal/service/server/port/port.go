@@ -2,8 +2,8 @@
 // (turnstile.go, flight.go, lobby.go), and sorts their connections by the first bytes.
 //
 // That lets gRPC use its own transport, and not its slower adapter for net/http. Any
-// other connection goes to a fast path until it asks for more than that can do, and
-// from then on belongs to net/http.
+// other connection goes to a fast path until it asks for more than that can do. From then
+// on it belongs to net/http, which lends it back between requests (handover.go).
 package port
 
 import (
@@ -176,9 +176,9 @@ func (p *Port) sort(conn net.Conn, keep func() bool) {
 		conn.Close()
 		release()
 	} else if strings.HasPrefix(string(head), http2Preface) {
-		p.http2.deliver(&passedConn{conn, head, release})
+		p.http2.deliver(&passedConn{Conn: conn, head: head, release: release})
 	} else if rest := p.cfg.FastPath(conn, head); rest != nil {
-		p.http1.deliver(&passedConn{conn, rest, release})
+		p.http1.deliver(&passedConn{Conn: conn, head: rest, release: release, fastPath: p.cfg.FastPath})
 	} else {
 		release()
 	}

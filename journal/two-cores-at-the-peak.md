@@ -1,0 +1,1 @@
+# Two cores at the peak
