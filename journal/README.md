@@ -35,6 +35,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Packets on small machines](packets-on-small-machines.md) | Merging packets once a node sends too many took the p99 on one core from 72 ms to about 25 | The flush is what is expensive there. |
 | [Making the store cheap](store-speed.md) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
+| [Two cores at the peak](two-cores-at-the-peak.md) | A tenth less work under mixed traffic; the rest is packets, and fewer of them cost waiting | A third of the messages is a third of the packets. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
 | [Shedding load](shedding-load.md) | A limit that follows Little's law | The best wait ever seen is a fair measure. |
 | [The crowd after an outage](after-an-outage.md) | Crowds are refused at once and handshakes take turns; 1.6 million answers had been late | One turn is half of two cores. |
