@@ -24,7 +24,7 @@ Ten seconds a run on a new store, one run after another. "Busy" is the mean of t
 | `ddfa012` | 54% | 50% | 21,100 |
 | `a1e03ed`, with [its own log](the-cheapest-flush.md) | 56% | 52% | 21,300 |
 | that, with notices that wait | 56% | 51% | 21,000 |
-| that, with two threads and not four | 56% | 53% | 21,400 |
+| that, with two threads and not four | 56% | 53% | 21,500 |
 | **that, with connections lent back and no pings from gRPC** | **50%** | **45%** | **19,700** |
 
 | `verdict bench peak` over HTTP with TLS | busy | proposal p50, ms | p99 |
