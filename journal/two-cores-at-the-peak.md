@@ -38,7 +38,7 @@ Ten seconds a run on a new store, one run after another. "Busy" is the mean of t
 - **Connections lent back** (kept). One health check or batch used to move a connection to net/http for good, so a pool that mixed them in ended up
   there altogether. Now the fast path takes over again whenever net/http waits for its next request (`port/handover.go`).
 - **Fixed windows for gRPC** (kept), so that it does not measure the link with a ping for nearly every call. The two were timed only together.
-- **Notices that wait** (NOTICE1, removed by NOTICE2). A third of all messages tell the other seats a decision, and nobody waits for them but readers.
+- **Notices that wait** (`087f259`, removed by `3364b23`). A third of all messages tell the other seats a decision, and nobody waits for them but readers.
   They were held for up to 2 ms, for another write to carry. See below.
 - **A smaller budget of writes** (not kept) is the only large lever: a fifth of the machine's work for 2 to 3 ms on every wait. The outbox already
   pulls it when calls queue, which is when the slack is needed, so we left the healthy wait alone.
