@@ -46,6 +46,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
+| [What a full store costs](a-full-store.md) | Half the throughput went to a filter that took eight minutes to refill after a restart | Pebble's filters were missing its cache. |
 
 ## The checker
 

@@ -114,7 +114,7 @@ with the zones mixed, the longest wait in a trial was 1.02 s, and 127 ms with a 
   machines, and read that record before each restart. No promise was broken, and no node had taken more than a second over any request. But the echoes stalled 228 times for over 150 ms, and 13 times for 1 to 1.9 s,
   in bursts on some of one machine's connections. That fits, and is no proof. The judge excuses a stall of its own machine and none of the network, and we left it so.
 
-**Found late, and not looked into:** the full store decides 272,000 a second flat out, against 640,000 when empty.
+**Found late:** the full store decided 272,000 a second flat out, against 640,000 when empty. [The cause](a-full-store.md) was the restart before it.
 
 ## A thousand processes on one machine
 

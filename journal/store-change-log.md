@@ -11,7 +11,7 @@ last 128 jumps there, which makes repair free between equal replicas, and a wipe
 A fast hash would do against accidents, but clients choose the input, and a record that hashed to zero would never be copied. Hashing is
 6% of the store's time.
 
-The log keeps a quarter as many changes as the group has records, and at least 1,024. Whoever falls off it has missed so much that the scan
+The log keeps a quarter as many changes as the group has records ([later](a-full-store.md#bytes) fewer, in a large one), and at least 1,024. Whoever falls off it has missed so much that the scan
 reads at most four records for each missed write. A fixed length would be either too short for a large group or larger than a small one.
 
 ## A key for each write, or chunks
