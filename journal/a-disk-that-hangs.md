@@ -54,6 +54,9 @@ a message and not a vote. The node asks first, and puts the event aside if the a
 The one new danger is a read that a flush overtakes, which would bring back an older record. So the slot is *pinned* before the read begins, each flush that
 ends overwrites the pin, and the read counts only if none has. A page is made blank under the lock, with the epoch of that moment, and filled later; records only grow, so it shows all that it must.
 
+Ordinary fault runs seldom take this path, so a trial build forgot three records in four and delayed reads at random. It broke no promise in 24 runs (seeds 7001 to 7024).
+With the overwriting of pins removed as well, two such runs never ended, and the nodes reported 59 times that their records did not add up.
+
 ## What it costs
 
 Five one-core machines, through the Go client, two rounds of each build in turn. The machines were noisy, and the rounds differ more than the builds do.
