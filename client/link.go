@@ -103,6 +103,9 @@ func (l *link) opened(conn *stream.ClientEnd) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: usualWindow}
+	if l.fault.Load() != nil {
+		l.window.size = returnWindow
+	}
 	l.noteRoom()
 	l.startWatch()
 	l.fault.Store(nil)

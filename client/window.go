@@ -15,6 +15,9 @@ const (
 	// maxWindow is for the backlog of an outage between distant replicas, which the
 	// usual window would not clear in the time that is promised.
 	maxWindow = 8192
+	// returnWindow is for a node that is back. It has other clients' backlogs too, and
+	// their handshakes, so the window opens only as fast as it answers.
+	returnWindow = 64
 	// minWindow is the fewest. If a node sheds even those, the cause lies elsewhere.
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
@@ -134,14 +137,14 @@ func (l *link) refill(again []*attempt, now time.Time) {
 	for len(w.queue) > 0 {
 		switch a := w.queue[0]; {
 		case a.events == nil:
+		case w.full() && now.Sub(a.madeAt) > maxQueued && l.client.links.anyRoomFor(a.request.Slot):
+			a.end(stream.Reply{}, errCrowded)
+		case w.full():
+			return
 		case !a.deadline.IsZero() && a.deadline.Sub(now) < l.hedgeDelay():
 			a.end(stream.Reply{}, ErrOverloaded)
-		case !w.full():
-			l.write(a)
-		case now.Sub(a.madeAt) > maxQueued && l.client.links.anyRoomFor(a.request.Slot):
-			a.end(stream.Reply{}, errCrowded)
 		default:
-			return
+			l.write(a)
 		}
 		w.queue[0], w.queue = nil, w.queue[1:]
 	}

@@ -28,12 +28,13 @@ const (
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
-	node   *Node
-	req    host.Request
-	direct bool // as in Request
-	route  topology.Route
-	began  time.Time
-	wait   pace.Wait
+	node  *Node
+	req   host.Request
+	route topology.Route
+	began time.Time
+	wait  pace.Wait
+
+	direct, holdsConnection bool // as in Request
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
@@ -54,7 +55,7 @@ func (c *call) start(t *turn.Turn) {
 	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
 		c.finish(c.unavailable())
-	case !n.door.Admit(len(c.req.Proposal.Value), c.began):
+	case c.crowdsRecovery() || !n.door.Admit(len(c.req.Proposal.Value), c.began):
 		c.finish(Result{Outcome: Overloaded})
 	default:
 		c.setOut(t)
@@ -69,17 +70,6 @@ func (c *call) setOut(t *turn.Turn) {
 		n.pingAny(t, c.route.Group)
 	}
 	c.advance(t)
-}
-
-// futile reports whether the call would only join a crowd that waits to be refused.
-// Over HTTP each of those holds a connection, so in an outage clients would open
-// thousands, and the node would still be busy with them when its majority is back.
-func (c *call) futile() bool {
-	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
-		return false
-	}
-	status, member := c.node.replicas.StatusOf(c.route.Group)
-	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
 }
 
 // advance asks the next replica, if any is left, and sets the timer.

@@ -1,6 +1,10 @@
 package node
 
-import "time"
+import (
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+)
 
 // Crowd stands in for many reads that wait, without the cost of their polling.
 func (n *Node) Crowd(reads int) {
@@ -17,3 +21,8 @@ func (n *Node) Reaches(id uint32) bool { return n.up(id) }
 
 // Excuse makes it seem that the calls in flight are held up, together with a later proposal.
 func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }
+
+// PretendTLS makes the node think that its clients' connections are dear, and that it began so long ago.
+func (n *Node) PretendTLS(age time.Duration) {
+	n.cfg.Guard, n.began = new(access.Guard), time.Now().Add(-age)
+}

@@ -66,6 +66,8 @@ type Node struct {
 	replicas *host.Replicas
 
 	door      *admission.Door
+	began     time.Time
+	pooled    atomic.Bool               // some clients hold a connection for each call; see crowd.go
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	pace      *pace.Pace
 	forwards  forwards
@@ -98,6 +100,7 @@ func Start(cfg Config) (*Node, error) {
 		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
 	})
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.began = time.Now()
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {

@@ -24,6 +24,8 @@ type Request struct {
 	// Direct says that the caller chose this node and will itself try others.
 	// A member of the slot's group then answers or refuses, and does not forward.
 	Direct bool
+	// HoldsConnection says that the caller's connection can carry nothing else meanwhile.
+	HoldsConnection bool
 }
 
 // Outcome is how a Request ended.
@@ -104,7 +106,7 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 	}
 	c := &call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, done: done,
+		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, holdsConnection: req.HoldsConnection, done: done,
 	}
 	c.start(t)
 }

@@ -234,6 +234,31 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	})
 }
 
+func TestJustAfterAStartABacklogGivesWayAndNoCrowdHoldsConnections(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	c.standIn(1) // it answers nothing, so calls stay in flight
+	shed := func(age time.Duration, inFlight int, last node.Request) bool {
+		c.start(outsider)
+		defer c.stop(outsider)
+		c.members[outsider].PretendTLS(age)
+		for i := range inFlight {
+			c.begin(outsider, node.Request{Slot: fmt.Sprint("crowd/", i), HoldsConnection: true})
+		}
+		result := c.begin(outsider, last)
+		return len(result) > 0 && (<-result).Outcome == node.Overloaded
+	}
+	pooled, queued := node.Request{Slot: "last", HoldsConnection: true}, node.Request{Slot: "last", Direct: true}
+	if shed(0, 200, pooled) || shed(time.Minute, 600, pooled) || shed(time.Minute, 600, queued) {
+		t.Error("a call is shed among few others, or long after the start")
+	}
+	c.eventually(func() error {
+		if !shed(0, 200, queued) || !shed(0, 600, pooled) {
+			return errors.New("a crowd is let wait")
+		}
+		return nil
+	})
+}
+
 // wasAsked reports whether s has been passed a request, and forgets all that it has heard.
 func (s *standIn) wasAsked() (asked bool) {
 	for len(s.heard) > 0 {

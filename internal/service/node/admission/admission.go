@@ -93,19 +93,18 @@ func (d *Door) TimedOut(majority bool) {
 	}
 }
 
-// Busy reports whether many calls are in flight.
-func (d *Door) Busy() bool {
+// Calls returns how many are in flight.
+func (d *Door) Calls() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.calls >= minChoked
+	return d.calls
 }
 
+// Busy reports whether many calls are in flight.
+func (d *Door) Busy() bool { return d.Calls() >= minChoked }
+
 // Crowded reports whether more calls are in flight than a node takes on while it sheds.
-func (d *Door) Crowded() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.calls > minShedding
-}
+func (d *Door) Crowded() bool { return d.Calls() > minShedding }
 
 // Queueing returns how much longer than at their best calls have lately taken, if they are many.
 func (d *Door) Queueing() time.Duration { return time.Duration(d.slowed.Load()) }

@@ -87,6 +87,9 @@ func (rs *Replicas) SyncTime() time.Duration {
 	return 0
 }
 
+// SlowDisk reports whether the disk is so slow that the usual load means a crowd of calls in flight.
+func (rs *Replicas) SlowDisk() bool { return rs.SyncTime() > 100*time.Millisecond }
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {

@@ -20,9 +20,6 @@ import (
 // maxWait is the longest that one read may wait for a decision.
 const maxWait = 24 * time.Hour
 
-// slowSync is a disk so slow that a client needs more calls in flight to keep its rate.
-const slowSync = 100 * time.Millisecond
-
 // Gate takes the requests of one node's clients.
 type Gate struct {
 	node     *node.Node
@@ -103,7 +100,7 @@ func (b Burst) Probe(slot string, done func(node.Result, *reply.Problem)) {
 	}
 	b.burst.Submit(req, func(result node.Result) {
 		answer := node.Result{Outcome: node.Undecided, Reason: result.Reason}
-		if g.node.Replicas().SyncTime() > slowSync {
+		if g.node.Replicas().SlowDisk() {
 			answer.Value = stream.SlowDisk
 		}
 		done(answer, g.refusal(req, result))

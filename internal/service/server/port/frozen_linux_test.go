@@ -79,6 +79,31 @@ func TestNothingIsComputedForAClientThatHasGone(t *testing.T) {
 	}
 }
 
+func TestJustAfterARestartOnlyAFewHandshakesMayWait(t *testing.T) {
+	const room, excess = 1 + shortQueue/rushShare, 20
+	p := freeze(t)
+	p.cfg.Restarted = true
+	ended := make(chan struct{}, room+excess)
+	for range cap(ended) {
+		conn := p.hello()
+		go func() {
+			io.Copy(io.Discard, conn)
+			ended <- struct{}{}
+		}()
+	}
+	p.wake()
+	for range excess {
+		<-ended
+	}
+	close(p.proceed)
+	for range room {
+		<-ended
+	}
+	if computed := p.computed.Load(); computed != room {
+		t.Errorf("%d hellos were answered, want %d", computed, room)
+	}
+}
+
 func TestAfterAFreezeACrowdIsSentAwayWithoutWaitingForATurn(t *testing.T) {
 	const excess = 50
 	p := freeze(t)

@@ -50,6 +50,8 @@ type Config struct {
 	Listener net.Listener
 	TLS      *tls.Config // nil for plain text
 	MaxConns int
+	// Restarted says that clients know the node, and have been trying to reach it.
+	Restarted bool
 	// FastPath serves an HTTP/1 connection, from which head has been read. It returns
 	// nil once it has closed the connection, or else the bytes that it leaves to HTTP1.
 	FastPath func(conn net.Conn, head []byte) (rest []byte)
@@ -100,6 +102,7 @@ func (p *Port) Accept(stopping context.Context) {
 		p.handshakes.underWay.Add(1)
 		conns.Go(func() { p.open(stopping, conn, &conns) })
 	}
+	opened := time.Now()
 	crowd := lobby{turnstile: p.handshakes, admit: admit, sendAway: p.drop}
 	for {
 		conn, err := p.cfg.Listener.Accept()
@@ -117,7 +120,7 @@ func (p *Port) Accept(stopping context.Context) {
 		}
 		conn = socket.Wrap(conn)
 		switch room, spell := p.handshakes.outlook(); {
-		case spell > 0 && hasGone(conn):
+		case p.inFirstRush(opened), spell > 0 && hasGone(conn):
 			p.drop(conn)
 		case spell == 0 || room > 0:
 			admit(conn)
@@ -125,6 +128,12 @@ func (p *Port) Accept(stopping context.Context) {
 			conns.Go(func() { crowd.disperse(stopping) })
 		}
 	}
+}
+
+// inFirstRush reports whether a connection is one too many for a node that is just back.
+func (p *Port) inFirstRush(opened time.Time) bool {
+	return p.cfg.Restarted && p.cfg.TLS != nil && time.Since(opened) < firstRush &&
+		p.handshakes.underWay.Load() > int64(p.handshakes.short/rushShare)
 }
 
 func hasGone(conn net.Conn) bool {

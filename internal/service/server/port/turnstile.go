@@ -21,6 +21,12 @@ const (
 	maxSpell = 4 * time.Second
 	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
 	shortQueue = 128
+
+	// For firstRush after a restart, only one in rushShare of those may. Every pool is empty then,
+	// so each request dials until the first connections are free again. A few hundred will do for
+	// all, and the handshakes of the other thousands would take the time that the backlog needs.
+	firstRush = 3500 * time.Millisecond
+	rushShare = 8
 )
 
 // turnstile lets a few handshakes compute at a time, in the order of their arrival

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+)
+
+// Over HTTP/1 a call that waits holds its connection, so the client's next call opens
+// another. Around an outage that feeds on itself: calls wait for the backlog, thousands
+// connect, and their handshakes take the time that the backlog needs. So no crowd is
+// let wait during an outage, nor just after.
+
+const (
+	// recovery is how long after an outage or a start that lasts. It is half of the time that
+	// a majority has before it must answer all; the rest is for noticing that it is back.
+	recovery = 2500 * time.Millisecond
+	// Meanwhile so many calls in flight are enough to keep a node busy. Those of clients that
+	// queue them by themselves are the backlog, and give way first.
+	recoveryCalls, recoveryBacklog = 512, 128
+)
+
+// futile reports whether the call would only join a crowd that waits to be refused.
+func (c *call) futile() bool {
+	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
+		return false
+	}
+	status, member := c.node.replicas.StatusOf(c.route.Group)
+	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
+}
+
+// crowdsRecovery reports whether the call would make pools dial, when that can least be afforded.
+func (c *call) crowdsRecovery() bool {
+	n, since := c.node, c.node.began
+	if last := n.outage.Load(); last != nil {
+		since = *last
+	}
+	if n.cfg.Guard == nil || c.began.Sub(since) > recovery || n.replicas.SlowDisk() {
+		return false
+	}
+	if c.holdsConnection {
+		n.pooled.Store(true)
+		return n.door.Calls() > recoveryCalls
+	}
+	return c.direct && n.pooled.Load() && n.door.Calls() > recoveryBacklog
+}
