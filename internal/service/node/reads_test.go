@@ -21,6 +21,7 @@ type badReads struct {
 }
 
 // restartWithBadReads restarts a node, which moves its records from memory to tables.
+// The fault is on as soon as the store is open, before a scrub can have cached them all.
 func (c *cluster) restartWithBadReads(i int, fault func() error) *badReads {
 	bad, m := new(badReads), c.members[i]
 	c.stop(i)
@@ -32,7 +33,10 @@ func (c *cluster) restartWithBadReads(i int, fault func() error) *badReads {
 		return fault()
 	}))
 	c.start(i)
-	c.ready(i)
+	for !m.Replicas().Has(0) {
+		time.Sleep(time.Millisecond)
+	}
+	bad.on.Store(true)
 	return bad
 }
 
@@ -46,7 +50,7 @@ func TestANodeWhoseReadsHangPassesRequestsOn(t *testing.T) {
 	defer mend()
 	bad := c.restartWithBadReads(0, func() error { <-hung.Done(); return nil })
 
-	bad.on.Store(true)
+	c.ready(0)
 	each("before/", slots, func(slot string) { c.expect(0, read(slot), node.Decided, slot) })
 	c.challenge(0, "before/", slots)
 	c.decide(0, "meanwhile/", 100)
@@ -71,7 +75,6 @@ func TestAReadThatFailsIsNotTakenForNoVote(t *testing.T) {
 	c.stop(1)
 
 	// These two are a majority, and only the one that cannot read has voted.
-	bad.on.Store(true)
 	c.start(2)
 	c.refuses(2, read("slot/500"), "")
 	c.refuses(2, propose("slot/500", "rival", "other"), "")
