@@ -1,23 +1,20 @@
 package socket
 
 import (
-	"net"
+	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// LastHeard returns how long ago the last data reached this machine, whether or not
-// it has been read, and whether the other end has closed since.
-func LastHeard(conn net.Conn) (silence time.Duration, closed bool) {
-	c, ok := conn.(*Conn)
-	if !ok {
+func lastHeard(fd uintptr) (silence time.Duration, closed bool) {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
 		return 0, false
 	}
-	err := c.raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			silence, closed = time.Duration(info.Last_data_recv)*time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
-		}
-	})
-	return silence, closed || err != nil
+	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
 }

@@ -2,10 +2,6 @@
 
 package socket
 
-import (
-	"net"
-	"time"
-)
+import "time"
 
-// LastHeard knows nothing on this system.
-func LastHeard(net.Conn) (silence time.Duration, closed bool) { return 0, false }
+func lastHeard(uintptr) (silence time.Duration, closed bool) { return 0, false }

@@ -38,13 +38,17 @@ func freeze(t *testing.T) *frozenPort {
 	return p
 }
 
-func (p *frozenPort) wake() {
+func (p *frozenPort) wake() (stop func()) {
+	stopping, cancel := context.WithCancel(p.t.Context())
 	var accepting sync.WaitGroup
-	accepting.Go(func() { p.Accept(p.t.Context()) })
-	p.t.Cleanup(func() {
+	accepting.Go(func() { p.Accept(stopping) })
+	stop = func() {
+		cancel()
 		p.cfg.Listener.Close()
 		accepting.Wait()
-	})
+	}
+	p.t.Cleanup(stop)
+	return stop
 }
 
 // deaf lets a TLS client say hello, and no more.
@@ -126,5 +130,20 @@ func TestAfterAFreezeACrowdIsSentAwayWithoutWaitingForATurn(t *testing.T) {
 	}
 	if computed := p.computed.Load(); computed != 1+shortQueue {
 		t.Errorf("%d hellos were answered, want only those of a short queue", computed)
+	}
+}
+
+func TestTheLobbyServesThoseThatFitAndGivesEveryPlaceBack(t *testing.T) {
+	p := freeze(t)
+	close(p.proceed)
+	gone, waiting := p.hello(), p.hello()
+	gone.CloseWrite()
+	p.handshakes.observe(time.Minute)
+	stop := p.wake()
+	io.Copy(io.Discard, gone)
+	io.Copy(io.Discard, waiting)
+	p.hello()
+	if stop(); p.Conns() != 0 || p.computed.Load() == 0 {
+		t.Errorf("%d hellos were answered, and %d connections are still counted", p.computed.Load(), p.Conns())
 	}
 }

@@ -3,72 +3,74 @@ package port
 import (
 	"context"
 	"net"
-	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/socket"
 )
+
+// A node that wakes from a pause finds ten times the clients that it can greet in time.
+// During the turnstile's spell they are taken from the kernel at once, since a full backlog
+// makes TCP wait for seconds, and are held unread in a lobby. Those for whom there is no
+// room are sent away at an even pace: each asks another node next, and all together
+// they would swamp nodes that were doing well.
 
 const (
-	// lobbyStep is how often some of a lobby's crowd leave it.
+	// lobbyStep is how often clients enter and leave the lobby.
 	lobbyStep = 10 * time.Millisecond
-	// leastPace is how many a second are sent away at least. Most of a crowd arrives
-	// only after a second or two, as TCP tries again, and by then the first should be gone.
-	leastPace = 2000
+	// longestStep keeps a delay on a busy machine from being made up for in one burst.
+	longestStep = 4 * lobbyStep
 )
 
-// lobby holds the connections that come while the turnstile is full. They are taken from
-// the kernel at once, since a full backlog makes TCP wait for seconds, but are not read.
-//
-// Those that cannot be served are sent away at an even pace. Each asks another node next, and
-// ten seconds' worth of clients, sent at once, would swamp nodes that were doing well.
-type lobby struct {
-	turnstile       *turnstile
-	admit, sendAway func(net.Conn)
-
-	mu         sync.Mutex
-	waiting    []net.Conn
-	dispersing bool
-}
-
-// add reports whether the caller must now run disperse.
-func (l *lobby) add(conn net.Conn) (first bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.waiting = append(l.waiting, conn)
-	first, l.dispersing = !l.dispersing, true
-	return first
-}
-
-// disperse empties the lobby by the end of the turnstile's spell.
-func (l *lobby) disperse(stopping context.Context) {
-	for last, more := time.Now(), true; more; {
-		time.Sleep(lobbyStep)
-		step := time.Since(last) // much longer, on a busy machine
-		last = last.Add(step)
-		room, left := l.turnstile.outlook()
+// holdCrowd accepts clients by way of the lobby until the spell is over and the lobby empty.
+func (p *Port) holdCrowd(stopping context.Context, admit func(net.Conn)) {
+	var lobby []socket.Pending
+	for last := time.Now(); ; time.Sleep(lobbyStep) {
+		step := min(time.Since(last), longestStep)
+		last = time.Now()
+		lobby = p.fill(lobby)
+		room, left := p.handshakes.outlook()
 		if stopping.Err() != nil {
-			left = 0
+			room, left = 0, 0
 		}
-		var admitted, sent []net.Conn
-		admitted, sent, more = l.take(room, step, left)
-		for _, conn := range admitted {
-			l.admit(conn)
-		}
-		for _, conn := range sent {
-			l.sendAway(conn)
+		lobby = p.thin(lobby, room, share(len(lobby), step, left), admit)
+		if left == 0 {
+			return
 		}
 	}
 }
 
-// take removes as many as there is room for, and one step's share of the rest.
-func (l *lobby) take(room int, step, left time.Duration) (admitted, sent []net.Conn, more bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	room = min(room, len(l.waiting))
-	rest := len(l.waiting) - room
-	share := min(rest, max(int(step*leastPace/time.Second), int(step*time.Duration(rest)/(step+left))))
-	admitted, sent, l.waiting = l.waiting[:room], l.waiting[room:][:share], l.waiting[room+share:]
-	if l.dispersing = len(l.waiting) > 0; !l.dispersing {
-		l.waiting = nil
+func (p *Port) fill(lobby []socket.Pending) []socket.Pending {
+	held := len(lobby)
+	// Only this goroutine takes tokens, so these stay free.
+	lobby = socket.TakeBacklog(lobby, p.cfg.Listener, cap(p.tokens)-len(p.tokens))
+	for range len(lobby) - held {
+		p.tokens <- struct{}{}
 	}
-	return admitted, sent, l.dispersing
+	return lobby
+}
+
+// share returns how many of a crowd must leave in this step, if all are to have left when no time is.
+func share(crowd int, step, left time.Duration) int {
+	if left == 0 {
+		return crowd
+	}
+	return int(step * time.Duration(crowd) / (step + left))
+}
+
+// thin admits as many as there is room for, and if that is less than the share that
+// must leave, sends the others away. Those that have gone count as neither.
+func (p *Port) thin(lobby []socket.Pending, room, share int, admit func(net.Conn)) []socket.Pending {
+	for taken := 0; len(lobby) > 0 && taken < max(room, share); lobby = lobby[1:] {
+		first := lobby[0]
+		if first.Gone() {
+			first.Close()
+		} else if taken++; taken > room {
+			first.Close()
+		} else if conn, err := first.Open(); err == nil {
+			admit(conn)
+			continue
+		}
+		<-p.tokens
+	}
+	return lobby
 }

@@ -100,32 +100,23 @@ func (p *Port) Accept(stopping context.Context) {
 	defer conns.Wait()
 	admit := func(conn net.Conn) {
 		p.handshakes.underWay.Add(1)
-		conns.Go(func() { p.open(stopping, conn, &conns) })
+		conns.Go(func() { p.open(stopping, socket.Wrap(conn), &conns) })
 	}
-	opened := time.Now()
-	crowd := lobby{turnstile: p.handshakes, admit: admit, sendAway: p.drop}
-	for {
-		conn, err := p.cfg.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
+	for opened := time.Now(); ; {
+		if _, spell := p.handshakes.outlook(); spell > 0 {
+			p.holdCrowd(stopping, admit)
 		}
-		if err != nil {
+		conn, err := p.cfg.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
 			p.cfg.Log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
 			time.Sleep(100 * time.Millisecond)
-			continue
-		}
-		if !p.takeToken() {
-			p.refuse(conn)
-			continue
-		}
-		conn = socket.Wrap(conn)
-		switch room, spell := p.handshakes.outlook(); {
-		case p.inFirstRush(opened), spell > 0 && hasGone(conn):
-			p.drop(conn)
-		case spell == 0 || room > 0:
+		case !p.inFirstRush(opened) && p.takeToken():
 			admit(conn)
-		case crowd.add(conn):
-			conns.Go(func() { crowd.disperse(stopping) })
+		default:
+			p.refuse(conn)
 		}
 	}
 }
@@ -134,11 +125,6 @@ func (p *Port) Accept(stopping context.Context) {
 func (p *Port) inFirstRush(opened time.Time) bool {
 	return p.cfg.Restarted && p.cfg.TLS != nil && time.Since(opened) < firstRush &&
 		p.handshakes.underWay.Load() > int64(p.handshakes.short/rushShare)
-}
-
-func hasGone(conn net.Conn) bool {
-	_, closed := socket.LastHeard(conn)
-	return closed
 }
 
 func (p *Port) takeToken() bool {
@@ -157,12 +143,6 @@ func (p *Port) refuse(conn net.Conn) {
 	conn.Close()
 }
 
-// drop closes a connection that has a token, and was not passed on.
-func (p *Port) drop(conn net.Conn) {
-	conn.Close()
-	<-p.tokens
-}
-
 // open does the handshake, and leaves the rest to another goroutine. This one's stack
 // has then grown several times over, and is best freed for the next handshake.
 func (p *Port) open(stopping context.Context, tcp net.Conn, conns *sync.WaitGroup) {
@@ -171,7 +151,8 @@ func (p *Port) open(stopping context.Context, tcp net.Conn, conns *sync.WaitGrou
 	p.handshakes.underWay.Add(-1)
 	if err != nil {
 		keep()
-		p.drop(tcp)
+		tcp.Close()
+		<-p.tokens
 		return
 	}
 	conns.Go(func() { p.sort(conn, keep) })
