@@ -16,10 +16,10 @@ const (
 	// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is so
 	// after an outage, when every client connects at once and the queue is longest.
 	minorityDeadline = time.Second
-	// slowDiskDeadline replaces it while a flush takes more than slowFlush. Then the answer
+	// slowDiskDeadline replaces it while flushes are slow, but do end. Then the answer
 	// is most likely on its way, and worth nearly all of the time that is promised.
-	slowDiskDeadline = 1900 * time.Millisecond
-	slowFlush        = 200 * time.Millisecond
+	slowDiskDeadline     = 1900 * time.Millisecond
+	slowFlush, hungFlush = 200 * time.Millisecond, time.Second
 )
 
 // call takes one request to the replicas of its slot until one answers.
@@ -153,11 +153,16 @@ func (c *call) hopeless(now time.Time) bool {
 	// An heir may not have heard from the others yet, so it does not hurry.
 	if member && status.Voters < paxos.Majority(c.route.Size) && (age >= minorityDeadline || !status.Heir) {
 		c.node.outage.Store(new(now))
-	} else if age < pace.Deadline || age < slowDiskDeadline && c.node.replicas.FlushTime() > slowFlush {
+	} else if age < pace.Deadline || age < slowDiskDeadline && c.node.flushesSlowly() {
 		return false
 	}
 	c.node.door.TimedOut(member && status.Trouble == "")
 	return true
+}
+
+func (n *Node) flushesSlowly() bool {
+	took := n.replicas.FlushTime()
+	return slowFlush < took && took < hungFlush
 }
 
 // awaits reports whether a replica in reach is working on the call. It may
