@@ -181,6 +181,7 @@ func (c *call) passOver(now time.Time) bool {
 		return true
 	}
 	if c.letDown(now) {
+		c.wait.LetDown = true
 		return true
 	}
 	c.setTimer(now)

@@ -10,6 +10,9 @@ import (
 // A replica has no clock. It names the slots that it would like to try again, and
 // these timers call it back for as long as somebody waits.
 
+// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
+const looksPerRetry = 4
+
 // openSlot is the retry timer of a slot that the replica has open.
 type openSlot struct {
 	timer *time.Timer
@@ -66,7 +69,7 @@ func (g *group) timeout(slot string, s *openSlot) {
 	}
 	g.expire(slot, s)
 	if g.replica.Open(slot) && g.node.Pace.Excused(s.wait, time.Now()) {
-		s.timer.Reset(g.node.Pace.Retry(s.tries))
+		s.timer.Reset(g.node.Pace.Retry(s.tries) / looksPerRetry)
 		return
 	}
 	s.tries++

@@ -25,26 +25,39 @@ const (
 type Wait struct {
 	since        time.Time
 	begun, ended int64
+	// LetDown is set once a replica has been passed over for giving no answer.
+	LetDown bool
 }
 
 // Wait begins a wait.
 func (p *Pace) Wait(proposal bool, now time.Time) Wait {
 	if proposal {
-		return Wait{now, p.begun.Add(1), p.ended.Load()}
+		return Wait{since: now, begun: p.begun.Add(1), ended: p.ended.Load()}
 	}
-	return Wait{now, p.begun.Load(), p.ended.Load()}
+	return Wait{since: now, begun: p.begun.Load(), ended: p.ended.Load()}
 }
 
 // End reports how a wait has ended. Only a winner's time counts: a loser may have come late.
 func (p *Pace) End(w Wait, outcome replica.Outcome, now time.Time) {
 	switch outcome {
 	case replica.Won:
-		p.observe(now.Sub(w.since))
-		p.lastWon.Store(int64(now.Sub(processStart)))
+		p.won(w, now)
 		fallthrough
 	case replica.Lost:
 		p.ended.Add(1)
 	}
+}
+
+// won leaves out a wait for a failed node, unless no other kind has ended meanwhile.
+// It would lengthen the timers just when they are needed.
+func (p *Pace) won(w Wait, now time.Time) {
+	if !w.LetDown {
+		p.lastWonAtOnce.Store(int64(now.Sub(processStart)))
+	} else if p.lastWonAtOnce.Load() > int64(w.since.Sub(processStart)) {
+		return
+	}
+	p.observe(now.Sub(w.since))
+	p.lastWon.Store(int64(now.Sub(processStart)))
 }
 
 // HeldUp reports whether a wait is shared by all. Proposals have begun since, and most

@@ -51,3 +51,22 @@ func TestSlowDecisionsExcuseTheNextOnlyWhileTheyAreNews(t *testing.T) {
 		t.Error("a wait of 900 ms is excused by what others took a minute ago")
 	}
 }
+
+func TestAWaitForAFailedNodeIsNotTakenForTheUsualOne(t *testing.T) {
+	p := after(200, 30*time.Millisecond)
+	usual := p.Limit()
+	letDown := func(since time.Duration) {
+		for range 100 {
+			w := p.Wait(true, at(since))
+			w.LetDown = true
+			p.End(w, replica.Won, at(since+500))
+		}
+	}
+	win(p, at(1100), 30*time.Millisecond)
+	if letDown(1000); p.Limit() > usual {
+		t.Errorf("while others took 30 ms, the limit went from %v to %v", usual, p.Limit())
+	}
+	if letDown(2000); p.Limit() < 4*usual {
+		t.Errorf("all decisions take 500 ms now, but the limit is %v", p.Limit())
+	}
+}

@@ -33,8 +33,8 @@ type Pace struct {
 	mean, deviation time.Duration
 	usual           atomic.Int64 // what nearly all decisions stay within; 0 until one is timed
 
-	lastWon      atomic.Int64 // as read from Now
-	begun, ended atomic.Int64 // proposals that needed a round
+	lastWon, lastWonAtOnce atomic.Int64 // as read from Now
+	begun, ended           atomic.Int64 // proposals that needed a round
 }
 
 // New returns the pace of a node, which asks flush how long its disk now takes for one.
