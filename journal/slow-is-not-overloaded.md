@@ -64,6 +64,7 @@ So admission was not the lever, and the new one alone was no better than the old
 the right one to refuse: its refusals share packets, and it queues the calls by itself. That also helps where two nodes survive and a third returns, and
 the survivors may close no connection. That had 429s for 6 s and handshakes of 4 s. With both rules, six returns of either kind broke promise 4 for none of 2.3 million requests,
 and HTTP was prompt again after 3 s. Two requests waited 2.4 s at a survivor.
+In three of the six, HTTP calls beyond 512 were refused as well (`ee2a3ba`). That made no difference, and was removed.
 
 ## What it costs in a real overload
 

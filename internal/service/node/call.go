@@ -28,13 +28,12 @@ const (
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
 type call struct {
-	node  *Node
-	req   host.Request
-	route topology.Route
-	began time.Time
-	wait  pace.Wait
-
-	direct, holdsConnection bool // as in Request
+	node   *Node
+	req    host.Request
+	direct bool // as in Request
+	route  topology.Route
+	began  time.Time
+	wait   pace.Wait
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called

@@ -10,15 +10,14 @@ import (
 // Over HTTP/1 a call that waits holds its connection, so the client's next call opens
 // another. Around an outage that feeds on itself: calls wait for the backlog, thousands
 // connect, and their handshakes take the time that the backlog needs. So no crowd is
-// let wait during an outage, nor just after.
+// let wait during an outage, and just after it the backlog gives way.
 
 const (
 	// recovery is how long after an outage or a start that lasts. It is half of the time that
 	// a majority has before it must answer all; the rest is for noticing that it is back.
 	recovery = 2500 * time.Millisecond
-	// Meanwhile so many calls in flight are enough to keep a node busy. Those of clients that
-	// queue them by themselves are the backlog, and give way first.
-	recoveryCalls, recoveryBacklog = 512, 128
+	// recoveryCalls in flight are enough to keep a node busy meanwhile.
+	recoveryCalls = 128
 )
 
 // futile reports whether the call would only join a crowd that waits to be refused.
@@ -30,18 +29,12 @@ func (c *call) futile() bool {
 	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
 }
 
-// crowdsRecovery reports whether the call would make pools dial, when that can least be afforded.
+// crowdsRecovery reports whether the call is part of a backlog that would make pools dial,
+// when that can least be afforded. A client that routes by itself can queue it at no cost.
 func (c *call) crowdsRecovery() bool {
 	n, since := c.node, c.node.began
 	if last := n.outage.Load(); last != nil {
 		since = *last
 	}
-	if n.cfg.Guard == nil || c.began.Sub(since) > recovery || n.replicas.SlowDisk() {
-		return false
-	}
-	if c.holdsConnection {
-		n.pooled.Store(true)
-		return n.door.Calls() > recoveryCalls
-	}
-	return c.direct && n.pooled.Load() && n.door.Calls() > recoveryBacklog
+	return c.direct && n.pooled.Load() && c.began.Sub(since) < recovery && !n.replicas.SlowDisk() && n.door.Calls() > recoveryCalls
 }

@@ -67,7 +67,7 @@ type Node struct {
 
 	door      *admission.Door
 	began     time.Time
-	pooled    atomic.Bool               // some clients hold a connection for each call; see crowd.go
+	pooled    atomic.Bool               // some clients hold a TLS connection for each call; see crowd.go
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	pace      *pace.Pace
 	forwards  forwards

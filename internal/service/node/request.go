@@ -101,12 +101,15 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
 	}
+	if req.HoldsConnection && n.cfg.Guard != nil && !n.pooled.Load() {
+		n.pooled.Store(true)
+	}
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()
 	}
 	c := &call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, holdsConnection: req.HoldsConnection, done: done,
+		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, done: done,
 	}
 	c.start(t)
 }

@@ -234,7 +234,7 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	})
 }
 
-func TestJustAfterAStartABacklogGivesWayAndNoCrowdHoldsConnections(t *testing.T) {
+func TestJustAfterAStartABacklogGivesWayToCallsThatHoldConnections(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.standIn(1) // it answers nothing, so calls stay in flight
 	shed := func(age time.Duration, inFlight int, last node.Request) bool {
@@ -248,12 +248,12 @@ func TestJustAfterAStartABacklogGivesWayAndNoCrowdHoldsConnections(t *testing.T)
 		return len(result) > 0 && (<-result).Outcome == node.Overloaded
 	}
 	pooled, queued := node.Request{Slot: "last", HoldsConnection: true}, node.Request{Slot: "last", Direct: true}
-	if shed(0, 200, pooled) || shed(time.Minute, 600, pooled) || shed(time.Minute, 600, queued) {
-		t.Error("a call is shed among few others, or long after the start")
+	if shed(0, 200, pooled) || shed(0, 100, queued) || shed(time.Minute, 200, queued) {
+		t.Error("a call is shed that holds a connection, or among few others, or long after the start")
 	}
 	c.eventually(func() error {
-		if !shed(0, 200, queued) || !shed(0, 600, pooled) {
-			return errors.New("a crowd is let wait")
+		if !shed(0, 200, queued) {
+			return errors.New("the backlog does not give way")
 		}
 		return nil
 	})
