@@ -16,10 +16,10 @@ const (
 
 const tick = 10 * time.Millisecond
 
-// majorityOf is that of a group of five seats, or of three where there are too few nodes for five.
+// majorityOf is that of a group of five seats, or of three where the record has just three nodes.
 // One more must be present for a rebooted node to count.
 func majorityOf(nodes int) int {
-	if nodes < 5 {
+	if nodes == 3 {
 		return 2
 	}
 	return 3
