@@ -39,6 +39,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
 | [Shedding load](shedding-load.md) | A limit that follows Little's law | The best wait ever seen is a fair measure. |
 | [The crowd after an outage](after-an-outage.md) | Crowds are refused at once and handshakes take turns; 1.6 million answers had been late | One turn is half of two cores. |
+| [Storms of handshakes](handshake-storms.md) | A woken node's 13,000 clients are served in order, or leave at an even pace | Send the crowd away at once, so that it can ask elsewhere. |
 | [Slow is not overloaded](slow-is-not-overloaded.md) | No rival round and no shedding for slow disks; few handshakes just after a restart | A backlog is best served without refusing any of it. |
 
 ## Size

@@ -1,0 +1,79 @@
+# Storms of handshakes
+
+## The problem
+
+[Handshakes took turns](after-an-outage.md), the newest first, and one that got none in 2 to 3 s was cut off. The [audit](auditing.md) still found
+2,680 connections broken 7 s or more after a node that had been frozen woke, and bursts of 341 and 887 cut off at nodes that had been running all along.
+The cause of the first was not known.
+
+The trials here use the audit's recorder and judge, at the peak, with mutual TLS, against five two-core virtual machines. Those were 55 to 85% busy with no fault,
+and their speed changed from minute to minute. Their traffic goes through a tunnel, which takes nearly as much processor as the node.
+
+## What really happens
+
+Counters in the port, and the kernel's, for a freeze of 12 s on `ddfa012`:
+
+| seconds after waking | 0 to 1 | 1 to 2 | 2 to 3 | 3 to 4 | 4 to 5 |
+|---|---|---|---|---|---|
+| accepted | 7,312 | 6,429 | 237 | 0 | 132 |
+| handshakes completed | 309 | 797 | 767 | 734 | 365 |
+| cut off | 0 | 0 | 2,663 | 6,786 | 1,091 |
+
+The kernel's backlog takes the first 4,096 clients and drops the rest, which try again every second or two. So some 13,000 arrive just after the waking,
+at a machine that can greet 700 a second. **No order of service helps with that: nearly all must be sent away.** The cut-off counted from each one's arrival, so the
+last went 4.4 to 5.1 s after the waking, and after 5 s that is a breach.
+
+## Can a handshake be made several times cheaper?
+
+Not with the standard library. The server's share, in µs, on the fastest and the slowest of the five when idle:
+
+| | fastest | slowest |
+|---|---|---|
+| X25519 with ML-KEM, and certificates on P-256: as it is | 225 | 321 |
+| X25519 alone | 173 | 209 |
+| P-256 alone, which costs Go's clients a second round trip | 156 | 198 |
+| Certificates on Ed25519, which browsers refuse | 201 | 266 |
+| A resumed session, if the client keeps tickets; the recorder does not | 145 | 163 |
+
+In a storm it was about 450 µs, a third of it in allocating and growing stacks, and the packets cost about as much again. Doing without ML-KEM would save perhaps a
+seventh of the whole. **It stays:** a slot's value may still be secret when recorded traffic can be broken, and the last trials were clean with and without it.
+An operator who disagrees sets `GODEBUG=tlsmlkem=0`. Handing the connection to a new goroutine after the handshake, so that the grown stack serves the next one, saves 22 MB of 185 for 2,000 connections. No saving of time showed.
+
+## What was tried
+
+Two of five are frozen for 12 s. Breaches of promise 4 are those of one recorder, which offers half of the load. Most rows are one run, and the
+rest of the service changed between them, so read them for the kind of failure.
+
+| | the woken nodes | the others |
+|---|---|---|
+| Newest first, cut off after 2 to 3 s | 9 breaches: over at 5.1 s | none |
+| In order. Once one has waited 2 s, all but 256 are closed, and so are newcomers for 3 s (`9df7312`), in four variants | over at 4.0 to 4.9 s | none in two runs; **1,303 and 3,460** in two |
+| Close the port itself for 2.2 s, so that the kernel refuses them (3,600 a second, a busy loop on the woken) | over at 2.9 s | **27,907** |
+| Hold the crowd in a lobby, and send it away over 4 s (`76d6726`) | over at 4.2 to 7.1 s: on a slow machine `Accept` took only 3,000 a second | 12, 145, and a collapse |
+| The same with three turns in place of two, and with four | 457; a collapse | none; a collapse |
+| Take the backlog with bare system calls, and send at least 2,000 a second away | over at 3.9 to 4.6 s; 14,000 taken in the first second | 405 and 225, late behind a burst |
+| No least pace, no making up for a long step, and those served count as having left (`d8242a8`) | over at 4.3 to 4.6 s | none; with a third turn, 690 |
+
+RESULTS
+
+## What was kept
+
+- **In the order of arrival** (`port/turnstile.go`). A pool stops dialling as soon as enough handshakes are through, whichever those are, so newest first bought
+  nothing, and it starved the oldest. Its one use was to skip clients that had gone. The kernel knows that, and nothing is computed for them.
+- **Nobody is sent away until somebody has really waited 3 s,** counted from when the hello reached the machine. So a freeze is noticed with the first
+  connection, and a burst that can be served is served. At 2 s, one run turned 17 late answers into 192 broken connections.
+- **The crowd leaves at an even pace, over 4 s** (`port/lobby.go`), and as many as fit are served meanwhile. In the lobby a client is a bare descriptor.
+  The accepting goroutine had not been short of processor but of its thread, which it lost in ordinary system calls.
+
+## Wrong guesses
+
+- *Send the crowd away at once, so that it can ask elsewhere.* It does ask elsewhere. Ten seconds' worth of two nodes' clients, in two seconds, doubled the load on
+  the three that were well, and the slowest of those then broke the promise. The cheapest refusal was by far the worst.
+- *More turns will drain the queue sooner.* They take the processor from the calls, whose connections are then held longer, so more are dialled.
+- *The cryptography is most of the cost.* It is about a quarter.
+
+## What remains
+
+A machine with no processor to spare completes 400 to 700 handshakes a second, so a burst of more than about a thousand new connections there is late.
+The clients of a woken node still raise the others' HTTP load by up to 70% for three seconds, if two wake together. A pause of under 3 s is
+noticed late, and its smaller crowd goes in one lump. Other systems than Linux do not tell how long a hello has lain, so there every pause is noticed late.
