@@ -42,6 +42,7 @@ stopped closing its idle connections when a request timed out, which had added h
 - **Handshakes take turns** (`server/port/turnstile.go`), on half of the threads. A turn is never held while waiting for a client, so
   a slow one blocks nobody. The newest goes first: after a pause the oldest have no client any more, and each that succeeds
   gives a pool a connection that spares it many others. The price is that in a burst the unlucky are cut off after 2 to 3 s, where all would have been late.
+  That [did not last](handshake-storms.md).
 - **After a stall, admission doubles its limit** in each period without a time-out. It had allowed as many calls as were answered in
   the last 100 ms, which on slow disks is hardly more than were let in. One node thus shed for 2 s after it was well again. A Go client
   narrowed its window to that node, and 2,966 of its calls queued there while the other replicas were idle. [Both rules have since been replaced](slow-is-not-overloaded.md).

@@ -36,8 +36,9 @@ Not with the standard library. The server's share, in µs, on the fastest and th
 | A resumed session, if the client keeps tickets; the recorder does not | 145 | 163 |
 
 In a storm it was about 450 µs, a third of it in allocating and growing stacks, and the packets cost about as much again. Doing without ML-KEM would save perhaps a
-seventh of the whole. **It stays:** a slot's value may still be secret when recorded traffic can be broken, and the last trials were clean with and without it.
-An operator who disagrees sets `GODEBUG=tlsmlkem=0`. Handing the connection to a new goroutine after the handshake, so that the grown stack serves the next one, saves 22 MB of 185 for 2,000 connections. No saving of time showed.
+seventh of the whole. But a storm feeds itself, so that tells: of the last trials below, all four without it were clean, and two of three with it.
+A slot's value may still be secret when recorded traffic can be broken, so **it is given up only while handshakes are backed up** (`port/thrift.go`), and never between nodes.
+Handing the connection to a new goroutine after the handshake, so that the grown stack serves the next one, saves 22 MB of 185 for 2,000 connections. No saving of time showed.
 
 ## What was tried
 
@@ -52,9 +53,7 @@ rest of the service changed between them, so read them for the kind of failure.
 | Hold the crowd in a lobby, and send it away over 4 s (`76d6726`) | over at 4.2 to 7.1 s: on a slow machine `Accept` took only 3,000 a second | 12, 145, and a collapse |
 | The same with three turns in place of two, and with four | 457; a collapse | none; a collapse |
 | Take the backlog with bare system calls, and send at least 2,000 a second away | over at 3.9 to 4.6 s; 14,000 taken in the first second | 405 and 225, late behind a burst |
-| No least pace, no making up for a long step, and those served count as having left (`d8242a8`) | over at 4.3 to 4.6 s | none; with a third turn, 690 |
-
-RESULTS
+| No least pace, no making up for a long step, and those served count as having left (`d8242a8`) | over at 4.3 to 4.6 s | none in two runs, and 304 in one; with a third turn, 690 |
 
 ## What was kept
 

@@ -28,7 +28,7 @@ func freeze(t *testing.T) *frozenPort {
 	}
 	p := &frozenPort{t: t, proceed: make(chan struct{})}
 	p.Port = New(Config{Listener: listener, MaxConns: 1 << 16, TLS: &tls.Config{
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 			p.computed.Add(1)
 			<-p.proceed
 			return nil, errors.New("that is far enough")

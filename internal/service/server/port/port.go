@@ -1,4 +1,4 @@
-// Package port accepts a node's clients: it bounds their number, does TLS (secure.go) by turns
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, thrift.go) by turns
 // (turnstile.go, flight.go, lobby.go), and sorts their connections by the first bytes.
 //
 // That lets gRPC use its own transport, and not its slower adapter for net/http. Any
@@ -68,10 +68,11 @@ type Port struct {
 
 // New returns a port, which takes no connection before Accept.
 func New(cfg Config) *Port {
-	addr := cfg.Listener.Addr()
+	addr, handshakes := cfg.Listener.Addr(), newTurnstile(max(1, runtime.GOMAXPROCS(0)/2))
+	cfg.TLS = thrifty(cfg.TLS, handshakes)
 	return &Port{
 		cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns),
-		handshakes: newTurnstile(max(1, runtime.GOMAXPROCS(0)/2)),
+		handshakes: handshakes,
 	}
 }
 

@@ -21,6 +21,8 @@ const (
 	maxSpell = 4 * time.Second
 	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
 	shortQueue = 128
+	// With one in backlogShare of those waiting, the turnstile is backed up.
+	backlogShare = 8
 
 	// For firstRush after a restart, only one in rushShare of those may. Every pool is empty then,
 	// so each request dials until the first connections are free again. A few hundred will do for
@@ -77,6 +79,12 @@ func (t *turnstile) leave() {
 }
 
 func tellFirst(queue *list.List, given bool) { queue.Remove(queue.Front()).(chan bool) <- given }
+
+func (t *turnstile) backedUp() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.fresh.Len() >= t.short/backlogShare
+}
 
 // outlook returns how many more handshakes fit a short queue, and for how long it must stay short.
 func (t *turnstile) outlook() (room int, spell time.Duration) {
