@@ -219,7 +219,7 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 		refused := a.ended && errors.Is(a.err, errRefused) && winner.sentAt.Sub(a.sentAt) < quietLimit
 		overtaken := !a.ended && winner.sentAt.Sub(a.sentAt) > took
 		if refused || overtaken {
-			a.link.convict()
+			a.link.convict(a)
 		}
 	}
 	return winner.reply, nil

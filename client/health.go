@@ -22,17 +22,19 @@ var errOutpaced = errors.New("other replicas answer sooner")
 type health struct {
 	suspect   atomic.Bool // changed only under the link's lock
 	clearedAt time.Time
+	lastWon   uint64 // the greatest id of an attempt that has won
 
 	probing  bool
 	probeGap time.Duration
 	probeAt  time.Time
 }
 
-// convict makes the node a suspect, on the evidence of one call.
-func (l *link) convict() {
+// convict makes the node a suspect, on the evidence of one attempt. If it has won
+// a later one meanwhile, the trouble was the slot's, as in a duel, and not the node's.
+func (l *link) convict(a *attempt) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.health.suspect.Load() {
+	if !l.health.suspect.Load() && l.health.lastWon < a.request.ID {
 		l.suspect(errOutpaced)
 	}
 }

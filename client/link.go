@@ -196,6 +196,9 @@ func (l *link) deliver(replies []stream.Reply) {
 			continue // the link has just closed
 		}
 		delete(l.pending, reply.ID)
+		if reply.Outcome == stream.Won {
+			l.health.lastWon = max(l.health.lastWon, reply.ID)
+		}
 		err := refusal(reply)
 		l.throttle.record(err)
 		if a.prompt && l.release(a, reply.Outcome == stream.Overloaded, now) {

@@ -28,3 +28,17 @@ func TestAllCallsLeaveANodeThatIsSilentWhileOthersAnswer(t *testing.T) {
 		}
 	}
 }
+
+// On slow disks every call that is moved needs two phases, and duels with the round that it left.
+func TestANodeThatHasWonALaterCallIsNotConvictedForOneSlowSlot(t *testing.T) {
+	l := &link{client: new(Client), health: health{lastWon: 2}}
+	slow := new(attempt)
+	slow.request.ID = 1
+	if l.convict(slow); l.health.suspect.Load() {
+		t.Error("it is a suspect")
+	}
+	slow.request.ID = 3
+	if l.convict(slow); !l.health.suspect.Load() {
+		t.Error("it is no suspect, although it has won nothing since")
+	}
+}
