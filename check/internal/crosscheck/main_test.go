@@ -2,6 +2,7 @@ package crosscheck
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"testing"
 )
@@ -10,6 +11,6 @@ import (
 // stays live. At its usual pace the collector would run all the time, and keep the cores idle.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(2000)
-	debug.SetMemoryLimit(1 << 30)
+	debug.SetMemoryLimit(int64(max(runtime.GOMAXPROCS(0), 8)) * 128 << 20)
 	os.Exit(m.Run())
 }
