@@ -75,8 +75,8 @@ func (l *link) soundIfDue(a *attempt) {
 	}
 }
 
-// sounded takes note of a probe's answer. Calls that wait for slow disks are many at
-// once without being too many, and the slow disks need not be this node's own.
+// sounded takes note of a probe's answer, and opens the window if any node has lately reported
+// a slow disk. Calls then wait for flushes, which take any number at once, so more do no harm.
 func (l *link) sounded(reply stream.Reply, now time.Time) {
 	if reply.Value == stream.SlowDisk {
 		l.client.slowDiskAt.Store(&now)

@@ -19,7 +19,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Copying what was missed](store-change-log.md) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
 | [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
-| [A disk that hangs](a-disk-that-hangs.md) | A replica sees only memory, and reads are made aside: hung reads broke promise 4 for 2,566 requests, and now for none | Only writes hang. |
+| [A disk that hangs](a-disk-that-hangs.md) | Nothing waits for a read of the disk but its own request: hung reads broke promise 4 for 2,566 requests, and now for none | A disk that is only short of operations hangs no reads. |
 | [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
 
 ## Speed
@@ -37,10 +37,10 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 | [Two cores at the peak](two-cores-at-the-peak.md) | A tenth less work under mixed traffic; the rest is packets, and fewer of them cost waiting | A third of the messages is a third of the packets. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
-| [Shedding load](shedding-load.md) | A limit that follows Little's law | The best wait ever seen is a fair measure. |
-| [The crowd after an outage](after-an-outage.md) | Crowds are refused at once and handshakes take turns; 1.6 million answers had been late | One turn is half of two cores. |
-| [Storms of handshakes](handshake-storms.md) | A woken node's 13,000 clients are served in order, or leave at an even pace | Send the crowd away at once, so that it can ask elsewhere. |
-| [Slow is not overloaded](slow-is-not-overloaded.md) | No rival round and no shedding for slow disks; few handshakes just after a restart | A backlog is best served without refusing any of it. |
+| [Shedding load](shedding-load.md) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
+| [The crowd after an outage](after-an-outage.md) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
+| [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
+| [Slow is not overloaded](slow-is-not-overloaded.md) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
 
 ## Size
 
@@ -48,7 +48,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
-| [What a full store costs](a-full-store.md) | Half the throughput went to a filter that took eight minutes to refill after a restart | Pebble's filters were missing its cache. |
+| [What a full store costs](a-full-store.md) | A full store seemed half as fast only because a filter took eight minutes to refill after a restart | Pebble's own filters were missing its cache. |
 
 ## The checker
 

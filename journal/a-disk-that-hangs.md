@@ -83,7 +83,7 @@ and an empty node copied its records in 4.4 s instead of 6.
 ## Two things found on the way
 
 **Our own advice could lose data.** A node that was taking a seat over counted itself among the lost disks, so with one disk lost of three its `503` named `accept-loss`.
-Run there, the command fenced the old holder without copying it. An heir no longer counts itself, and accepts no loss while the old holder is up.
+Run there, the command fenced the old holder without copying it. Such a node no longer counts itself, and accepts no loss while the old holder is up.
 A flat refusal would have been simpler, but where the old holders are gone for good it is the only way on.
 
 **No test noticed if a replica was replaced in the middle of its flush.** `TestAReplicaIsNotReplacedInTheMiddleOfItsFlush` fails without the lock that prevents it.

@@ -1,7 +1,7 @@
 # What a full store costs
 
 On [fifty machines](fifty-machines.md) a full store had decided 272,000 slots a second, against 640,000 when empty. Its worst node took 126 bytes a record, and
-after the fill some nodes lacked records for 150 s. We looked into all three on one island: five machines of two cores with 20 groups (`verdict init --groups 20`),
+after the fill some nodes lacked records for 150 s. We looked into all three on one tenth of that cluster: five machines of two cores with 20 groups (`verdict init --groups 20`),
 filled with 5 million slots. Runs are single, and the machines slowed by a third within the half hour, so only neighbouring figures compare.
 
 ## The missing throughput was a restart
@@ -15,7 +15,7 @@ filled with 5 million slots. Runs are single, and the machines slowed by a third
 | the same, after a restart | 36, 33 | 7, 10 | **52, 51** |
 | 9 to 11 million, some 40 s after a restart, with `1a9f0c6` | 76, 72, 71 | | |
 
-The filter that spares a new slot its look-up is in memory, and the first scrub fills it. That scrub read 1 MiB a second like every other, so for eight minutes after a restart
+A Bloom filter in memory spares a new slot its look-up. The first scrub (the background check of all records) fills it. That scrub read 1 MiB a second like every other, so for eight minutes after a restart
 each new slot was sought in every level. The 272,000 had been measured a few minutes after all fifty had restarted. A group that the filter lacks is now scrubbed 32 times as fast.
 
 **Wrong guess:** that Pebble's own filters were missing its cache. A node that had not restarted hardly asks them.

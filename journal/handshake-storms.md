@@ -75,4 +75,4 @@ rest of the service changed between them, so read them for the kind of failure.
 
 A machine with no processor to spare completes 400 to 700 handshakes a second, so a burst of more than about a thousand new connections there is late.
 The clients of a woken node still raise the others' HTTP load by up to 70% for three seconds, if two wake together. A pause of under 3 s is
-noticed late, and its smaller crowd goes in one lump. Other systems than Linux do not tell how long a hello has lain, so there every pause is noticed late.
+noticed late, and its smaller crowd goes in one lump. Other systems than Linux do not tell how long a hello has waited, so there every pause is noticed late.

@@ -65,6 +65,26 @@ Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-i
 | the host ignores a replica's read error | nothing, as the store reports the same failure itself |
 | a replica is stopped during a flush, not between two | **perhaps an answer**, if its seat comes straight back; only reading guards it |
 
+## A test that failed once
+
+`TestAMinorityRefusesAndAMajorityDecides` failed once on an overloaded machine, and its output was not kept. It stops two nodes as soon as all are ready, and later needs
+one of them back. A replica counts as ready before its joining has been flushed, so we suspected that it came back as if it had never joined. We delayed just that flush by 700 ms.
+The node was then indeed stopped first in some runs, but it rejoined by itself, since the others had recorded it as a founder: 500 runs passed. The cause is still unknown.
+
+## What made the checks slow
+
+`.ci/run` took 24 to 27 minutes on 32 cores, and left most of them idle for much of that.
+
+| where | cause | now |
+|---|---|---|
+| the cross-check of the searches | Each tiny search allocates tables fit for a large one, 49 GB for 100 programs, and almost none stays live. So the collector ran all the time. | It collects less often: 24 s of processor for those programs, down from 63. |
+| fuzzing | The same, and eleven targets took turns. | They run side by side. |
+| the large searches | One alone leaves cores idle. | Three run at once. |
+| the long fault tests | Packages took turns, though each keeps only one to three cores busy. | Four run at once, after the searches have ended. |
+| the race detector | Under it Pebble records a stack for each look-up, and Go does that for one goroutine at a time. | The test with the most look-ups has a process of its own. |
+
+No count, seed or limit changed. Smaller tables would save the cross-check another 30%; we left them, since the large proofs' use of memory was measured with these.
+
 ## Wrong guesses
 
 - *The pairs that look like duplicates will show repeated logic.* Of 57, nearly all were imports, generated code and command boilerplate. The dead code was

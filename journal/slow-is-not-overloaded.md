@@ -18,12 +18,13 @@ The log showed processors half idle, pings of 5 ms, and four times the usual bal
 | 450 ms a flush for 8 s, twice, at the peak | owed, and not answered in time |
 |---|---|
 | before | 328,497 |
-| nodes: no rival while nothing later has won; shed only if pings are late too | 6,143 |
+| nodes: no rival round until a later proposal has won; shed only if pings are late too | 6,143 |
 | the same rule in the Go client (on slower machines) | 5,021 |
-| nodes count: no rival while *most* later proposals wait. The client looks at its other links | 0 in one; the other began in a collapse, see below |
+| nodes: no rival while *most* later proposals wait. The client looks at its other links | 0 in one; the other began in a collapse, see below |
 
-Nearly all of the 6,143 were slots of the Go client. Its scout was answered by the same decision as the call it scouted for, won that race half of
-the time, and so convicted a healthy node. All that node's calls then moved, and each was a rival.
+Nearly all of the 6,143 were slots of the Go client. When a call is late, the client also sends it to a second replica (a *scout*), and
+takes the first node for failing if the second answers much sooner. Here both were answered by the same decision. The scout won that race half of
+the time, and so a healthy node was blamed. All that node's calls then moved, and each was a rival.
 
 **Wrong guess: one later win shows that a call is late.** A retry of a decided slot wins at once, and one proposal in twenty-five is such a retry.
 
@@ -60,7 +61,7 @@ Then the variants ran in turn, two or three restarts each, at 2,600 decisions a 
 | the same with 32 | 2 of 2 | 1, 3 |
 | the same with 256, and the Go client refused | 2 of 2 | 2, 2 |
 
-So admission was not the lever, and the new one alone was no better than the old. Both of the others are kept (`server/port`, `node/crowd.go`). The Go client is
+So admission was not what mattered, and the new one alone was no better than the old. Closing connections and refusing the Go client are both kept (`server/port`, `node/crowd.go`). The Go client is
 the right one to refuse: its refusals share packets, and it queues the calls by itself. That also helps where two nodes survive and a third returns, and
 the survivors may close no connection. That had 429s for 6 s and handshakes of 4 s. With both rules, six returns of either kind broke promise 4 for none of 2.3 million requests,
 and HTTP was prompt again after 3 s. Two requests waited 2.4 s at a survivor.
@@ -80,5 +81,5 @@ Five nodes on two cores, offered twice their closed-loop rate, in turn, three ru
 Both recover within a second. Shedding begins later, at 450 ms of queueing and not 250. The healthy p99 and that of `peak-pause` did not move beyond their noise.
 
 - *Pings alone* (begin at 400 ms) hardly ever shed: waits of 850 ms, and 8,000 time-outs. Much of a saturated node's queue is in its flusher, which no ping meets.
-- *Opening the client's window when a probe is 16 times quicker than its calls* fell for the same thing: 16,000 to 20,000 a second against 26,000. Hence the node's word.
+- *Opening the client's window when a probe is 16 times quicker than its calls* fell for the same thing: 16,000 to 20,000 a second against 26,000. So the node now tells the client when its disk is slow.
 - *An integral controller* for the limit swung for seconds in the simulation. Little's law, with a rise of at most a quarter, does not.

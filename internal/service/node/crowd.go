@@ -9,12 +9,12 @@ import (
 
 // Over HTTP/1 a call that waits holds its connection, so the client's next call opens
 // another. Around an outage that feeds on itself: calls wait for the backlog, thousands
-// connect, and their handshakes take the time that the backlog needs. So no crowd is
-// let wait during an outage, and just after it the backlog gives way.
+// connect, and their handshakes take the time that the backlog needs. So during an outage
+// only a few calls may wait, and just after it the Go client's backlog gives way to HTTP.
 
 const (
-	// recovery is how long after an outage or a start that lasts. It is half of the time that
-	// a majority has before it must answer all; the rest is for noticing that it is back.
+	// recovery is how long the backlog gives way, after an outage or a start. It is half of the
+	// time that a majority has before it must answer all; the rest is for noticing that it is back.
 	recovery = 2500 * time.Millisecond
 	// recoveryCalls in flight are enough to keep a node busy meanwhile.
 	recoveryCalls = 128
@@ -29,8 +29,8 @@ func (c *call) futile() bool {
 	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
 }
 
-// crowdsRecovery reports whether the call is part of a backlog that would make pools dial,
-// when that can least be afforded. A client that routes by itself can queue it at no cost.
+// crowdsRecovery reports whether the call is part of a backlog that would hold up HTTP calls, and so make
+// their clients open more connections. A client that routes by itself can queue it at no cost.
 func (c *call) crowdsRecovery() bool {
 	n, since := c.node, c.node.began
 	if last := n.outage.Load(); last != nil {

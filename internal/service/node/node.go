@@ -1,7 +1,8 @@
 // Package node is one machine of a cluster. It takes a request for any slot to a
 // replica that can answer, here or on another node, and keeps the cluster's map.
 //
-// Start with request.go, then call.go, choose.go and forward.go.
+// Start with request.go, then call.go, choose.go and forward.go. Which calls are
+// refused is settled by package admission and, around an outage, by crowd.go.
 // Messages from other nodes arrive in inbox.go. The map is spread by gossip.go and
 // changed by members.go. The node's own replicas run in package host.
 //

@@ -21,6 +21,7 @@ const (
 	maxAdmitted      = 1 << 14
 	maxAdmittedBytes = 256 << 20
 	// minChoked calls are let in even while all time out, to find out when that ends.
+	// From so many on, a node also counts as busy.
 	minChoked = 64
 	// timeOutCost is how many answers make up for one time-out.
 	timeOutCost = 4

@@ -76,8 +76,8 @@ func (q *queue) admits(calls int, now time.Time) bool {
 	return false
 }
 
-// revise ends a period, in which so many calls were answered after the mean wait,
-// of which slowed is neither the best nor due to this node's disk.
+// revise sets the limit at the end of a period. mean is how long the answered calls took,
+// and slowed the part of that which neither the best period nor this node's disk explains.
 func (q *queue) revise(calls, answered int, mean, slowed time.Duration, now time.Time) {
 	late, known := q.measure(now)
 	queueing := min(slowed, echoesPerCall*late)

@@ -6,7 +6,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
-// The two errands that a group has for a reader: the records that an event needs,
+// The two kinds of read that a group leaves to a reader (reader.go): the records that an event needs,
 // and the records of a page. To the protocol each is a message that was delayed or lost.
 
 // lookup is an event that waits for records.

@@ -63,7 +63,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		}
 		g.host.flusher.charge(size)
 	case replica.Query:
-		// Behind the gate each reply is held, so on a hung disk they would pile up without end.
+		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
 		return !g.replica.Gated() || g.host.flusher.flushTime() < pace.Deadline
 	case replica.Pull:
 		return !g.host.pages.behind() // even a probe, or this seat would be chosen to fetch from

@@ -9,6 +9,8 @@ import (
 	"github.com/verdict-project/verdict/internal/service/socket"
 )
 
+// A flight is what one side of a TLS handshake sends before it waits for the other.
+
 // flightBytes has room for all that a client usually sends at once. On a busy
 // machine each turn takes a while to pass on, so a flight should need only one.
 const flightBytes = 2 << 10

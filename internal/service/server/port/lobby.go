@@ -9,7 +9,7 @@ import (
 )
 
 // A node that wakes from a pause finds ten times the clients that it can greet in time.
-// During the turnstile's spell they are taken from the kernel at once, since a full backlog
+// While the turnstile keeps its queue short (a spell), they are taken from the kernel at once, since a full backlog
 // makes TCP wait for seconds, and are held unread in a lobby. Those for whom there is no
 // room are sent away at an even pace: each asks another node next, and all together
 // they would swamp nodes that were doing well.

@@ -1,9 +1,13 @@
-// Package port accepts a node's clients: it bounds their number, does TLS (secure.go, thrift.go) by turns
-// (turnstile.go, flight.go, lobby.go), and sorts their connections by the first bytes.
+// Package port accepts a node's clients: it bounds their number, does TLS (secure.go), and sorts
+// their connections by the first bytes.
 //
-// That lets gRPC use its own transport, and not its slower adapter for net/http. Any
+// Sorting lets gRPC use its own transport, and not its slower adapter for net/http. Any
 // other connection goes to a fast path until it asks for more than that can do. From then
 // on it belongs to net/http, which lends it back between requests (handover.go).
+//
+// The other files keep TLS handshakes from starving the node. Only a few compute at a time
+// (turnstile.go, flight.go), they are made cheaper while many wait (thrift.go), and a crowd
+// that is too large to serve is turned away gradually (lobby.go).
 package port
 
 import (

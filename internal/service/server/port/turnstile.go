@@ -21,10 +21,10 @@ const (
 	maxSpell = 4 * time.Second
 	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
 	shortQueue = 128
-	// With one in backlogShare of those waiting, the turnstile is backed up.
+	// The turnstile is backed up once 1/backlogShare of a short queue waits.
 	backlogShare = 8
 
-	// For firstRush after a restart, only one in rushShare of those may. Every pool is empty then,
+	// For firstRush after a restart, only 1/rushShare of a short queue may wait. Every pool is empty then,
 	// so each request dials until the first connections are free again. A few hundred will do for
 	// all, and the handshakes of the other thousands would take the time that the backlog needs.
 	firstRush = 3500 * time.Millisecond
