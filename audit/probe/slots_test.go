@@ -91,8 +91,10 @@ func TestAWaitEndsWithTheDecision(t *testing.T) {
 	t.Parallel()
 	app := startCluster(t).as("client-app.pem")
 	for _, name := range []string{"http", "grpc"} {
-		time.AfterFunc(300*time.Millisecond, func() { app.ask(201, "PUT", slots+name, "", "v") })
+		won := make(chan string) // the reader may be told first
+		time.AfterFunc(300*time.Millisecond, func() { won <- app.ask(201, "PUT", slots+name, "", "v") })
 		expectAnswer(t, name, app.ways('c')[name], record.Call{Op: record.Read, Slot: name, Wait: time.Hour}, record.Decided, "v")
+		<-won
 	}
 }
 
