@@ -69,6 +69,19 @@ func (p *frozenPort) hello() *net.TCPConn {
 	return conn.(*net.TCPConn)
 }
 
+// crowd has so many clients say hello, and tells of each whose connection ends.
+func (p *frozenPort) crowd(size int) <-chan struct{} {
+	ended := make(chan struct{}, size)
+	for range size {
+		conn := p.hello()
+		go func() {
+			io.Copy(io.Discard, conn)
+			ended <- struct{}{}
+		}()
+	}
+	return ended
+}
+
 func TestNothingIsComputedForAClientThatHasGone(t *testing.T) {
 	p := freeze(t)
 	close(p.proceed)
@@ -87,14 +100,7 @@ func TestJustAfterARestartOnlyAFewHandshakesMayWait(t *testing.T) {
 	const room, excess = 1 + shortQueue/rushShare, 20
 	p := freeze(t)
 	p.cfg.Restarted = true
-	ended := make(chan struct{}, room+excess)
-	for range cap(ended) {
-		conn := p.hello()
-		go func() {
-			io.Copy(io.Discard, conn)
-			ended <- struct{}{}
-		}()
-	}
+	ended := p.crowd(room + excess)
 	p.wake()
 	for range excess {
 		<-ended
@@ -111,14 +117,7 @@ func TestJustAfterARestartOnlyAFewHandshakesMayWait(t *testing.T) {
 func TestAfterAFreezeACrowdIsSentAwayWithoutWaitingForATurn(t *testing.T) {
 	const excess = 50
 	p := freeze(t)
-	ended := make(chan struct{}, 1+shortQueue+excess)
-	for range cap(ended) {
-		conn := p.hello()
-		go func() {
-			io.Copy(io.Discard, conn)
-			ended <- struct{}{}
-		}()
-	}
+	ended := p.crowd(1 + shortQueue + excess)
 	time.Sleep(patience + patience/10)
 	p.wake()
 	for range excess {
@@ -145,5 +144,28 @@ func TestTheLobbyServesThoseThatFitAndGivesEveryPlaceBack(t *testing.T) {
 	p.hello()
 	if stop(); p.Conns() != 0 || p.computed.Load() == 0 {
 		t.Errorf("%d hellos were answered, and %d connections are still counted", p.computed.Load(), p.Conns())
+	}
+}
+
+func TestTheLobbyAdmitsAllThatFitAndDoesNotSendTheRestAwayTogether(t *testing.T) {
+	const room, excess = 1 + shortQueue, 50
+	p := freeze(t)
+	ended := p.crowd(room + excess)
+	began := time.Now()
+	p.handshakes.observe(time.Minute)
+	p.wake()
+	for range excess {
+		<-ended
+	}
+	// However slow the machine, this can only be longer.
+	if took := time.Since(began); took < maxSpell/2 {
+		t.Errorf("the last was sent away after %v, of a spell of %v", took, maxSpell)
+	}
+	close(p.proceed)
+	for range room {
+		<-ended
+	}
+	if computed := p.computed.Load(); computed != room {
+		t.Errorf("%d hellos were answered, want %d", computed, room)
 	}
 }
