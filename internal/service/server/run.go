@@ -1,12 +1,14 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net"
-	"os"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -48,7 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	cfg.Node.PeerListener, cfg.Node.Metrics = peers, registry
-	stored, _ := os.ReadDir(cfg.Node.Dir) // the store will say what is wrong with it
+	restarted := cfg.ranBefore()
 	n, err := node.Start(cfg.Node)
 	if err != nil {
 		return err
@@ -65,10 +67,27 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Restarted: len(stored) > 0}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Restarted: restarted}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())
+}
+
+// ranBefore reports whether the data directory holds anything. A node on a
+// hung disk must still start, to pass requests on, and is taken to have run.
+func (cfg Config) ranBefore() bool {
+	const patience = 100 * time.Millisecond
+	found := make(chan bool, 1)
+	go func() {
+		names, _ := cmp.Or(cfg.Node.FS, vfs.Default).List(cfg.Node.Dir) // the store will say what is wrong with it
+		found <- len(names) > 0
+	}()
+	select {
+	case stored := <-found:
+		return stored
+	case <-time.After(patience):
+		return true
+	}
 }
 
 // serveWhileWell is Serve until ctx ends or the node fails, and returns that failure.

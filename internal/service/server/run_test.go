@@ -63,6 +63,16 @@ func TestNoClientIsKeptWaitingWhileTheStoreOpens(t *testing.T) {
 	firstAccess.Do(func() { t.Error("the node never used its disk") })
 }
 
+func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	mended := make(chan struct{})
+	defer close(mended)
+	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
+	a.start()
+	a.get("/readyz").isProblem(503, "not-ready")
+}
+
 func TestANodeKnownByAHostNameListensOnEveryInterface(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
