@@ -33,6 +33,7 @@ under a group's lock, and in three dumps within a second and a half, two to four
 | a timer or a reply for an open slot, whose record had left the cache | the timer, or a peer's connection | an open slot's record stays in memory |
 | the log, which is often on the same disk | "peer is down" was written under the link's lock | a queue of 4,096 lines, and then they are dropped |
 | closing a damaged store | `/readyz`, which said yes for a node with no replicas left; and Go clients, which were refused instead of passed on | the store counts as closed from the first moment, and its tables cannot be read after the first error |
+| a look into the data directory at the start, to tell a restart; it came in the same day, and was found by reading | the whole node, before it listened | given up after 100 ms |
 | replies to queries, held while a new epoch waits for its flush | nobody, but they grew without bound | dropped once that flush has taken 1.5 s |
 
 Pebble's search cannot be switched off. It still takes a processor for about a second for each 64 KiB of the block, and the damage is reported only after it.
