@@ -29,6 +29,9 @@ type group struct {
 	queued  replica.Urgency // how it stands in the flusher's queue
 	// flushing is the batch of the flush in progress.
 	flushing []replica.Write
+	// epoch is the last that went into a flush, and newEpoch is set until that ends.
+	epoch    replica.Epoch
+	newEpoch bool
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -39,15 +42,16 @@ type group struct {
 
 // ask is a request that the replica has not answered yet.
 type ask struct {
-	slot  string
-	asker turn.Asker
-	since time.Time
-	wait  pace.Wait // zero if the answer was known
+	slot     string
+	proposes bool
+	asker    turn.Asker
+	since    time.Time
+	wait     pace.Wait // zero if the answer was known
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 	return &group{
-		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r,
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch,
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{},
 	}
 }
@@ -103,6 +107,9 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 func (g *group) beginFlush() replica.Batch {
 	batch := g.replica.BeginFlush()
 	g.queued, g.flushing = replica.Clean, batch.Writes
+	if batch.Header != nil && batch.Header.Epoch != g.epoch {
+		g.epoch, g.newEpoch = batch.Header.Epoch, true
+	}
 	return batch
 }
 
@@ -110,13 +117,17 @@ func (g *group) endFlush() {
 	g.memory.flushed(g.flushing)
 	g.flushing = nil
 	g.replica.EndFlush()
+	if g.newEpoch {
+		g.newEpoch = false
+		g.solicitAgain()
+	}
 }
 
 // ask hands a request to the replica. The group must be entered, and the slot in memory.
 func (g *group) ask(req *Request, from turn.Asker) {
 	g.lastRequest++
 	id := g.lastRequest
-	a := ask{slot: req.Slot, asker: from, since: time.Now()}
+	a := ask{slot: req.Slot, proposes: req.Propose, asker: from, since: time.Now()}
 	if req.Propose {
 		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
 		g.replica.Propose(id, req.Slot, req.Proposal)

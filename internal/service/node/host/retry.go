@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -76,6 +77,17 @@ func (g *group) timeout(slot string, s *openSlot) {
 	g.host.metrics.retries.Inc()
 	g.replica.Timeout(slot)
 	g.disarm(slot)
+}
+
+// solicitAgain follows a change of epoch, which strikes a seat's promises and votes
+// from the rounds under way. A bare majority needs them, and would wait for the timers.
+// Reads are left to theirs, or they would start rounds of their own.
+func (g *group) solicitAgain() {
+	for slot, s := range g.open {
+		if slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes }) {
+			g.replica.Timeout(slot)
+		}
+	}
 }
 
 // expire cancels the requests whose callers were told Unavailable long ago. Until
