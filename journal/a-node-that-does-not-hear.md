@@ -30,3 +30,13 @@ its echo advances, or none is awaited. A ping from each overdue call would have 
 something else: the calls that had waited for the deaf node were counted into the usual wait, which rose from 300 ms to as much as 1,900, and then
 [excused](slow-is-not-overloaded.md) every late round. A read that had met the deaf node's vote, and had to finish its round, was put off twice.
 As in TCP, such waits are now left out. They still count when no other kind has ended meanwhile, or a node would never learn that all its links had grown slow.
+
+## A vote struck out
+
+`far-outage` then refused one request in 900,000, with a bare majority 50 ms apart, and about two calls a second took over 1 s. Duels were again the guess,
+and again wrong. The log of each retry showed rounds that nobody had preempted, all at the restarted node, and each lacking that node's *own* promise or vote.
+A restarted replica begins a new life once it has caught up, to [regain its home ballot](one-flush.md), and a new life strikes the old one's votes from the rounds under way.
+Among five nobody misses them. Among three the round waited 400 to 800 ms for its timer. It now asks again as soon as the new epoch is flushed,
+and in 30 s of that the waits over 1 s fell from 46 to 4.
+
+What is left at that distance is a read of a slot whose round was abandoned in the outage. It waits for one timer and two round trips, which is about 1.05 s.
