@@ -86,6 +86,20 @@ func TestANodeHoldsOnlySoManyWaitingReads(t *testing.T) {
 	c.expect(0, node.Request{Slot: "late", Wait: time.Hour}, node.Decided, "value")
 }
 
+func TestAWaitingReadOutlastsAnOverload(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	empty := c.members[0].FillDoor()
+	result := c.begin(0, node.Request{Slot: "late", Wait: time.Hour})
+	if r := c.do(0, node.Request{Slot: "late", Wait: 100 * time.Millisecond}); r.Outcome != node.Overloaded {
+		t.Errorf("a wait that ends during the overload got %+v", r)
+	}
+	empty()
+	c.expect(1, propose("late", "key", "value"), node.Won, "value")
+	if r := <-result; r.Value != "value" {
+		t.Errorf("got %+v", r)
+	}
+}
+
 func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.stop(3, 4)

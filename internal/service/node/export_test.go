@@ -26,3 +26,16 @@ func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }
 func (n *Node) PretendTLS(age time.Duration) {
 	n.cfg.Guard, n.began = new(access.Guard), time.Now().Add(-age)
 }
+
+// FillDoor has the node shed every call, until the function that it returns is called.
+func (n *Node) FillDoor() (empty func()) {
+	calls := 0
+	for n.door.Admit(0, time.Now()) {
+		calls++
+	}
+	return func() {
+		for range calls {
+			n.door.Release(0, 0)
+		}
+	}
+}

@@ -24,7 +24,8 @@ const (
 )
 
 // wait reads until the slot is decided or req.Wait is over. A wake-up is only a
-// hint: every answer comes from a read of its own.
+// hint: every answer comes from a read of its own. One that is shed is made again
+// later, since to wait costs less than to send the caller away and have it return.
 func (n *Node) wait(ctx context.Context, req Request) Result {
 	if n.watchers.count.Load() >= maxWaiting {
 		return Result{Outcome: Overloaded}
@@ -38,11 +39,11 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 		default:
 		}
 	})()
-	for due := true; ; {
+	for due, shed := true, false; ; {
 		n.watchElsewhere(req.Slot)
 		if due {
 			result := n.Do(ctx, req)
-			if result.Outcome == Decided || result.Outcome == Overloaded || !time.Now().Before(end) {
+			if shed = result.Outcome == Overloaded; result.Outcome == Decided || !time.Now().Before(end) {
 				return result
 			}
 			if result.Outcome == Unavailable && req.Direct {
@@ -53,7 +54,7 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 		case <-woken:
 			due = true
 		case <-time.After(min(time.Until(end), pollInterval)):
-			due = !time.Now().Before(end) || rand.Int64N(n.watchers.count.Load()) < maxPolls
+			due = shed || !time.Now().Before(end) || rand.Int64N(n.watchers.count.Load()) < maxPolls
 		case <-ctx.Done():
 			return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
 		case <-n.ctx.Done():
