@@ -22,6 +22,10 @@ const (
 	minWindow = 16
 	// windowGrowth is by how much the window opens in one round trip.
 	windowGrowth = 4
+	// For waryFor after a node has shed, even a narrow window opens only while that adds no more than
+	// warySlack to the wait. A backlog let go at once would bring on the overload that has just ended.
+	waryFor   = 5 * time.Second
+	warySlack = 25 * time.Millisecond
 	// soundingGap is how often a node is probed while calls queue for it.
 	soundingGap = 50 * time.Millisecond
 	// maxQueued is how long an attempt waits for one node while another replica has room.
@@ -112,10 +116,16 @@ func (l *link) release(a *attempt, shed bool, now time.Time) (again bool) {
 // more attempts at once do not make each much slower.
 func (w *window) adapt(a *attempt, now time.Time) {
 	w.wait += (now.Sub(a.sentAt) - w.wait) / 128
-	if a.among <= usualWindow {
+	calm := now.Sub(w.shedAt)
+	wary := quietLimit < calm && calm < waryFor
+	if a.among <= usualWindow && !wary {
 		w.usualWait = w.wait
 	}
-	room := now.Sub(w.shedAt) > quietLimit && w.wait <= w.usualWait*5/4
+	tolerable := w.usualWait * 5 / 4
+	if wary {
+		tolerable += warySlack
+	}
+	room := calm > quietLimit && w.wait <= tolerable
 	switch {
 	case len(w.queue) > 0 && room:
 		w.size = min(w.size+0.5, maxWindow)

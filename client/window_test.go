@@ -64,6 +64,10 @@ func TestTheWindowOpensForABacklogOnlyIfThatDoesNotSlowTheNode(t *testing.T) {
 	if got := widest(window{size: minWindow, queue: backlog}, distant); got != maxWindow {
 		t.Errorf("between distant replicas, it opens only to %d", got)
 	}
+	hasShed := window{size: 128, queue: backlog, shedAt: time.Now().Add(-quietLimit), wait: busy(128), usualWait: busy(128)}
+	if got := widest(hasShed, busy); got > usualWindow*3/4 {
+		t.Errorf("for a node that has just stopped shedding, and is at its limit, it opens to %d", got)
+	}
 	if got := widest(window{size: usualWindow, queue: backlog}, busy); got > 2*usualWindow {
 		t.Errorf("for a node that is at its limit, it opens to %d", got)
 	}
