@@ -78,7 +78,8 @@ The node was then indeed stopped first in some runs, but it rejoined by itself, 
 | where | cause | now |
 |---|---|---|
 | the cross-check of the searches | Each tiny search allocates tables fit for a large one, 49 GB for 100 programs, and almost none stays live. So the collector ran all the time. | It collects less often: 24 s of processor for those programs, down from 63. |
-| fuzzing | The same, and eleven targets took turns. | They run side by side. |
+| the same | Those allocations also queue for one lock, so one process kept under four of eight cores busy. | Ten processes share the programs: 245 s on eight shared cores, down from 370 and 447. |
+| fuzzing | Constant collection again, and eleven targets took turns. | They run side by side. |
 | the large searches | One alone leaves cores idle. | Three run at once. |
 | the long fault tests | Packages took turns, though each keeps only one to three cores busy. | Four run at once, after the searches have ended. |
 | the race detector | Under it Pebble records a stack for each look-up, and Go does that for one goroutine at a time. | The test with the most look-ups has a process of its own. |
