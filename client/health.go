@@ -92,7 +92,7 @@ func (l *link) judge(reply stream.Reply, took time.Duration, err error) {
 	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
 	case !h.suspect.Load() && err == nil:
-		l.sounded(reply, time.Now())
+		l.sounded(reply, took, time.Now())
 	case !h.suspect.Load():
 	case err == nil && took < l.hedgeDelay():
 		h.suspect.Store(false)

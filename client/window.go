@@ -28,6 +28,8 @@ const (
 	warySlack = 25 * time.Millisecond
 	// soundingGap is how often a node is probed while calls queue for it.
 	soundingGap = 50 * time.Millisecond
+	// promptProbe is an answer that has not queued for a processor.
+	promptProbe = 15 * time.Millisecond
 	// maxQueued is how long an attempt waits for one node while another replica has room.
 	// That one needs a round more, so a short wait is the better bargain.
 	maxQueued = 250 * time.Millisecond
@@ -81,7 +83,11 @@ func (l *link) soundIfDue(a *attempt) {
 
 // sounded takes note of a probe's answer, and opens the window if any node has lately reported
 // a slow disk. Calls then wait for flushes, which take any number at once, so more do no harm.
-func (l *link) sounded(reply stream.Reply, now time.Time) {
+// A node that is short of processor time finds its disk slow too, but is slow to say so.
+func (l *link) sounded(reply stream.Reply, took time.Duration, now time.Time) {
+	if took >= promptProbe {
+		return
+	}
 	if reply.Value == stream.SlowDisk {
 		l.client.slowDiskAt.Store(&now)
 	}
