@@ -114,20 +114,23 @@ func TestJustAfterARestartOnlyAFewHandshakesMayWait(t *testing.T) {
 	}
 }
 
+// mostServed is a short queue, and those that may stay until the spell ends.
+const mostServed = 1 + shortQueue + (1+shortQueue)/stayShare
+
 func TestAfterAFreezeACrowdIsSentAwayWithoutWaitingForATurn(t *testing.T) {
 	const excess = 50
 	p := freeze(t)
-	ended := p.crowd(1 + shortQueue + excess)
+	ended := p.crowd(mostServed + excess)
 	time.Sleep(patience + patience/10)
 	p.wake()
 	for range excess {
 		<-ended
 	}
 	close(p.proceed)
-	for range 1 + shortQueue {
+	for range mostServed {
 		<-ended
 	}
-	if computed := p.computed.Load(); computed != 1+shortQueue {
+	if computed := p.computed.Load(); computed <= shortQueue || computed > mostServed {
 		t.Errorf("%d hellos were answered, want only those of a short queue", computed)
 	}
 }
@@ -148,7 +151,7 @@ func TestTheLobbyServesThoseThatFitAndGivesEveryPlaceBack(t *testing.T) {
 }
 
 func TestTheLobbyAdmitsAllThatFitAndDoesNotSendTheRestAwayTogether(t *testing.T) {
-	const room, excess = 1 + shortQueue, 50
+	const room, excess = mostServed, 50
 	p := freeze(t)
 	ended := p.crowd(room + excess)
 	began := time.Now()

@@ -19,21 +19,31 @@ const (
 	lobbyStep = 10 * time.Millisecond
 	// longestStep keeps a delay on a busy machine from being made up for in one burst.
 	longestStep = 4 * lobbyStep
+	// For each stayShare that were served during the spell, one may stay until it ends. The queue
+	// that those make is gone in that share of the spell's time, which is still soon enough.
+	stayShare = 3
 )
 
 // holdCrowd accepts clients by way of the lobby until the spell is over and the lobby empty.
 func (p *Port) holdCrowd(stopping context.Context, admit func(net.Conn)) {
 	var lobby []socket.Pending
+	admitted := 0
+	enter := func(conn net.Conn) {
+		admitted++
+		admit(conn)
+	}
 	for last := time.Now(); ; time.Sleep(lobbyStep) {
 		step := min(time.Since(last), longestStep)
 		last = time.Now()
 		lobby = p.fill(lobby)
 		room, left := p.handshakes.outlook()
+		staying := min(len(lobby), admitted/stayShare)
 		if stopping.Err() != nil {
-			room, left = 0, 0
+			room, left, staying = 0, 0, 0
 		}
-		lobby = p.thin(lobby, room, share(len(lobby), step, left), admit)
+		lobby = p.thin(lobby, room, share(len(lobby)-staying, step, left), enter)
 		if left == 0 {
+			p.thin(lobby, len(lobby), 0, admit)
 			return
 		}
 	}

@@ -37,13 +37,16 @@ type turnstile struct {
 	underWay atomic.Int64 // handshakes, from the moment that they are accepted
 
 	mu           sync.Mutex
-	free         int
+	turns, free  int       // free is below zero while extra turns are out
 	begun, fresh list.List // of chan bool, which says whether the turn is given
+	longest      int       // that fresh has been since it was last empty
 	short        int       // the most fresh ones that may wait before shortUntil
 	shortUntil   time.Time
 }
 
-func newTurnstile(turns int) *turnstile { return &turnstile{free: turns, short: turns * shortQueue} }
+func newTurnstile(turns int) *turnstile {
+	return &turnstile{turns: turns, free: turns, short: turns * shortQueue}
+}
 
 // enter waits for a turn, and reports whether it was given one.
 func (t *turnstile) enter(begun bool) bool { return <-t.join(begun) }
@@ -52,30 +55,45 @@ func (t *turnstile) join(begun bool) <-chan bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	turn := make(chan bool, 1)
-	switch {
-	case t.free > 0:
-		t.free--
-		turn <- true
-	case begun:
+	if begun {
 		t.begun.PushBack(turn)
-	default:
+	} else {
 		t.fresh.PushBack(turn)
-		t.trim()
 	}
+	t.pass()
+	t.trim()
 	return turn
 }
 
 func (t *turnstile) leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch {
-	case t.begun.Len() > 0:
-		tellFirst(&t.begun, true)
-	case t.fresh.Len() > 0:
-		tellFirst(&t.fresh, true)
-	default:
-		t.free++
+	t.free++
+	t.pass()
+}
+
+// pass gives out the turns that there are.
+func (t *turnstile) pass() {
+	for ; t.free+t.extraTurns() > 0 && t.begun.Len()+t.fresh.Len() > 0; t.free-- {
+		if t.begun.Len() > 0 {
+			tellFirst(&t.begun, true)
+		} else {
+			tellFirst(&t.fresh, true)
+		}
 	}
+	if t.longest = max(t.longest, t.fresh.Len()); t.fresh.Len() == 0 {
+		t.longest = 0
+	}
+}
+
+// extraTurns doubles the turns for a long queue that has begun to shrink. While it grows, calls are too slow for
+// the connections that pools have, and must not be slowed further. After that they can spare the time, and it cannot.
+func (t *turnstile) extraTurns() int {
+	long, shrinking := t.longest > 2*t.short, t.fresh.Len() < t.longest-t.short/backlogShare
+	if long && shrinking && time.Since(t.shortUntil) > patience { // what a spell leaves behind is in no such hurry
+		return t.turns
+	}
+	return 0
 }
 
 func tellFirst(queue *list.List, given bool) { queue.Remove(queue.Front()).(chan bool) <- given }

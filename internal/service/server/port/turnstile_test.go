@@ -78,8 +78,8 @@ func TestACrowdIsSentAwayOnlyOnceOneOfItIsLateAndThenAllAtOnce(t *testing.T) {
 		if sentAway, _ := burst(gate, inTime, cost); sentAway != 0 {
 			t.Errorf("of a crowd that could be served in time, %d were sent away", sentAway)
 		}
-		if sentAway, last := burst(gate, 2*inTime, cost); sentAway != inTime-1-shortQueue || last != patience {
-			t.Errorf("of twice as many, %d were sent away, the last after %v", sentAway, last)
+		if sentAway, last := burst(gate, 4*inTime, cost); sentAway < inTime-shortQueue || last != patience {
+			t.Errorf("of four times as many, %d were sent away, the last after %v", sentAway, last)
 		}
 	})
 }
@@ -99,4 +99,33 @@ func TestTheLastOfACrowdDoNotBeginAnotherSpell(t *testing.T) {
 			t.Errorf("one that came after it began a spell of %v, want %v", spell, patience)
 		}
 	})
+}
+
+func TestALongQueueGetsMoreTurnsOnlyWhileItShrinks(t *testing.T) {
+	gate := newTurnstile(1)
+	arrive := func(clients int) {
+		for range clients {
+			gate.join(false)
+		}
+	}
+	computing := func() int { return gate.turns - gate.free }
+	depart := func(clients int) {
+		for range clients {
+			gate.leave()
+		}
+	}
+	arrive(8 * shortQueue)
+	if depart(1); computing() != 1 {
+		t.Errorf("%d compute when the queue has hardly begun to shrink", computing())
+	}
+	if depart(shortQueue); computing() != 2 {
+		t.Errorf("%d compute while it shrinks", computing())
+	}
+	arrive(2 * shortQueue)
+	if depart(1); computing() != 1 {
+		t.Errorf("%d compute when it has grown again", computing())
+	}
+	if depart(gate.fresh.Len() + 1); computing() != 0 {
+		t.Errorf("%d compute when all have left", computing())
+	}
 }
