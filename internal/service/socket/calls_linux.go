@@ -32,4 +32,8 @@ func accept(listener uintptr) (int, error) {
 	return int(fd), nil
 }
 
+func discard(fd uintptr, b []byte) {
+	syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), syscall.MSG_DONTWAIT, 0, 0)
+}
+
 func hangUp(fd uintptr) { syscall.RawSyscall(syscall.SYS_CLOSE, fd, 0, 0) }

@@ -21,4 +21,6 @@ func accept(listener uintptr) (int, error) {
 	return fd, err
 }
 
+func discard(fd uintptr, b []byte) { syscall.Recvfrom(int(fd), b, syscall.MSG_DONTWAIT) }
+
 func hangUp(fd uintptr) { syscall.Close(int(fd)) }

@@ -40,6 +40,14 @@ func (p Pending) Gone() bool {
 // Close ends the connection.
 func (p Pending) Close() { hangUp(uintptr(p)) }
 
+// Dismiss ends the connection so that its client is sure to learn of it. Closed with its
+// first bytes unread it would be reset, and TCP does not repeat a reset that is lost.
+func (p Pending) Dismiss() {
+	var unread [4 << 10]byte
+	discard(uintptr(p), unread[:])
+	p.Close()
+}
+
 // Open returns the connection as Accept would have. Even if it fails, p is used up.
 func (p Pending) Open() (net.Conn, error) {
 	file := os.NewFile(uintptr(p), "client")

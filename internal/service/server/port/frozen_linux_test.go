@@ -172,3 +172,15 @@ func TestTheLobbyAdmitsAllThatFitAndDoesNotSendTheRestAwayTogether(t *testing.T)
 		t.Errorf("%d hellos were answered, want %d", computed, room)
 	}
 }
+
+// A reset that is lost is not repeated, and its client would wait for its own time-out.
+func TestTheLobbySendsAClientAwayWithoutAReset(t *testing.T) {
+	p := freeze(t)
+	conn := p.hello()
+	p.handshakes.observe(time.Minute)
+	p.handshakes.underWay.Store(2 * shortQueue)
+	p.wake()
+	if _, err := conn.Read(make([]byte, 1)); err != io.EOF {
+		t.Errorf("the client is told %v", err)
+	}
+}

@@ -75,7 +75,7 @@ func (p *Port) thin(lobby []socket.Pending, room, share int, admit func(net.Conn
 		if first.Gone() {
 			first.Close()
 		} else if taken++; taken > room {
-			first.Close()
+			first.Dismiss()
 		} else if conn, err := first.Open(); err == nil {
 			admit(conn)
 			continue
