@@ -38,6 +38,7 @@ type call struct {
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	tried    paxos.Seats  // since the last time that all had been
+	lapped   bool         // all have been tried once
 	awaited  int          // the replicas in reach that were asked, less those that refused
 	expiries int          // of the timer, so far
 	target   uint32       // the node asked last; 0 if none was left
@@ -106,7 +107,8 @@ func (c *call) setTimer(now time.Time) {
 	}
 	if !c.alone() {
 		delay = min(delay, c.node.pace.Hedge(c.expiries))
-		if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 {
+		// Once every replica has let it down the call backs off, or a large cluster would bury a group that is behind.
+		if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 && !c.lapped {
 			delay = min(delay, left)
 		}
 	}
@@ -176,7 +178,7 @@ func (c *call) awaits() bool {
 func (c *call) passOver(now time.Time) bool {
 	c.expiries++
 	if c.target == 0 {
-		c.tried = 0 // all were tried; some may have recovered since
+		c.tried, c.lapped = 0, true // all were tried; some may have recovered since
 		return true
 	}
 	if c.letDown(now) {

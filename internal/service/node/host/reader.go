@@ -15,6 +15,8 @@ const (
 	// taken and one more has waited for recordPatience, the other replicas will be quicker.
 	recordReaders  = 32
 	recordPatience = 250 * time.Millisecond
+	// quickRead shows that the disk is not what a queue waits for.
+	quickRead = 10 * time.Millisecond
 	// pageReaders are fewer, since a page takes more of the processor and no caller waits.
 	pageReaders = 4
 	// maxFinished bounds how many errands that have been read wait for company.
@@ -43,6 +45,9 @@ type reader struct {
 	finished []errand
 	workers  int
 	summoned bool // one of the workers has yet to look at the queue
+	// slowLately counts up with each read that is not quick and down with each that is, from 0 to limit.
+	slowLately int
+	lastRead   time.Duration // when one last ended
 }
 
 type queued struct {
@@ -75,8 +80,16 @@ func (r *reader) behind() bool {
 	return r.behindLocked()
 }
 
+// behindLocked gives a queue longer while most reads are quick. It then waits for the processor,
+// as those of the other replicas do, and a refusal would only send its caller round them all.
 func (r *reader) behindLocked() bool {
-	return r.workers == r.limit && len(r.queue) > 0 && pace.Now()-r.queue[0].since > r.patience
+	if r.workers < r.limit || len(r.queue) == 0 {
+		return false
+	}
+	now := pace.Now()
+	diskIsSlow := r.slowLately > r.limit/2 || now-r.lastRead > r.patience
+	waited := now - r.queue[0].since
+	return waited > r.patience && (diskIsSlow || waited > pace.Deadline)
 }
 
 func (r *reader) summon() {
@@ -109,8 +122,15 @@ func (r *reader) readNext() {
 		r.summon()
 	}
 	r.mu.Unlock()
+	began := pace.Now()
 	e.read()
+	ended := pace.Now()
 	r.mu.Lock()
+	if r.lastRead = ended; ended-began > quickRead {
+		r.slowLately = min(r.slowLately+1, r.limit)
+	} else {
+		r.slowLately = max(r.slowLately-1, 0)
+	}
 	r.finished = append(r.finished, e)
 }
 
