@@ -15,11 +15,11 @@ const (
 
 	// echoesPerCall bounds how much more a call queues than the quickest echo. It makes up to
 	// three round trips, not by the quickest way, and its writes need processors too.
-	echoesPerCall = 16
+	echoesPerCall = 8
 
 	// Shedding begins when calls queue for firstQueueing. Answers are old news, so
-	// any later the newest calls would miss their deadline.
-	firstQueueing = 450 * time.Millisecond
+	// any later the newest calls would outwait their callers, who would then ask again.
+	firstQueueing = 250 * time.Millisecond
 	// maxQueueing is kept from then on: once some calls are refused, the rest may as well be prompt.
 	maxQueueing = 100 * time.Millisecond
 	// calmAfter is how long nothing must be shed for the overload to be over.
