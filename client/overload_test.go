@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -29,8 +30,6 @@ func slowStandIn(t testing.TB, serve func(slot string, reply func(stream.Outcome
 			for _, call := range calls {
 				if call.Kind == stream.Propose {
 					serve(call.Slot, func(o stream.Outcome) { conn.Send(stream.Reply{ID: call.ID, Outcome: o, Value: call.Value}) })
-				} else if call.Kind == stream.Probe {
-					conn.Send(stream.Reply{ID: call.ID, Outcome: stream.Undecided, Value: stream.SlowDisk})
 				}
 			}
 		}
@@ -57,16 +56,30 @@ func TestCallsThatAreShedRetryInATrickleUntilTheNodeRecovers(t *testing.T) {
 	for range calls {
 		callers.Go(func() { mustWin(t, c, freshSlot()) })
 	}
-	_, err := c.Propose(within(t, 2*time.Second), freshSlot(), nil)
-	if expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
-		t.Errorf("%v does not say that the node is overloaded", err)
-	}
-	if got, allowed := int(shed.Load()), calls+2+int(time.Since(began)/trickleGap); got > allowed {
+	time.Sleep(2 * time.Second)
+	if got, allowed := int(shed.Load()), calls+1+int(time.Since(began)/trickleGap); got > allowed {
 		t.Errorf("%d calls made %d attempts, and may make %d", calls, got, allowed)
 	}
 
 	recovered.Store(true)
 	callers.Wait()
+}
+
+func TestACallThatEndsWhileItIsShedSaysSo(t *testing.T) {
+	t.Parallel()
+	ctx, giveUp := context.WithCancel(within(t, patience))
+	defer giveUp()
+	var shed atomic.Int32
+	c := connect(t, standIn(t, func(string) stream.Outcome {
+		if shed.Add(1) == 3 { // so the client has heard, however slow the machine
+			giveUp()
+		}
+		return stream.Overloaded
+	}))
+	_, err := c.Propose(ctx, freshSlot(), nil)
+	if expectUnknown(t, err); !errors.Is(err, client.ErrOverloaded) {
+		t.Errorf("%v does not say that the node is overloaded", err)
+	}
 }
 
 func TestACrowdOfCallersKeepsANodeFullAndIsSeldomShed(t *testing.T) {
@@ -135,22 +148,6 @@ func TestCallsQueueInTheClientAndThoseGivenUpThereAreNeverSent(t *testing.T) {
 	if _, sent := served.Load(givenUp); sent {
 		t.Error("the node got a proposal whose caller was told that it had not been sent")
 	}
-}
-
-func TestCallsThatWaitForSlowDisksDoNotAlsoQueueInTheClient(t *testing.T) {
-	t.Parallel()
-	const calls = 3000 // three times the usual window
-	var arrived sync.WaitGroup
-	arrived.Add(calls)
-	c := connect(t, slowStandIn(t, func(_ string, reply func(stream.Outcome)) {
-		arrived.Done()
-		go func() { arrived.Wait(); reply(stream.Won) }() // one flush for all
-	}))
-	var callers sync.WaitGroup
-	for range calls {
-		callers.Go(func() { mustWin(t, c, freshSlot()) })
-	}
-	callers.Wait()
 }
 
 // BenchmarkPropose measures the client and the stream alone.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/service/stream"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -50,6 +51,20 @@ func TestACallLeavesALongQueueOnlyForAReplicaWithRoom(t *testing.T) {
 	}
 	if leaves(time.Second, window{size: usualWindow / 2}) {
 		t.Error("it leaves for a replica that sheds too")
+	}
+}
+
+func TestTheWindowOpensForSlowDisksOnlyOnAPromptWord(t *testing.T) {
+	opens := func(word string, took time.Duration) bool {
+		l := &link{client: new(Client), window: window{size: usualWindow, queue: []*attempt{{}}}}
+		l.judge(stream.Reply{Outcome: stream.Undecided, Value: word}, took, nil)
+		return l.window.size > usualWindow
+	}
+	if !opens(stream.SlowDisk, time.Millisecond) {
+		t.Error("calls that wait for slow disks also queue in the client")
+	}
+	if opens("", time.Millisecond) || opens(stream.SlowDisk, 100*time.Millisecond) {
+		t.Error("it opens for a node that is short of processor time")
 	}
 }
 
