@@ -75,7 +75,9 @@ On a quick disk the gain is two wake-ups a flush. Five nodes on 12 cores, three 
 except that they find the log in use by its contents. We broke the log in four ways. Tests caught a turn that came too soon, a missing sync of the log, and one of its directory.
 With the check for a gap removed they still passed, because the tally notices the same. `verdict chaos` catches the missing sync too.
 
-POWER
+On the five machines (`e5df0d1`, 200 operations a second, the peak from `verdict chaos --endpoints`) we cut the power of all five at once, three times. We left the marks
+standing, so each store was checked against its last confirmed commit: all 15 had reached it. All 367,152 decisions were read back from every node. Those disks
+drop unsynced writes and never tear a block, so torn commits are shown only by the test.
 
 ## Wrong guesses
 
