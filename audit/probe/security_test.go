@@ -103,6 +103,7 @@ func TestARevokedNodeIsCutOffAndARenewedOneReturns(t *testing.T) {
 	c := startCluster(t)
 	app := c.as("client-app.pem")
 	c.revoke(c.as("node-e.pem"))
+	c.eventually("the four others have reloaded", func() bool { return strings.Count(c.read("log"), "reloaded") >= 4 })
 	c.eventually("e is not ready", func() bool { status, _ := app.send('e', "GET", "/readyz", "", ""); return status == 503 })
 	expectAnswer(t, "at a", app.ways('a')["http"], propose("s", "", "v"), record.Won, "v")
 	expectAnswer(t, "at e", app.ways('e')["http"], read("s"), record.Unavailable, "")
