@@ -78,6 +78,9 @@ and an empty node copied its records in 4.4 s instead of 6.
 
 - **The backlog of unflushed writes, or Pebble's own stalls, had stopped the node.** With writes hung for 57 s at the peak, far past the bound of the backlog, nothing is late.
 - **A disk that is only short of operations hangs no reads, since what was written lately is cached.** The dumps above show one that does.
+- **If all 32 readers are taken and a look-up has waited 250 ms, the disk is to blame.** Five machines never showed otherwise. On fifty, reading a full store back at full speed,
+  the queue was for the processor, and at every replica alike. Each refusal sent its caller round them all, and 20,000 reads a second got through instead of 700,000.
+  A queue is now turned away that soon only if the reads themselves are slow (`d301909`).
 - **Votes that fall out of the cache before their decision comes are what the change costs at full speed.** A cache with four places for each hash took the readers from 2.1% of the
   processor to 0.8, and filling it from 2.2% to 6.0. It was not kept.
 
