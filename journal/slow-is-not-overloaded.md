@@ -32,7 +32,7 @@ What is kept:
 
 - `node/pace/excuse.go`: a wait is no failure while most proposals begun after it wait too, for up to a second, or while it is no longer than
   others have just been. With no other traffic, the node's own flush time speaks instead.
-- `node/admission`: the queue is the calls' extra wait, less what the node's own disk explains, and at most 16 times the delay of the quickest ping.
+- `node/admission`: the queue is the calls' extra wait, less what the node's own disk explains, and at most 8 times the delay of the quickest ping.
   A second bound closes by four for each time-out and opens by one for each answer. It replaces a mode with three constants, which a single bad tenth of a second could set off.
 - While flushes are slow a call gets 1.9 s, not 1.5.
 - The Go client sends no scout while most of a slot's replicas are late, and opens its window when a node says that its disk is slow.
@@ -67,9 +67,13 @@ the survivors may close no connection. That had 429s for 6 s and handshakes of 4
 and HTTP was prompt again after 3 s. Two requests waited 2.4 s at a survivor.
 In three of the six, HTTP calls beyond 512 were refused as well (`ee2a3ba`). That made no difference, and was removed.
 
+**Those six flattered.** At 3,000 a second the hold ended in a cliff: a second after the last refusal the Go client opened its window fully, calls waited, pools
+dialled, and the nodes shed five seconds after the outage. It now opens only while that adds little to the wait (`2663616`). Returns that broke promise 4: 3 of 13 before,
+0 of 12 after, which is weak evidence. At 3,300 a second these machines have no processor to spare, and it made no difference: 6 of 10, and 3 of 5.
+
 ## What it costs in a real overload
 
-Five nodes on two cores, offered twice their closed-loop rate, in turn, three runs each. Thousands of decisions a second:
+Five nodes on two cores, offered twice their closed-loop rate, in turn, three runs each, a little before `ee2a3ba`. The HTTP connections were opened beforehand. Thousands of decisions a second:
 
 | | closed loop | at twice that | their p50, ms | p99 in the first 3 s, ms |
 |---|---|---|---|---|
@@ -78,8 +82,35 @@ Five nodes on two cores, offered twice their closed-loop rate, in turn, three ru
 | Go client, before | 27, 32, 31 | 30, 27, 27 | | |
 | Go client, after | 28, 28, 29 | 23, 19, 26 | | |
 
-Both recover within a second. Shedding begins later, at 450 ms of queueing and not 250. The healthy p99 and that of `peak-pause` did not move beyond their noise.
+Both recover within a second, and neither keeps 90% over HTTP. The healthy p99 of `verdict bench peak` did not move: medians of six were 2.4 ms against 2.6 before, and
+2.0 against 2.1 through the Go client. `peak-cut-off` over HTTP misses 4 to 11 proposals, where it missed about 400: a crowded node no longer refuses what a neighbour is working on.
+
+That table hid two regressions, which slower machines showed.
+
+- *Shedding began at 450 ms of queueing,* to be generous. Callers that give up after a second had then asked elsewhere before any was refused. At 22,000 a second with
+  `--timeout 1s`, useful thousands were 6.9 to 8.5, against 10.5 to 13.7 before. Back at 250 ms (`0937bca`) they are 5.7 to 13.8, with a median of 10.8. Letting a ping count for 16 times
+  its delay gave 11.5 to 14.6, but would take three slow disks and a burst of handshakes for a queue sooner.
+- *A node that is short of processor time finds its syncs slow too,* and said so to the Go client, which opened its window. On one core that left 1,900 to 5,800 useful answers a second.
+  The word now counts only if it comes within 15 ms (`6612619`): 4,200 to 6,500.
+
+Also tried:
 
 - *Pings alone* (begin at 400 ms) hardly ever shed: waits of 850 ms, and 8,000 time-outs. Much of a saturated node's queue is in its flusher, which no ping meets.
-- *Opening the client's window when a probe is 16 times quicker than its calls* fell for the same thing: 16,000 to 20,000 a second against 26,000. So the node now tells the client when its disk is slow.
+- *Opening the client's window when a probe is 16 times quicker than its calls* fell for the same thing: 16,000 to 20,000 a second against 26,000.
 - *An integral controller* for the limit swung for seconds in the simulation. Little's law, with a rise of at most a quarter, does not.
+
+## Where it stands
+
+Three trials on `0937bca` at the peak, on the same uneven machines. No answer was wrong, and **none of the trials was clean.**
+
+| fault | times | owed, and not answered in time | neither answered nor refused in 2 s |
+|---|---|---|---|
+| every sync suddenly takes 300 or 450 ms, on three or five disks | 9 | 26 | 2 |
+| all five killed, and three restarted | 6 | 0 | 0 |
+| three killed, and one restarted | 6 | 0 | 577, in two of the six; up to 3.0 s |
+
+The 26 were not traced. A call that misses its home needs two phases, which at 450 ms is all of its time. The 577 came over HTTP/1 at the survivors, as their majority returned and pools dialled.
+
+The aim was also a simpler design, and that is only half met. Admission has fewer modes, but the timers, the client and the port each gained rules.
+
+Twice the trial's own loop started a machine out of step, so that disks were wiped in the middle of a record. The judge rightly found lost and changed decisions, and those records were discarded.
