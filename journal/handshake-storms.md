@@ -55,6 +55,27 @@ rest of the service changed between them, so read them for the kind of failure.
 | Take the backlog with bare system calls, and send at least 2,000 a second away | over at 3.9 to 4.6 s; 14,000 taken in the first second | 405 and 225, late behind a burst |
 | No least pace, no making up for a long step, and those served count as having left (`d8242a8`) | over at 4.3 to 4.6 s | none in two runs, and 304 in one; with a third turn, 690 |
 
+## The nodes that were well
+
+On `0b48197` the woken nodes were done by 4.7 s in every run at the peak. But in one run of six a node that had been running all along answered 731 requests late, by up to 1.2 s.
+The retries had slowed its calls to 0.3 s, its pools dialled 1,700 times in a second, and it then worked that queue off at 500 a second, while its calls had time to spare again.
+
+So a long queue that has begun to shrink now gets twice the turns, and a woken node keeps some of its crowd to serve after the spell (`4e26f3f`). With extra turns such a queue
+drained at 750 to 950 a second, against about 450, in the few cases that the counters caught. **That it helps overall is not shown.** To provoke the case we offered 3,300 a second, with a busy loop on one healthy machine.
+Breaches of promise 4, of both recorders, in alternate runs, with three times the turns:
+
+| | | | | |
+|---|---|---|---|---|
+| without | 7,475 | 19,201 | 0 | 0 |
+| with | 490 | 1,442 | 17,105 | 15 |
+
+The machines' speed drifted by more than the effect, and the first two pairs had looked like proof. Many of those breaches were `429`s, so we settled on twice the turns.
+
+The 15 were of another kind. They had all connected at one moment, and were all reset at 5.06 s, a second after the lobby was empty, when the recorder's keep-alive probed. We infer that their resets
+were lost, which TCP does not repair. The lobby now reads a hello before it closes, so that the connection ends in the ordinary way (`a46e594`).
+
+FINAL
+
 ## What was kept
 
 - **In the order of arrival** (`port/turnstile.go`). A pool stops dialling as soon as enough handshakes are through, whichever those are, so newest first bought
