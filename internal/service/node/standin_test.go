@@ -94,6 +94,16 @@ func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 	})
 }
 
+// clearItself answers the member's next ping at once, as a real node would.
+func (s *standIn) clearItself(member int) {
+	for len(s.heard) > 0 {
+		<-s.heard
+	}
+	if ping := s.hears(turn.TagPing); ping != nil {
+		s.tell(member, wire.AppendWord([]byte{turn.TagPong}, ping.Word()))
+	}
+}
+
 func decidedReply(id uint64, value string) []byte {
 	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{turn.TagReply}, id), uint64(replica.Chosen)), value)
 }
@@ -229,6 +239,9 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 			if got := <-result; got.Outcome != node.Decided {
 				err = fmt.Errorf("got %+v", got)
 			}
+		}
+		if err != nil {
+			neighbour.clearItself(0) // on a busy machine it may have been too slow, and be suspected
 		}
 		return err
 	})
