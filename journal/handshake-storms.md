@@ -86,6 +86,7 @@ On `12a4785`, with two recorders. Each line is every run that was made of it.
 
 At the peak the woken nodes had answered or sent away their whole crowd by 4.7 to 5.4 s, of the 7 allowed. The margin is less than a fifth more load: `0b48197` had passed its one run at 3,600, on a better minute or by being better.
 The timeline of these trials came from their schedule and allowed 0.1 s for clocks. Once that was too little, and 48 answers of a node that had just woken were taken for those of one still frozen.
+Two other trials ran over each other by mistake, on the same nodes. The judge reported violations of safety in them, which were put down to that, and they are not counted.
 
 ## What was kept
 
