@@ -36,7 +36,7 @@ func newOffice(t *testing.T) *office {
 	o.holding(o.IssueClient("alice", access.Rights{}, time.Now().Add(day)))
 	o.guard, err = access.NewGuard(o.dir, cluster, "a")
 	o.must(err)
-	go o.guard.Watch(t.Context(), slog.New(slog.DiscardHandler))
+	go o.guard.Watch(t.Context(), slog.New(slog.DiscardHandler), func() {})
 	return o
 }
 

@@ -114,7 +114,8 @@ func parseAuthorities(file []byte) (*x509.CertPool, error) {
 // Watch takes up changes to the files until ctx ends. Files that are not valid
 // leave the last good ones in force. A change counts once it has been read twice
 // alike, for half of an access file might grant more than the whole.
-func (g *Guard) Watch(ctx context.Context, log *slog.Logger) {
+// It calls enforce before it logs a change, since operators wait for that line.
+func (g *Guard) Watch(ctx context.Context, log *slog.Logger, enforce func()) {
 	var previous files
 	var complaint string
 	for tick := time.Tick(reloadPeriod); ; {
@@ -133,6 +134,7 @@ func (g *Guard) Watch(ctx context.Context, log *slog.Logger) {
 			err = g.adopt(f)
 		}
 		if err == nil {
+			enforce()
 			log.Info("reloaded the certificates and rights", "expires", g.Expires())
 		} else if complaint == "" {
 			complaint = err.Error()

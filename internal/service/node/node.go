@@ -218,4 +218,7 @@ func (n *Node) Records() *records.Reader { return n.records }
 // Inquiries returns the node's way to put questions to the others.
 func (n *Node) Inquiries() *inquiry.Desk { return n.inquiries }
 
+// DropLapsedPeers ends the connections to nodes whose certificates no longer hold.
+func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
+
 func (n *Node) up(id uint32) bool { return n.peers.Up(id) }

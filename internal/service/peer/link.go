@@ -105,9 +105,7 @@ func (l *link) beat() {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
 	}
-	if l.conn != nil && l.network.lapsed(l.conn) {
-		l.lose(l.conn) // the other end may have a new certificate by now
-	}
+	l.dropIfLapsed()
 	switch {
 	case l.conn == nil:
 		if l.steady.Load() || l.lane == Urgent && l.remote.state() == down {

@@ -60,13 +60,26 @@ func (n *Network) checkCertificate(c *conn, node uint32) error {
 	return nil
 }
 
-// lapsed reports whether the certificate behind c has since expired or been revoked.
-func (n *Network) lapsed(c *conn) bool {
-	if n.config.Guard == nil {
-		return false
+// DropLapsed ends at once the connections that the next beat would find lapsed.
+func (n *Network) DropLapsed() {
+	for _, r := range n.all() {
+		for _, l := range r.links {
+			l.mu.Lock()
+			l.dropIfLapsed()
+			l.mu.Unlock()
+		}
 	}
-	_, err := n.config.Guard.Peer(c.chain)
-	return err != nil
+}
+
+// dropIfLapsed ends a connection whose certificate has since expired or been revoked. The caller holds l.mu.
+func (l *link) dropIfLapsed() {
+	guard := l.network.config.Guard
+	if guard == nil || l.conn == nil {
+		return
+	}
+	if _, err := guard.Peer(l.conn.chain); err != nil {
+		l.lose(l.conn) // the other end may have a new certificate by now
+	}
 }
 
 // ReadDialler reads the start of an accepted connection and says which node

@@ -73,10 +73,12 @@ func (l *locked) Write(line []byte) (int, error) {
 	return l.log.Write(line)
 }
 
-func (l *locked) logged(text string) bool {
+func (l *locked) logged(text string) bool { return l.timesLogged(text) > 0 }
+
+func (l *locked) timesLogged(text string) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return strings.Contains(l.log.String(), text)
+	return strings.Count(l.log.String(), text)
 }
 
 // holding returns a client that trusts the cluster, and has the credential in a file.

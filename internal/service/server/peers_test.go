@@ -72,6 +72,19 @@ func TestARevokedNodeIsCutOffUntilItReloadsANewCertificate(t *testing.T) {
 	c.awaitReady(200)
 }
 
+func TestARevokedNodeHearsNothingOnceTheOthersHaveLoggedIt(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	app := l.certificate("app", almighty, tomorrow)
+	issued, err := l.authority.IssueNode("c", []string{"127.0.0.1"}, tomorrow)
+	must(t, err)
+	l.start()
+	l.revoke(issued.Serial)
+	eventually(t, "a and b have reloaded", func() bool { return l.timesLogged("reloaded") == 2 })
+	l.members[0].as(app).propose("slot", "secret").is(201, "secret")
+	l.members[2].as(app).read("slot").isProblem(503, "unavailable")
+}
+
 func TestANodeStartsOnlyWithItsOwnCertificate(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)

@@ -37,9 +37,6 @@ func Run(ctx context.Context, cfg Config) error {
 		if cfg.Node.Guard, err = access.NewGuard(cfg.TLSDir, cfg.Node.Map.Cluster, cfg.Node.Name); err != nil {
 			return err
 		}
-		watching, stop := context.WithCancel(ctx)
-		defer stop()
-		go cfg.Node.Guard.Watch(watching, cfg.Node.Logger)
 	}
 	peers, err := listen(peerAddress)
 	if err != nil {
@@ -54,6 +51,11 @@ func Run(ctx context.Context, cfg Config) error {
 	n, err := node.Start(cfg.Node)
 	if err != nil {
 		return err
+	}
+	if guard := cfg.Node.Guard; guard != nil {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
 	}
 	// Starting can take two seconds. Until now a client was refused at once and
 	// went elsewhere; on an open port it would have waited unanswered.
