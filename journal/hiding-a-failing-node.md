@@ -36,7 +36,7 @@ of any. `verdict bench peak-pause --go-client` and its siblings run these storie
 | two cut off | 1,008, 1,009, 1,008; 2,011 | 5.1, 4.4, 5.4; 17 | 4.5, 4.2, 4.7; 10 |
 
 The worst is 2.4 times the healthy p99, when two killed nodes return. No request was missed or wrong. The cuts send all
-peer traffic through proxies, which is part of their figures.
+peer traffic through proxies, which is part of their figures. [The comparison](../docs/comparison.md#each-way-for-nodes-to-fail) has this table for a later commit.
 
 **Wrong guess:** that a slow disk would need the client's help. The first draft's probe carried the node's flush time.
 But a proposer needs any three votes and not its own, so a home with a slow disk stays fast, and we dropped the field.

@@ -61,6 +61,7 @@ and 11.5, and 2 to 5% less elapsed time. That does not pay for a second place in
 
 **Zeroed logs.** Pebble recycles logs only once it has filled a few; until then each sync also grows a file. Writing zeros ahead took the
 median commit from 291, 191, 214 and 396 µs to 230, 140, 163 and 331, alternating commit by commit on ext4 without a journal.
+Pebble's log has since been [replaced](the-cheapest-flush.md).
 
 **One core.** Go lets a flush or a compaction run for 10 ms at a time. With one thread they now sleep after each 16 KiB, unless commits are
 large. Proposal waits in ms on the peak workload, five nodes of one thread each, data in memory:

@@ -29,6 +29,12 @@ shown. Only the rows of one block ran in turn on one machine, and machines diffe
 | | | | | | |
 | `1b129bd` | on a host that was busy at times | 45.5, 11.0, 12.5 | | 20, 17, 22 | |
 | `83f35c7` | as audited; etcd had 28.2, 12.9, 14.3 and 28, 24, 31 | 3.6, 5.1, 2.9 | 2.5, 5.9, 2.3 | 51, 47, 63 | 80, 71, 90 |
+| | | | | | |
+| `1b129bd` | | 8.6, 7.6, 9.3 | | 19, 19, 21 | |
+| `0b48197` | [a log of our own](the-cheapest-flush.md), new timers; etcd had 10.1, 9.1, 11.1 and 26, 29, 29 | 2.7, 2.5, 2.7 | 2.4, 2.4, 2.5 | 47, 50, 59 | 73, 73, 84 |
+| | | | | | |
+| `1b129bd` | | 12.1, 7.4, 8.5 | | 18, 22, 22 | |
+| `12a4785` | etcd had 11.1, 9.3, 10.2 and 27, 30, 31 | 2.7, 2.5, 2.7 | 2.2, 2.2, 2.1 | 46, 57, 59 | 73, 83, 84 |
 
 ## What stands between 3 and 4 times etcd
 
