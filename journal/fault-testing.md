@@ -13,6 +13,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | `old-disk`, and 204 seeds of 20 s | b6352d3 | | **seed 130 broken**: a node exited |
 | the same | 158ea70, 3b84fed, 4afe1ac | each 9,384 faults, 1.7-1.8 million decisions | no promise broken |
 | the same | c23f424, 83f35c7, 2b9fe4e | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
+| the same | 0b48197, 12a4785 | each 9,384 faults, 1.7 million decisions | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
 one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **most broke a promise
@@ -39,24 +40,44 @@ about time.** A seed does not fix the timing, so a clean run on code that anothe
 | 1001 | b02c7ef | 2,444 | 4,969,018 | 1,620 of 15.7 million answered or refused late, by a node with a damaged table |
 | 1002 | 83f35c7 | 1,886 | 5,735,096 | none |
 | 1001 | 83f35c7 | 2,416 | 4,953,499 | 38 of 4.8 million were never sent, as the load had reached its cap of connections to a node that owed them an answer |
+| 1001 | a7709cd | | | 11 refused under a majority, when one link stalled for a second; stopped at 29 min for a later commit |
+| 1001 | 0b48197 | 2,364 | 5,047,141 | none |
+| 1002 | 0b48197 | 1,813 | 5,717,639 | none; the machine was held up for 2.9 s |
+@FINAL@
 
-Those listed of the 38 came in the instant when a frozen node was killed over slow links, and all its callers turned to the next. The nodes may well have been able to
-answer. But the judge counts what is not sent as a breach, and was not loosened for this run; the load needs a cap that such a rush does not reach.
+Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their deadlines were judged.
+Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
 
-Checking 17 million requests took about 20 s, and reading every decision back from every node five or six minutes.
+| seeds | commit | minutes | broken |
+|---|---|---|---|
+| 2001, 2003, 2005, 2006 | ddfa012 | 5 | never judged: stopped for the new budget of connections |
+| the same | b87dae8 | 13, to their end | none, in 4,748 faults and 8.6 million decisions |
+| 2007 | a8a19a6 | 16 | ended by a new node that would not start |
+| 2009, 2011 | drafts of 2dd8996 and d4c644d | 11 | none; nor in 100 short seeds on the second |
+| 2013, 2014, hard | a7709cd | 9, 14 | one refused in 2013, just after a one-way cut |
+| 2015, 2017, hard | 31288a2 | 5 | one refused in 2017, likewise |
+| 2019, 2021, 2023, hard | a draft of 7948626 | 13, 13, 7 | none |
+| 2026, hard | 0b48197 with three later fixes | 15, to its end | none, in 613 faults and 2.8 million decisions |
+
+Checking 17 million requests took about 20 s, and reading every decision back from every node four to eight minutes.
 The recorder had used 4.9 GB by then.
 
-**Real losses of power.** Five separate machines, with disks capped at 200 operations a second so that a proposal took
-about 50 ms, and `verdict chaos --endpoints ... --rate 3000 --duration 250s` on a sixth. There were 21 losses, 9 of them
-of all five at once: each killed the node and dropped what its disk had not synced, and most took its mark too. Two
-machines' clocks jumped by hours, forth and back.
+**Real losses of power.** Five separate machines, with disks capped at 200 operations a second (at first a proposal then took
+about 50 ms), and `verdict chaos --endpoints ... --rate 3000 --duration 250s` on a sixth. There were 21 losses, 9 of them
+of all five at once: each killed the node and dropped what its disk had not synced, and most took its mark too. In the first
+pair of runs, two machines' clocks jumped by hours, forth and back. In the others, each of the two builds had its own five machines of two cores, and the same losses.
 
 | build | decisions told | lost |
 |---|---|---|
 | 7610540 | 672,498 | none |
 | b6352d3, with replies not held for their flush | 705,552 | 4: the test fails, as it should |
+| 9df7312, the first with [a log of its own](the-cheapest-flush.md) | 681,322 | none |
+| the same, with `vote-before-flush` planted | 684,944 | 6 |
+| 3144f1d, whose store and flusher are those of 12a4785 | 675,849 | none |
+| the same, with `vote-before-flush` planted | 679,654 | 2 |
 
-Four is a thin margin: the planted bug's window is only one flush wide. That run judges no deadline, but its timeline
+Those are thin margins: the planted bug's window is only one flush wide, and the flush has grown cheaper. A next run should slow the disks further.
+These runs judge no deadline, but the first one's timeline
 shows waits of about 10 s for 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at
 once. The cause was [cold reads against the cap](a-cold-start.md).
 
@@ -79,6 +100,10 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
 | A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
 | A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up held its group's lock. `bad-blocks` shows the same in 20 s. | [Reads are made aside](a-disk-that-hangs.md) (a8a19a6). |
+| A new node exited, as its cluster file did not name it | `verdict node map`, straight after `verdict node add`, had asked a node that had not heard of the change yet. | A node looks for a newer map before it gives one out (66e2ac1). |
+| `503` under a majority, just after a one-way cut over slow links | [A deaf node was not taken for silent](a-node-that-does-not-hear.md), and the wait for it lengthened every timer. | 31288a2, 7948626 |
+| 11 refused at a node that was catching up, seed 1001 | For over a second no echo came back between it and one other node. **Why is not established**; eight returns of wiped nodes with three million records did not show it again. | None of its own. Such a link is now passed over like a deaf node's. |
+| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer. **It is not cured.** |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
 logged showed the cause at the first try.
@@ -166,4 +191,12 @@ had collected one reply from a node that then froze and another from one that th
 nodes throughout, with nothing passing either way. Both cases are in `chronicle_test.go`.
 
 At 3,000 a second the first long run used up its own 20,000 file descriptors, because in an outage every plain request
-holds a connection until it is refused. The load now keeps at most 1,500 to a node, and does not send the rest.
+holds a connection until it is refused. So the load got a cap of 15,000 connections, shared out at 1,500 to a node. A request beyond that is not sent,
+and is a breach if it was owed an answer.
+
+That share was the cause of the 38 in seed 1001. We replayed its first 200 s with no share, counting the requests in flight. A frozen node held 2,712. When it was killed they
+all turned to the others in the same instant, and the next had 1,504 in flight, and answered them within 0.9 s. No node could have kept to the share.
+The 15,000 are now one budget for all nodes (c375f82), which also puts twice the backlog on them after an outage. It can still run out:
+about one request in a thousand of a plain run is not sent, so far only while no answer was owed.
+
+The load has a bound of its own, 50,000 requests in flight, which the Go client reaches in a long outage. What that holds back is not in the record.
