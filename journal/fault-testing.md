@@ -16,7 +16,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | the same | 0b48197, 12a4785 | each 9,384 faults, 1.7 million decisions | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
-one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **most broke a promise
+one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a promise
 about time.** A seed does not fix the timing, so a clean run on code that another run has broken is luck, and no cure.
 
 | seed | commit | faults | decisions | broken |
@@ -43,7 +43,11 @@ about time.** A seed does not fix the timing, so a clean run on code that anothe
 | 1001 | a7709cd | | | 11 refused under a majority, when one link stalled for a second; stopped at 29 min for a later commit |
 | 1001 | 0b48197 | 2,364 | 5,047,141 | none |
 | 1002 | 0b48197 | 1,813 | 5,717,639 | none; the machine was held up for 2.9 s |
-@FINAL@
+| 1001 | 12a4785 | 2,141 | 5,059,138 | none; held up for 2.8 s |
+| 1002 | 12a4785 | 1,886 | 5,767,408 | none; held up for 1.4 s |
+
+The last four were each the only run of their seed on their commit. They are no proof of the times: the same code missed deadlines in [the audit](auditing.md),
+which has TLS, smaller machines and slow disks, and in `far-outage`, below.
 
 Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their deadlines were judged.
 Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
