@@ -4,8 +4,8 @@
 
 Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then
 204 chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the outcome;
-this is what each way of looking was worth. There were two audits: one on a single machine, whose tools were not kept, and
-[a second](#the-second-audit) on separate machines, by someone else again.
+this is what each way of looking was worth. There were three audits, each by someone else: one on a single machine, whose tools were not kept, and
+[a second](#the-second-audit) and [a third](#the-third-audit) on separate machines.
 
 ## The first audit
 
@@ -135,3 +135,83 @@ fetch that never ended, which a 30-minute `verdict chaos` found.
 Two of them made it **less strict**. Keeping idle connections after a timeout spares the nodes handshakes, which are the very load that had failed, and it
 came in the same commit as the first fixes. So the gain from the first run to the second is partly the recorder's. It drops them again now, but every run above
 except the first was made with the gentler one. And with 0.1 s allowed for clocks, a pause under 0.2 s is not judged for guessing.
+
+## The third audit
+
+A third person took over the recorder and the judge, and this time wrote none of the fixes. The schedule had twice been lost with the
+scripts that held it, so it was rebuilt from the last timeline, fault for fault, and is now [a file](../audit/round/schedule). Every round is here, and no commit had two.
+
+| commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
+|---|---|---|---|---|---|---|
+| `ddfa012`, the service of `2b9fe4e` | 2,647,097 | 0 | 262 of 24.2M | 0 | 0 | 40 to 45% |
+| `a1e03ed` | 2,667,413 | 0 | 0 of 24.4M | 0 | 0 | 53 to 66% |
+| `0b48197` | 2,639,367 | 0 | 0 of 24.1M | 0 | 0 | 46 to 66% |
+| `12a4785` | 2,618,277 | 0 | 91,812 of 24.1M | 4,187 | 0 | 59 to 80% |
+**The fall from 52,836 to 262 is presumably the machines', since the service was the same.** These had more to spare than the second audit's, and how much
+varied by the hour: the last column is of four servers, which were the same four throughout, over the same 30 s of each round. So the clean rounds
+do not show that the fixes suffice on slower machines. The [trials on starved ones](slow-is-not-overloaded.md#where-it-stands) say more about that.
+In the first round everything from the first cut on came 2 s late, and in the second 8 s.
+
+Of the 262, 219 came while all five disks were held to 20 operations a second. Most proposals then took 0.2 to 0.6 s, but a few slots
+were refused at 1.5 s at every node, and with them their reads. See [slow is not overloaded](slow-is-not-overloaded.md) and [the cheapest flush](the-cheapest-flush.md).
+
+The other 43 were held by one node at the instant that it lost power. Their connections vanished without a reset, and the recorder waited
+10 s on them, by when the node had been back for seven. No server can answer those, so the recorder was changed: it sends a TCP keep-alive after 4 s of silence, not 15.
+A frozen node's kernel answers that, so it hides nothing that a node could have done. A real client suffers the same wait, and [clients.md](../docs/clients.md) now says when to give up.
+
+### The round on 12a4785
+
+All but eight of its breaches came after the loss of power from which only four machines return, on disks of 200 operations a second. Rebooted
+nodes need four to vote, so each was needed. Three opened their stores within 1.5 s, as all four had in the two rounds before, or nearly. The fourth had not after 2.5 s, and so
+began to pass requests on, as it should on a hung disk. From 4 s on it had no idle time, with a fifth of it taken by its host, and its store opened after 6.6 s.
+
+| seconds after the start | 0 to 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
+|---|---|---|---|---|---|---|---|---|---|
+| requests to those four that were answered within 2 s, at one recorder, without the Go client | 0% | 32% | 74% | 85% | 89% | 85% | 84% | 91% | 100% |
+
+Our guess is that serving a crowd which it could only refuse took the processor from the opening of the store, and that the 3.5 s in which a restarted node closes
+surplus connections had then run out before its backlog came. If so, a node should hold the crowd off until it votes, and not for a fixed time. Why the store was
+slow in its first 4 s is not known: for two of them the machine was a third idle, and hardly waited for its disk. **This is not mended, and a later clean round would not show that it is.**
+
+### Can it still fail?
+
+With [the cheaper flush](the-cheapest-flush.md), the schedule's harsh loss of power **no longer finds `vote-before-flush`**: one such loss, at 20 operations a second, lost none of 182,253 decisions.
+Three losses at 10 a second did: 160 of 243,389 decisions were lost, 826 answers were a stale "undecided", and slots got second winners.
+The real `12a4785` lost none of 247,280 under those same three, and was late with ten requests while its disks were held. So a round alone
+says little about flushing, and should be followed by that trial.
+
+### Clocks
+
+The second audit allowed a flat 0.1 s for the machines' clocks. Measuring their offsets would not do, since two of them jump during a round.
+Now a machine tells each recorder what it is about to do, waits for the reply, does it, and hangs up. The action lies between two readings of the very clock that times
+the requests. For a start those are a few milliseconds apart, so the pause of 0.2 s for a snapshot is judged too. Cuts, caps and losses of power are still timed by whoever makes them, here
+to a tenth of a second, and were widened by 0.06 s for that rounding and for the clocks, which at rest were within 0.01 s.
+
+### New probes
+
+Thirteen more stories try what had been marked "not audited": changes of members under load, groups of three, odd HTTP, the limits, the two flags for reboots
+(with the kernel's boot id replaced), a failing `fsync` (injected by `strace`) and the README's first steps.
+
+- **A request could be smuggled.** One with both a `Content-Length` and chunks was served by its chunks, and its connection stayed open. What followed the last chunk
+  decided a slot that a proxy going by the length would never have seen. `net/http` drops the length silently, and the fuzz target only asks that the two parsers agree. It is now a `400`.
+- Of 65,536 reads that waited for one slot, only 17,000 to 21,000 were told its decision, and the rest got `429`. The docs allowed that. All are told now.
+- **A revoked node could still be told a decision.** An old probe failed on a loaded machine, and we blamed it for not waiting until the other nodes had logged `reloaded`. With that wait it failed again:
+  an open connection outlived the line by up to 250 ms. It is now closed first (`26da93d`).
+- Three failures were the probes' own. Two guessed a status that nothing promises (`431` and `413`, where `400` is said). One stopped its cluster while an answer was on its way.
+
+### Second readings
+
+| the change | as strict as before? |
+|---|---|
+| The load of `verdict chaos` shares 15,000 connections among all nodes | Yes, and one node can now meet a larger backlog. What is not sent is judged as before. |
+| It tells of missed deadlines while it runs, and can judge a cluster over TLS | Yes. The report's rules are unchanged. |
+| The simulated loss of power, the planted `log-not-synced` and the damage sweep follow the new log | Yes. |
+| Admission's simulated cluster, and the client's stand-in, answer pings | Yes. No limit in a story changed. |
+| The stories of handshakes follow the new order; the lobby's were rewritten | The lobby's no longer showed its pace or its room. They do again. |
+| Two more of the port's stories give a range where they had an exact count | A little looser. A new one pins the lobby's room exactly. |
+| The planted `slow-refusal` also delays a minority's refusal | Yes. It had ceased to break a promise; its 2.5 s, seed and judge are the same. |
+| The client's story of a trickle was split in two, and a stand-in for a neighbour answers pings | Yes. Every assertion is kept. |
+| CI runs long tests side by side, and the cross-check in ten processes | Yes. All are still run. |
+| This audit's schedule, clocks, keep-alive and two mended probes, read by someone else | Yes. The timeline took a record of four nodes for a group of three; it no longer does. |
+
+Every change to an existing test, workload or job since `ddfa012` was read for an eased limit, timing or seed, and none was found.
