@@ -14,6 +14,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | the same | 158ea70, 3b84fed, 4afe1ac | each 9,384 faults, 1.7-1.8 million decisions | no promise broken |
 | the same | c23f424, 83f35c7, 2b9fe4e | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
 | the same | 0b48197, 12a4785 | each 9,384 faults, 1.7 million decisions | no promise broken |
+| the same | 26da93d | | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
 one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a promise
