@@ -116,6 +116,27 @@ with the zones mixed, the longest wait in a trial was 1.02 s, and 127 ms with a 
 
 **Found late:** the full store decided 272,000 a second flat out, against 640,000 when empty. [The cause](a-full-store.md) was the restart before it.
 
+## The second visit
+
+The rounds above left two doubts, the clocks and the network, so we came back with a better rig. The judge's rules and the faults were the same.
+
+**No clock but the judge's.** Whoever is about to do a fault tells a small recorder on the judge's machine, waits for its answer, does the fault, and tells it again. The two stamps surely
+enclose the fault, and for a signal they are some 5 ms apart, where the allowance had been 100. Faults that come from outside the machines are enclosed by two stamps taken there as well, 1 to 3 s apart.
+We measured the offsets all the same. They ran from -36 to 163 ms, and one drifted by 17 ms within a round, so no fixed allowance would have been both tight and true.
+
+**Evidence that excuses nothing.** The judge's machine sent every other one a TCP echo and a UDP echo ten times a second. Every machine noted its own stalls, steal and retransmissions.
+The network does stall, also to a machine that runs no node. Its packets are held and then arrive together, with none lost, for up to 1 s. The longest HTTP wait of each round came with such a stall:
+413 ms beside an echo of 409, and 662 beside one of 712. We match them by time alone, since the report does not name the node. That makes the two waits of 2.5 s likelier to have been the network, and still does not prove it.
+
+**The read-back collapsed, on `0b48197`.** Its fault round had been clean. Then we read all 50 million slots back with 20,480 callers, as before, and got 20,000 answers a second in place of 600,000, with calls that ran out of their 60 s.
+We stopped it after 271 s. No answer was wrong. Nine islands were half idle, and each node of the tenth was refusing 100,000 look-ups a second. Two changes of that day had met:
+
+- A node refused a look-up when the queue for [its readers](a-disk-that-hangs.md) was 250 ms long, taking that for a bad disk. Here it waited for the processor, on all five alike. So the client went on to the other 45 nodes, which forward.
+- A forwarded call had been made to look for another replica every 35 ms or so, to get past a deaf one sooner. That had replaced its back-off, so it now went round the five dozens of times.
+
+Neither shows among five machines, where there is nobody else to forward. A queue whose reads are quick now has 1.5 s, and a call backs off once it has asked every replica (`d301909`).
+The same read-back then took 87 s, straight after a restart of every node. We made both changes at once, and do not know whether either would do alone. The client still tries every endpoint when a whole group refuses.
+
 ## A thousand processes on one machine
 
 They formed at the first try, and then could not keep up. With one replica a node there is nothing to batch: a decision woke threads some 260 times and cost 5 ms of
