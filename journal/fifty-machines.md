@@ -137,6 +137,9 @@ We stopped it after 271 s. No answer was wrong. Nine islands were half idle, and
 Neither shows among five machines, where there is nobody else to forward. A queue whose reads are quick now has 1.5 s, and a call backs off once it has asked every replica (`d301909`).
 The same read-back then took 87 s, straight after a restart of every node. We made both changes at once, and do not know whether either would do alone. The client still tries every endpoint when a whole group refuses.
 
+**Three fault rounds, on three commits, broke no promise,** and none was repeated. **The 20 minutes at the peak missed their aim,** at a p99 of 11.5 ms against 6.4 on an empty store. Our mistake was to take the two
+40 minutes apart, on machines that were slowing down. We did not run it again. A minute of each, back to back, gave 18 and 15.
+
 ## A thousand processes on one machine
 
 They formed at the first try, and then could not keep up. With one replica a node there is nothing to batch: a decision woke threads some 260 times and cost 5 ms of
