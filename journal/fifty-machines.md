@@ -122,10 +122,10 @@ The rounds above left two doubts, the clocks and the network, so we came back wi
 
 **No clock but the judge's.** Whoever is about to do a fault tells a small recorder on the judge's machine, waits for its answer, does the fault, and tells it again. The two stamps surely
 enclose the fault, and for a signal they are some 5 ms apart, where the allowance had been 100. Faults that come from outside the machines are enclosed by two stamps taken there as well, 1 to 3 s apart.
-We measured the offsets all the same. They ran from -36 to 163 ms, and one drifted by 17 ms within a round, so no fixed allowance would have been both tight and true.
+We measured the offsets all the same. They ran from -52 to 253 ms, and one drifted by 17 ms within a round, so no fixed allowance would have been both tight and true.
 
 **Evidence that excuses nothing.** The judge's machine sent every other one a TCP echo and a UDP echo ten times a second. Every machine noted its own stalls, steal and retransmissions.
-The network does stall, also to a machine that runs no node. Its packets are held and then arrive together, with none lost, for up to 1 s. The longest HTTP wait of each round came with such a stall:
+The network does stall, also to a machine that runs no node. Its packets are held and then arrive together, with none lost, for up to 1 s. In the two rounds that had stalls, the longest HTTP wait came with one:
 413 ms beside an echo of 409, and 662 beside one of 712. We match them by time alone, since the report does not name the node. That makes the two waits of 2.5 s likelier to have been the network, and still does not prove it.
 
 **The read-back collapsed, on `0b48197`.** Its fault round had been clean. Then we read all 50 million slots back with 20,480 callers, as before, and got 20,000 answers a second in place of 600,000, with calls that ran out of their 60 s.
