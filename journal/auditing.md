@@ -147,10 +147,11 @@ scripts that held it, so it was rebuilt from the last timeline, fault for fault,
 | `a1e03ed` | 2,667,413 | 0 | 0 of 24.4M | 0 | 0 | 53 to 66% |
 | `0b48197` | 2,639,367 | 0 | 0 of 24.1M | 0 | 0 | 46 to 66% |
 | `12a4785` | 2,618,277 | 0 | 91,812 of 24.1M | 4,187 | 0 | 59 to 80% |
+| `26da93d` | 2,635,866 | 0 | 4,675 of 24.2M | 5 | 0 | 68 to 80% |
 **The fall from 52,836 to 262 is presumably the machines', since the service was the same.** These had more to spare than the second audit's, and how much
 varied by the hour: the last column is of four servers, which were the same four throughout, over the same 30 s of each round. So the clean rounds
 do not show that the fixes suffice on slower machines. The [trials on starved ones](slow-is-not-overloaded.md#where-it-stands) say more about that.
-In the first round everything from the first cut on came 2 s late, and in the second 8 s.
+In the first round everything from the first cut on came 2 s late, and in the second 8 s. In the last the nodes first started 5 s late, just before the load.
 
 Of the 262, 219 came while all five disks were held to 20 operations a second. Most proposals then took 0.2 to 0.6 s, but a few slots
 were refused at 1.5 s at every node, and with them their reads. See [slow is not overloaded](slow-is-not-overloaded.md) and [the cheapest flush](the-cheapest-flush.md).
@@ -172,6 +173,12 @@ began to pass requests on, as it should on a hung disk. From 4 s on it had no id
 Our guess is that serving a crowd which it could only refuse took the processor from the opening of the store, and that the 3.5 s in which a restarted node closes
 surplus connections had then run out before its backlog came. If so, a node should hold the crowd off until it votes, and not for a fixed time. Why the store was
 slow in its first 4 s is not known: for two of them the machine was a third idle, and hardly waited for its disk. **This is not mended, and a later clean round would not show that it is.**
+
+### The round on 26da93d
+
+It was made because the cutting off of a revoked node had been mended, which has no bearing on deadlines. So its smaller count is no cure.
+4,033 came as two nodes rejoined the three that had restarted 12 s before: about half were refusals at one of the two, mostly `429`, and half were slow calls of the Go client. 642 more of those came after
+the same loss of power as above. In both rounds a few refusals by the same node took just over 2 s, about 1.5 s into the cut into three parts. None of this was traced.
 
 ### Can it still fail?
 
