@@ -40,7 +40,10 @@ func newNodeIn(t failer, markDir string) *node {
 		Dir: dataDir, Cluster: [16]byte{1}, Node: 1, NodeName: "a",
 		MarkDir: markDir, Logger: slog.New(slog.DiscardHandler),
 	}}
-	t.Cleanup(n.stop)
+	t.Cleanup(func() {
+		n.stop()
+		*n = node{} // a parent keeps its subtests' clean-ups, and thousands of stores would fill the memory
+	})
 	return n
 }
 
