@@ -100,6 +100,28 @@ func TestAWaitingReadOutlastsAnOverload(t *testing.T) {
 	}
 }
 
+func TestWhenAMajorityGoesOnlyThoseWhoCanAskElsewhereStopWaiting(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	direct := c.begin(0, node.Request{Slot: "late", Wait: time.Hour, Direct: true})
+	plain := c.begin(0, node.Request{Slot: "late", Wait: time.Hour})
+	c.eventually(func() error {
+		if c.members[0].Waiting() < 2 {
+			return errors.New("the reads do not wait")
+		}
+		return nil
+	})
+	c.expect(0, read("late"), node.Undecided, "")
+	c.stop(1, 2)
+	if r := <-direct; r.Outcome != node.Unavailable {
+		t.Errorf("the read that chose this node got %+v", r)
+	}
+	c.start(1, 2)
+	c.expect(1, propose("late", "key", "value"), node.Won, "value")
+	if r := <-plain; r.Value != "value" {
+		t.Errorf("the other got %+v", r)
+	}
+}
+
 func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.stop(3, 4)

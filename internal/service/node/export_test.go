@@ -6,15 +6,19 @@ import (
 	"github.com/verdict-project/verdict/internal/service/access"
 )
 
-// Crowd stands in for many reads that wait, without the cost of their polling.
-func (n *Node) Crowd(reads int) {
-	for range reads {
-		n.watchers.add("the crowd's slot", func() {})
-	}
+// Waiting returns how many reads wait.
+func (n *Node) Waiting() int {
+	n.watches.mu.Lock()
+	defer n.watches.mu.Unlock()
+	return n.watches.waiting
 }
 
-// Waiting returns how many reads wait.
-func (n *Node) Waiting() int { return int(n.watchers.count.Load()) }
+// Crowd stands in for many reads that wait, without the cost of their goroutines.
+func (n *Node) Crowd(reads int) {
+	n.watches.mu.Lock()
+	defer n.watches.mu.Unlock()
+	n.watches.waiting += reads
+}
 
 // Reaches reports whether the link to another node is up.
 func (n *Node) Reaches(id uint32) bool { return n.up(id) }

@@ -72,7 +72,7 @@ type Node struct {
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	pace      *pace.Pace
 	forwards  forwards
-	watchers  watchers
+	watches   *watches
 	suspected sync.Map // the ids of nodes that have let a call down; see health.go
 
 	inquiries *inquiry.Desk
@@ -128,6 +128,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.layout.Store(cfg.Map)
 	n.gossip.init()
 	n.forwards.init()
+	n.watches = newWatches(n.remind)
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
 	n.door = admission.NewDoor(func() time.Duration { return n.replicas.SyncTime() })
 	n.outbox = turn.NewOutbox(n.door.Queueing)
@@ -161,7 +162,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		Answering:  n.answering,
 		FullCopies: n.fullCopies,
 		Busy:       n.door.Busy,
-		Decided:    n.watchers.wake,
+		Decided:    n.hearOfDecision,
 		Log:        n.log,
 		Metrics:    cfg.Metrics,
 	})

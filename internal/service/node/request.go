@@ -63,13 +63,16 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 	case r := <-result:
 		return r
 	case <-ctx.Done():
-		return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+		return abandoned
 	case <-n.ctx.Done():
 		return stopping
 	}
 }
 
-var stopping = Result{Outcome: Unavailable, Reason: "the node is stopping; ask another"}
+var (
+	abandoned = Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+	stopping  = Result{Outcome: Unavailable, Reason: "the node is stopping; ask another"}
+)
 
 // Submit is Do without a goroutine. It calls done once, perhaps before it
 // returns. done runs on a goroutine that others wait for, and must not block.

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -12,54 +10,76 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
+// A waiting read reads its slot at the start and at the end, and sleeps in between. Meanwhile
+// the slot is polled for all who wait for it: when there is news of its decision, and now and
+// then in case that news was lost. News is only a hint, so every answer comes from a read.
+
 const (
-	// pollInterval is how often a waiting read asks again unprompted, in case the
-	// news of the decision was lost.
 	pollInterval = time.Second
-	// maxPolls is about how many of them do so in one interval. Each poll asks a
-	// majority, so a larger crowd takes turns, or it would crowd out the proposals.
+	// maxPolls is about how many slots are polled unprompted in one interval. Each poll
+	// asks a majority, so more slots take turns, or they would crowd out the proposals.
 	maxPolls = 2048
-	// maxWaiting bounds the reads that wait for a decision.
-	maxWaiting = 1 << 16
 )
 
-// wait reads until the slot is decided or req.Wait is over. A wake-up is only a
-// hint: every answer comes from a read of its own. One that is shed is made again
-// later, since to wait costs less than to send the caller away and have it return.
+// wait reads until the slot is decided or req.Wait is over. If the first read is shed it
+// waits all the same, which costs less than to send the caller away and have it return.
 func (n *Node) wait(ctx context.Context, req Request) Result {
-	if n.watchers.count.Load() >= maxWaiting {
+	end := time.NewTimer(req.Wait)
+	defer end.Stop()
+	req.Wait = 0
+	w := waiter{direct: req.Direct, told: make(chan Result, 1)}
+	if !n.watches.join(req.Slot, w) {
 		return Result{Outcome: Overloaded}
 	}
-	end := time.Now().Add(req.Wait)
-	req.Wait = 0
-	woken := make(chan struct{}, 1)
-	defer n.watchers.add(req.Slot, func() {
-		select {
-		case woken <- struct{}{}:
-		default:
-		}
-	})()
-	for due, shed := true, false; ; {
-		n.watchElsewhere(req.Slot)
-		if due {
-			result := n.Do(ctx, req)
-			if shed = result.Outcome == Overloaded; result.Outcome == Decided || !time.Now().Before(end) {
-				return result
-			}
-			if result.Outcome == Unavailable && req.Direct {
-				return result
-			}
-		}
-		select {
-		case <-woken:
-			due = true
-		case <-time.After(min(time.Until(end), pollInterval)):
-			due = shed || !time.Now().Before(end) || rand.Int64N(n.watchers.count.Load()) < maxPolls
-		case <-ctx.Done():
-			return Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
-		case <-n.ctx.Done():
-			return stopping
-		}
+	defer n.watches.leave(req.Slot, w)
+	n.watchElsewhere(req.Slot)
+	if result := n.Do(ctx, req); w.endsWith(result) {
+		return result
+	}
+	select {
+	case result := <-w.told:
+		return result
+	case <-end.C:
+		return n.Do(ctx, req)
+	case <-ctx.Done():
+		return abandoned
+	case <-n.ctx.Done():
+		return stopping
+	}
+}
+
+// waiter is a read that waits.
+type waiter struct {
+	direct bool
+	told   chan Result
+}
+
+// endsWith reports whether a read with this result ends the wait. A caller that
+// chose this node would rather try another than wait here for a majority.
+func (w waiter) endsWith(r Result) bool {
+	return r.Outcome == Decided || r.Outcome == Unavailable && w.direct
+}
+
+// remind is called in each interval for a slot that reads wait for, among so many slots.
+func (n *Node) remind(slot string, slots int) {
+	n.watchElsewhere(slot)
+	if rand.N(slots) < maxPolls {
+		n.poll(slot)
+	}
+}
+
+func (n *Node) poll(slot string) {
+	n.Submit(Request{Slot: slot}, func(r Result) { n.watches.tell(slot, r) })
+}
+
+// hearOfDecision passes the news on. It may be called under the lock of the slot's group.
+func (n *Node) hearOfDecision(slot string) {
+	awaited, others := n.watches.interest(slot)
+	if awaited {
+		go n.poll(slot)
+	}
+	for _, other := range others {
+		n.sendSlot(other, turn.TagWake, slot)
 	}
 }
 
@@ -78,58 +98,17 @@ func (n *Node) sendSlot(to uint32, tag byte, slot string) {
 	t.Send(to, peer.Urgent, wire.AppendString(t.Message(tag), slot))
 }
 
-// receiveWatch acts on another node's wish to be woken if a slot is decided before
-// its next poll, or on that wake-up.
+// receiveWatch acts on another node's wish to hear if a slot is decided before
+// it asks again, or on such news.
 func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 	slot := r.Text()
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	if tag == turn.TagWake {
-		n.watchers.wake(slot)
-		return nil
+	if tag == turn.TagWatch {
+		n.watches.subscribe(slot, from)
+	} else if awaited, _ := n.watches.interest(slot); awaited {
+		go n.poll(slot)
 	}
-	remove := n.watchers.add(slot, func() { n.sendSlot(from, turn.TagWake, slot) })
-	time.AfterFunc(2*pollInterval, remove)
 	return nil
-}
-
-// watchers holds what to call when a slot is decided.
-type watchers struct {
-	count atomic.Int64 // spares every decision the lock while nobody waits
-	mu    sync.Mutex
-	slots map[string]map[*func()]struct{}
-}
-
-// add registers wake, which must not block or enter a group.
-func (w *watchers) add(slot string, wake func()) (remove func()) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.slots == nil {
-		w.slots = map[string]map[*func()]struct{}{}
-	}
-	if w.slots[slot] == nil {
-		w.slots[slot] = map[*func()]struct{}{}
-	}
-	w.slots[slot][&wake] = struct{}{}
-	w.count.Add(1)
-	return func() {
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		w.count.Add(-1)
-		if delete(w.slots[slot], &wake); len(w.slots[slot]) == 0 {
-			delete(w.slots, slot)
-		}
-	}
-}
-
-func (w *watchers) wake(slot string) {
-	if w.count.Load() == 0 {
-		return
-	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for wake := range w.slots[slot] {
-		(*wake)()
-	}
 }
