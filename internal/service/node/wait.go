@@ -19,6 +19,9 @@ const (
 	// maxPolls is about how many slots are polled unprompted in one interval. Each poll
 	// asks a majority, so more slots take turns, or they would crowd out the proposals.
 	maxPolls = 2048
+	// pollRoom bounds the calls in flight to which a crowd of slots adds its polls. On a
+	// busy node even their turns would fill the door, and have a proposal shed instead.
+	pollRoom = 128
 )
 
 // wait reads until the slot is decided or req.Wait is over. If the first read is shed it
@@ -63,7 +66,7 @@ func (w waiter) endsWith(r Result) bool {
 // remind is called in each interval for a slot that reads wait for, among so many slots.
 func (n *Node) remind(slot string, slots int) {
 	n.watchElsewhere(slot)
-	if rand.N(slots) < maxPolls {
+	if rand.N(slots) < maxPolls && (slots <= pollRoom || n.door.Calls() < pollRoom) {
 		n.poll(slot)
 	}
 }
