@@ -44,7 +44,8 @@ The order matters more than the bitmap: a node's state fixes what it has itself 
 Handlers are now most of the cost, at about 120 calls for each state, and most of those are replies that do nothing.
 
 `--early` was the fallback, in case the full claim did not fit: a batch is on the disk from when its flush begins, so that a
-record is in two places and not three. We expected it to save a factor of ten. It saves 2.5 with one retry and 4.4 with one each.
+record is in two places and not three. We expected it to save a factor of ten. It saved 2.5 with one retry and 4.4 with one each.
+The full claim did fit, so the option is gone; `6a7f34e` still has it.
 
 ## Results
 

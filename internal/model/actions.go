@@ -115,13 +115,10 @@ func (n *node) offerFlush(offer offer) {
 	case n.replica.Urgency() != replica.Clean:
 		offer(beginFlush, "", n.beginFlush)
 	}
-	if d.prompt && n.group.Stalls > 0 {
-		offer("stall the disk", stalls, func(*check.Env) { d.prompt = false })
-	}
 }
 
 func (n *node) flushPromptly(env *check.Env) {
-	for flushes := 0; n.disk.prompt && n.disk.flushing == nil && n.replica.Urgency() != replica.Clean; flushes++ {
+	for flushes := 0; n.group.Prompt && n.disk.flushing == nil && n.replica.Urgency() != replica.Clean; flushes++ {
 		if flushes == 100 {
 			panic("the end of each flush calls for another, for ever")
 		}
@@ -134,12 +131,6 @@ func (n *node) beginFlush(env *check.Env) {
 	batch := n.replica.BeginFlush()
 	if n.disk.flushing = n.disk.durable.with(batch); len(batch.Writes) > 1 {
 		env.Reach(goalShared)
-	}
-	if n.group.Early {
-		n.disk.durable = *n.disk.flushing
-		for i := range batch.Writes {
-			batch.Writes[i].Was = paxos.Record{} // only the disk has a use for it
-		}
 	}
 }
 

@@ -63,9 +63,7 @@ type disk struct {
 	showing bool
 	// failing is set if the next read of a record fails.
 	failing bool
-	// prompt is set while every write is flushed at once.
-	prompt bool
-	paged  bool
+	paged   bool
 }
 
 func (d *disk) visible() *records {

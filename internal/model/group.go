@@ -68,7 +68,7 @@ func (g *group) form() [][]func(*node) {
 }
 
 func (g *group) newNode(id int) *node {
-	n := &node{group: g, id: id, disk: disk{paged: g.Paged, prompt: g.Prompt}}
+	n := &node{group: g, id: id, disk: disk{paged: g.Paged}}
 	n.start(replica.Current)
 	for _, step := range g.formation[id] {
 		step(n)

@@ -35,8 +35,6 @@ type Scenario struct {
 	Repairs int
 	// ReadErrors make a disk fail to read a record.
 	ReadErrors int
-	// Stalls make a Prompt disk flush in steps again.
-	Stalls int
 
 	// Each gives every proposer its own Retries.
 	Each bool
@@ -72,11 +70,6 @@ type Scenario struct {
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
 	Prompt bool
-	// Early puts a batch on the disk as its flush begins, though the replica still
-	// hears of that at any later time. What the batch replaces is then gone, which
-	// spares most of a node's states. Without crashes that is one way for a real
-	// disk to behave, and a replica that reads its own writes cannot tell it from any other.
-	Early bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
 	Wipes bool
 	// Progress lets the faults stop at any moment, and requires answers in time.
@@ -105,7 +98,6 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "disk-losses", Count: &s.DiskLosses, Help: "disks emptied, or put back to any earlier flush"},
 		{Name: "repairs", Count: &s.Repairs, Help: "background copies by a voting replica"},
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
-		{Name: "stalls", Count: &s.Stalls, Help: "with --prompt: disks that turn slow, and flush in steps again"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
@@ -120,7 +112,6 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "twins", Flag: &s.Twins, Help: "rival proposals share a value or a key"},
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
-		{Name: "early", Flag: &s.Early, Help: "put a batch on the disk as its flush begins, however late that ends"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
 		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop, from every state"},
 	}

@@ -20,7 +20,6 @@ const (
 	unnoticed  = "unnoticed rollbacks"
 	repairs    = "repairs"
 	readErrors = "read errors"
-	stalls     = "stalls"
 )
 
 // The goals, without which a search proves too little.
@@ -81,7 +80,6 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
-		stalls:    s.Stalls,
 		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
 	} {
 		if limit > 0 {
@@ -127,11 +125,8 @@ func (s *Scenario) bounds() []string {
 		where = "any nodes"
 	}
 	flushes := "a flush begins and ends at any time; a crash keeps or loses its batch whole"
-	if s.Early {
-		flushes = "a flush begins and ends at any time; its batch is on the disk from when it begins"
-	}
 	if s.Prompt {
-		flushes = "every write is flushed at once, unless its disk has stalled"
+		flushes = "every write is flushed at once"
 	}
 	bounds := []string{
 		fmt.Sprintf("%d replicas, %d slot(s), %d proposer(s) with a ballot each, on %s", s.Replicas, len(s.slots()), s.Proposers, where),
