@@ -91,3 +91,10 @@ Run there, the command fenced the old holder without copying it. Such a node no 
 A flat refusal would have been simpler, but where the old holders are gone for good it is the only way on.
 
 **No test noticed if a replica was replaced in the middle of its flush.** `TestAReplicaIsNotReplacedInTheMiddleOfItsFlush` fails without the lock that prevents it.
+
+## Testing the memory in any order
+
+The replica's memory lies outside the checker, and promise 1 rests on it. `TestInAnyOrderOfReadsAndFlushesAReplicaSeesWhatItLastWrote` takes the steps of
+look-ups and flushes in 300 seeded orders, on the real store, and compares each record that the replica sees with the last that it wrote.
+It caught six of seven bugs that we put in by hand. The seventh, a flush that skips a pin whose record is still being read, needs the store's
+filter to finish loading between the pin and the write, which the test does not arrange.
