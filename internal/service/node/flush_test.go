@@ -125,9 +125,18 @@ func TestAStalledDiskDoesNotStallTheGroup(t *testing.T) {
 	c.ready(c.all()...)
 
 	stall.Lock()
-	defer stall.Unlock()
+	mend := sync.OnceFunc(stall.Unlock)
+	defer mend()
 	c.decide(0, "at-the-stalled-node/", 100)
 	c.decide(1, "at-another/", 100)
+	c.eventually(func() error {
+		if err := c.members[0].Replicas().Ready(); err == nil || !strings.Contains(err.Error(), "flush") {
+			return fmt.Errorf("the node does not say that its disk hangs: %v", err)
+		}
+		return nil
+	})
+	mend()
+	c.ready(0)
 }
 
 func TestWhenAllDisksGrowSlowNoRoundIsRivalled(t *testing.T) {

@@ -82,11 +82,15 @@ func (f *flusher) Prompt() bool {
 
 // flushTime returns how long the last flush took, or the one in progress if that is longer.
 func (f *flusher) flushTime() time.Duration {
-	took := time.Duration(f.took.Load())
+	return max(time.Duration(f.took.Load()), f.running())
+}
+
+// running returns how long the flush in progress has taken, if there is one.
+func (f *flusher) running() time.Duration {
 	if began := time.Duration(f.began.Load()); began != 0 {
-		return max(took, pace.Now()-began)
+		return pace.Now() - began
 	}
-	return took
+	return 0
 }
 
 // charge counts a message or request that may lead to a write.

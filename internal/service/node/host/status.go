@@ -90,14 +90,21 @@ func (rs *Replicas) SyncTime() time.Duration {
 // SlowDisk reports whether the disk is so slow that the usual load means a crowd of calls in flight.
 func (rs *Replicas) SlowDisk() bool { return rs.SyncTime() > 100*time.Millisecond }
 
+// hungDisk is longer than any flush whose votes a caller still waits for.
+const hungDisk = 2 * time.Second
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {
-	if rs.host.Load() == nil {
+	h := rs.host.Load()
+	if h == nil {
 		return errors.New("the store is not open")
 	}
 	if _, member := rs.node.Map().Node(rs.node.ID); !member {
 		return errors.New("this node has been removed from the cluster; stop it for good")
+	}
+	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
+		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
 	}
 	for _, s := range rs.Status().Replicas {
 		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
