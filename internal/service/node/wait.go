@@ -27,8 +27,7 @@ const (
 // wait reads until the slot is decided or req.Wait is over. If the first read is shed it
 // waits all the same, which costs less than to send the caller away and have it return.
 func (n *Node) wait(ctx context.Context, req Request) Result {
-	end := time.NewTimer(req.Wait)
-	defer end.Stop()
+	end := time.Now().Add(req.Wait)
 	req.Wait = 0
 	w := waiter{direct: req.Direct, told: make(chan Result, 1)}
 	if !n.watches.join(req.Slot, w) {
@@ -36,13 +35,13 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 	}
 	defer n.watches.leave(req.Slot, w)
 	n.watchElsewhere(req.Slot)
-	if result := n.Do(ctx, req); w.endsWith(result) {
-		return result
+	if result := n.Do(ctx, req); w.endsWith(result) || !time.Now().Before(end) {
+		return result // only one read may end after the wait, since each can take most of 2 s
 	}
 	select {
 	case result := <-w.told:
 		return result
-	case <-end.C:
+	case <-time.After(time.Until(end)):
 		return n.Do(ctx, req)
 	case <-ctx.Done():
 		return abandoned
