@@ -5,7 +5,7 @@ out=$(mktemp -d)
 trap 'rm -rf "$out"' EXIT
 go build -o "$out/verdict" ./cmd/verdict
 
-check() { "$out/verdict" check --trace "$out/$$.trace" "$@"; }
+check() { "$out/verdict" check --budget 1h --trace "$out/$$.trace" "$@"; }
 certify() { check "$@" --certificate "$out/$$.cert" && "$out/verdict" verify "$out/$$.cert"; }
 export out
 export -f check certify

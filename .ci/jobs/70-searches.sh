@@ -1,0 +1,13 @@
+# The tests under the tag "long" that start no cluster, and take every core that they can get.
+# cores: 8
+crosscheck=check/internal/crosscheck programs=TestEveryMixOfReductionsAgreesOnRandomPrograms
+{
+	echo .ci/test-long internal/lab/plant
+	echo .ci/test-long internal/service/store
+	echo .ci/test-long $crosscheck -skip $programs
+	# The cross-check's many tiny searches queue for the allocator's lock if they share
+	# a process. So its numbered programs are shared out among ten, by their last digit.
+	for digit in {0..9}; do
+		echo "GOMAXPROCS=4 go test ./$crosscheck -tags long -timeout 30m -run '$programs/$digit\$'"
+	done
+} | .ci/together $((3 + $(nproc) / 3))
