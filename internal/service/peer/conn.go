@@ -122,11 +122,13 @@ func (n *Network) serve(tcp net.Conn, strangers <-chan struct{}) {
 	c := n.newConn(tcp, acceptTimeout)
 	defer c.close()
 	theirs, first, err := n.welcome(c)
-	<-strangers
 	if err != nil {
 		n.reports.refused(tcp.RemoteAddr(), err)
+		c.close() // before another stranger takes its place
+		<-strangers
 		return
 	}
+	<-strangers
 	if r := n.open(theirs.From); r != nil {
 		r.address.Store(&theirs.Address)
 		c.establish(theirs.From, n.clock.now())
