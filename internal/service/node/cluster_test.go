@@ -15,9 +15,12 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 // cluster is real nodes in this process: real sockets, and Pebble on a file
 // system in memory that can lose what was not synced.

@@ -17,11 +17,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/server"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 // patience bounds what should be quick, on a machine that may be very busy.
 const patience = time.Minute

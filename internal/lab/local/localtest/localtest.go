@@ -6,10 +6,13 @@ package localtest
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -26,9 +29,15 @@ const readyPatience = time.Minute
 // buildDir holds the binary while Main runs.
 var buildDir string
 
+// leastParallel is how many tests run at once, however few the cores: most wait for a node's timers.
+const leastParallel = 6
+
 // Main runs a package's tests, and removes the binary afterwards.
 func Main(m *testing.M) {
-	var err error
+	err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0), leastParallel))) // a default: the flags are parsed later
+	if err != nil {
+		panic(err)
+	}
 	if buildDir, err = os.MkdirTemp("", "verdict-binary-"); err != nil {
 		panic(err)
 	}
@@ -38,7 +47,7 @@ func Main(m *testing.M) {
 
 var build = sync.OnceValues(func() (string, error) {
 	binary := filepath.Join(buildDir, "verdict")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-o", binary, mainPackage)
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", binary, mainPackage)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}
