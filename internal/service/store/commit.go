@@ -86,6 +86,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	}
 	// Only a writer moves the head, so it needs no lock to read it.
 	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
+		st.storeRoll(g, g.sketched, head.seq)
 		g.mu.Lock()
 		st.storeSketch(g, head, g.sketch.Sketch())
 		g.mu.Unlock()
@@ -112,11 +113,11 @@ func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
 	var e sketch.Edit
 	if w.Was == (paxos.Record{}) {
 		c.count++
+		g.enrol(w.Slot)
 	} else {
 		st.value = w.Was.Append(st.value[:0])
 		e.Was = sketch.Hash(w.Slot, st.value)
 	}
-	st.store.filter.add(g.id, w.Slot)
 	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
 	set(st.batch, st.key, st.value)
 	e.Now = sketch.Hash(w.Slot, st.value)

@@ -1,7 +1,10 @@
 package store
 
 import (
+	"errors"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/store/sketch"
@@ -46,3 +49,16 @@ func (s *Store) BeginFlushingTables() error {
 
 // SayTablesGrew has the next commit look at the tables, as after a flush that moved little.
 func (s *Store) SayTablesGrew() { s.tablesGrew.Store(true) }
+
+// LoseRoll deletes the i-th of the group's rolls behind the store's back.
+func (g *Group) LoseRoll(i int) error {
+	return g.store.iterate(groupBounds(rollSpace, g.id), func(it *pebble.Iterator) error {
+		for it.First(); i > 0; i-- {
+			it.Next()
+		}
+		return errors.Join(g.store.db.Delete(it.Key(), pebble.NoSync), g.store.db.Flush())
+	})
+}
+
+// ForgetFilter empties the filter, and goes on trusting it.
+func (s *Store) ForgetFilter() { s.filter = new(slotFilter) }

@@ -20,6 +20,7 @@ type Group struct {
 	id    uint32
 	// filtered is set once the store's filter has all of this group's slots.
 	filtered atomic.Bool
+	opened   rollCall // as of the sketch that Open found
 	// lastStaged is the seq of the last change that Pebble may show.
 	lastStaged atomic.Uint64
 
@@ -29,6 +30,7 @@ type Group struct {
 	tailBegan uint64        // the journal entry that has the first of them
 	pruned    uint64        // the seq below which the log has been pruned since Open
 	sketched  uint64        // the seq of the stored sketch
+	roll      []byte        // the fingerprints of the slots that are new since then
 	edits     []sketch.Edit // those staged
 
 	mu      sync.Mutex

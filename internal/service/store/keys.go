@@ -16,6 +16,7 @@ const (
 	journalSpace  = 'j' // place        -> for each group, its id and changes
 	logSpace      = 'l' // group, seq   -> the changes up to seq
 	metaSpace     = 'm' // name         -> value
+	rollSpace     = 'n' // group, seq   -> the slots that are new up to seq
 	positionSpace = 'p' //              -> position
 	recordSpace   = 'r' // group, slot  -> paxos.Record
 	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
@@ -45,6 +46,10 @@ func recordKey(to []byte, group uint32, slot string) []byte {
 
 func logKey(to []byte, group uint32, seq uint64) []byte {
 	return binary.BigEndian.AppendUint64(groupKey(to, logSpace, group), seq)
+}
+
+func rollKey(to []byte, group uint32, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(groupKey(to, rollSpace, group), seq)
 }
 
 func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }

@@ -24,7 +24,7 @@ func (g *Group) Recall(slot string) (paxos.Record, bool) {
 	if g.store.fuse.Err() != nil {
 		return paxos.Record{}, false
 	}
-	if g.filtered.Load() && g.store.filter.lacks(g.id, slot) {
+	if g.filtered.Load() && g.store.filter.lacks(g.id, fingerprintOf(slot)) {
 		return paxos.Record{}, true
 	}
 	g.mu.Lock()

@@ -15,27 +15,32 @@ import (
 	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
 
-// filterSpeedUp is how many times faster a group is scrubbed while the filter lacks
-// its slots. Until then each new slot is sought in every level, which in a full
-// store halves what a node can decide.
-const filterSpeedUp = 32
+// speedUp is how many times faster two things are scrubbed. One is the tables after a start, when
+// rot is likeliest; that takes little of the processor. The other is a group whose slots
+// the filter lacks: each new slot is then sought in every level, which halves what a node can decide.
+const speedUp = 32
 
 // Scrub makes one pass over the store, reading about pace bytes a second, or
-// as fast as it can if pace is 0. It checks each group's records against its
-// digest and count, and then every block of every table on the disk. It returns
+// as fast as it can if pace is 0. It checks every block of every table on the disk,
+// and then each group's records against its digest and count. It returns
 // ErrDamaged if it finds rot, and ends early with ctx or with Close.
 func (s *Store) Scrub(ctx context.Context, pace int) error {
-	p := &pacer{ctx: ctx, store: s}
+	p := &pacer{ctx: ctx, store: s, bytesPerSecond: pace}
+	if !s.scrubbed.Swap(true) {
+		p.bytesPerSecond *= speedUp
+	}
+	if err := cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped()); err != nil {
+		return err
+	}
 	for _, g := range s.allGroups() {
 		if p.bytesPerSecond = pace; !g.filtered.Load() {
-			p.bytesPerSecond *= filterSpeedUp
+			p.bytesPerSecond *= speedUp
 		}
 		if err := cmp.Or(g.scrub(p), p.stopped()); err != nil {
 			return err
 		}
 	}
-	p.bytesPerSecond = pace
-	return cmp.Or(s.use(func() error { return s.scrubTables(p) }), p.stopped())
+	return nil
 }
 
 // scrubTables reads the files themselves: the cache would hide rot in the
@@ -110,13 +115,17 @@ func (g *Group) scrub(p *pacer) error {
 	})
 }
 
-// checkRecords also completes the filter, which is thus trusted only after a
+// checkRecords also checks the filter, or else completes it. That is trusted only after a
 // scan that is known to have missed nothing.
 func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 	var got change
+	filter, trusted, lacking := g.store.filter, g.filtered.Load(), false
 	for ok := it.First(); ok; ok = it.Next() {
 		slot := slotOf(it.Key())
-		g.store.filter.add(g.id, slot)
+		if f := fingerprintOf(slot); filter.lacks(g.id, f) {
+			filter.add(g.id, f)
+			lacking = true
+		}
 		got.count++
 		got.digest = got.digest.Plus(sketch.Hash(slot, it.Value()))
 		if !p.spend(len(it.Key()) + len(it.Value())) {
@@ -131,6 +140,9 @@ func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 			fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
 				ErrDamaged, g.id, got.count, got.digest, want.count, want.digest),
 			g.store.dir.note(g.store.path, fmt.Sprintf(unsoundNote, g.id)))
+	}
+	if trusted && lacking {
+		return fmt.Errorf("%w: group %d holds a slot that is in none of its rolls", ErrDamaged, g.id)
 	}
 	g.filtered.Store(true)
 	return nil

@@ -60,6 +60,7 @@ type Store struct {
 	stager   stager
 
 	tablesGrew atomic.Bool // since the log was last told
+	scrubbed   atomic.Bool // a scrub has begun since Open
 	hurry      atomic.Bool // the last commit was large
 	syncTime   atomic.Int64
 	limits     limits

@@ -69,7 +69,7 @@ func (st *stager) storeSketch(g *Group, at point, s sketch.Sketch) {
 	g.sketched = at.seq
 }
 
-// loadSketch reads the stored sketch, if any, and applies the changes since.
+// loadSketch reads the stored sketch, if any, and applies the changes since to it and to the roll.
 func (g *Group) loadSketch() error {
 	var at point
 	err := g.store.get(groupKey(nil, sketchSpace, g.id), func(b []byte) error {
@@ -87,9 +87,13 @@ func (g *Group) loadSketch() error {
 	}
 	g.sketched = at.seq
 	for _, c := range changes {
-		g.sketch.Apply(sketch.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash})
+		e := sketch.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash}
+		if g.sketch.Apply(e); e.Was == (sketch.Digest{}) {
+			g.enrol(c.slot)
+		}
 		at = c.point
 	}
+	g.opened = rollCall{g.sketched, log.head.count - uint64(len(g.roll)/fingerprintBytes)}
 	if s := g.sketch.Sketch(); at != log.head.point || s.Width() != sketch.Full || !s.SumsTo(at.digest) {
 		return fmt.Errorf("%w: the sketch of group %d does not match its change log", ErrDamaged, g.id)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// The first scrub comes soon, because it also makes look-ups of new slots cheap.
+	// The first scrub comes soon, since nobody watched the disk while the node was down.
 	firstScrubPause     = 3 * time.Second
 	scrubPause          = time.Minute
 	scrubBytesPerSecond = 1 << 20
@@ -135,9 +135,13 @@ func (h *host) close() {
 	}
 }
 
-// scrub reads the whole store over and over, slowly, to find rot while the other
-// replicas still have what it destroyed.
+// scrub fills the filter, and then reads the whole store over and over, slowly, to find rot
+// while the other replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
+	if err := h.store.FillFilter(ctx); err != nil {
+		h.fail(err)
+		return
+	}
 	for pause := firstScrubPause; sleep(ctx, pause); pause = scrubPause {
 		if err := h.store.Scrub(ctx, scrubBytesPerSecond); err != nil && ctx.Err() == nil {
 			h.fail(err)
