@@ -49,9 +49,10 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 		return err
 	}
 	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
+	atOnce := func(int) bool { return true }
 	for _, name := range names {
 		if files.IsTable(name) && sv.err == nil {
-			if err := s.readTable(s.dir.fs.PathJoin(from, name), sv.readTable); err != nil {
+			if err := s.readTable(s.dir.fs.PathJoin(from, name), atOnce, sv.readTable); err != nil {
 				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
 			}
 		}

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/service/store/sketch"
 )
@@ -50,33 +52,32 @@ func (s *Store) scrubTables(p *pacer) error {
 	if err != nil {
 		return err
 	}
-	for path, size := range tables {
-		err := s.readTable(path, (*sstable.Reader).ValidateBlockChecksums)
+	for _, path := range tables {
+		err := s.readTable(path, p.spend, (*sstable.Reader).ValidateBlockChecksums)
 		if errors.Is(err, fs.ErrNotExist) {
-			if now, listErr := s.tables(); listErr == nil && now[path] == 0 {
+			if now, listErr := s.tables(); listErr == nil && !slices.Contains(now, path) {
 				continue // compacted meanwhile
 			}
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		if !p.spend(size) {
+		if p.stopped() != nil {
 			break
 		}
 	}
 	return nil
 }
 
-// tables returns the size of each live table by its path.
-func (s *Store) tables() (map[string]int, error) {
+// tables returns the paths of the live tables.
+func (s *Store) tables() (paths []string, err error) {
 	levels, err := s.db.SSTables()
-	sizes := map[string]int{}
 	for _, level := range levels {
 		for _, table := range level {
-			sizes[s.pathOf(table)] = int(table.Size)
+			paths = append(paths, s.pathOf(table))
 		}
 	}
-	return sizes, err
+	return paths, err
 }
 
 func (s *Store) pathOf(table pebble.SSTableInfo) string {
@@ -84,12 +85,12 @@ func (s *Store) pathOf(table pebble.SSTableInfo) string {
 }
 
 // readTable opens a table file apart from the database and its cache.
-func (s *Store) readTable(path string, read func(*sstable.Reader) error) error {
+func (s *Store) readTable(path string, pace func(bytes int) bool, read func(*sstable.Reader) error) error {
 	file, err := s.dir.fs.Open(path)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
@@ -158,7 +159,7 @@ type pacer struct {
 
 // spend accounts for bytes read, and reports whether to go on.
 func (p *pacer) spend(bytes int) bool {
-	const burst = 32 << 10
+	burst := max(32<<10, p.bytesPerSecond/100)
 	if p.owed += bytes; p.owed < burst {
 		return true
 	}
@@ -171,6 +172,17 @@ func (p *pacer) spend(bytes int) bool {
 	}
 	p.owed = 0
 	return p.stopped() == nil
+}
+
+// pacedFile is read with pauses. At one go, a large table would take a core for a tenth of a second.
+type pacedFile struct {
+	vfs.File
+	pace func(bytes int) bool
+}
+
+func (f pacedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.pace(len(b)) // once that says to stop, the rest of the table is read without a pause
+	return f.File.ReadAt(b, offset)
 }
 
 func (p *pacer) stopped() error {
