@@ -1,10 +1,7 @@
 package store
 
 import (
-	"hash/maphash"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
@@ -53,49 +50,4 @@ func decodeRecord(b []byte) (paxos.Record, error) {
 	r := wire.NewReader(b)
 	record := paxos.ReadRecord(&r)
 	return record, r.Finish()
-}
-
-// writeCache holds a group's latest writes. A slot has one place in it, which
-// every write of the slot replaces and no read does, so it is never stale.
-// It may be emptied at any time.
-type writeCache []replica.Entry
-
-const (
-	// cachedWrites are shared out among a store's groups. A node has as many slots
-	// in flight with 20 groups as with 200, and a vote should be there for its decision.
-	cachedWrites         = 200 * minCached
-	minCached, maxCached = 128, 2048
-	// maxCachedBytes keeps the caches under 30 MiB.
-	maxCachedBytes = 1 << 10
-)
-
-var slotSeed = maphash.MakeSeed()
-
-// cacheSize returns the length that each group's cache should have.
-func (s *Store) cacheSize() int {
-	s.groupsMu.Lock()
-	defer s.groupsMu.Unlock()
-	return min(max(cachedWrites/max(len(s.groups), 1), minCached), maxCached)
-}
-
-func (c writeCache) place(slot string) *replica.Entry {
-	return &c[maphash.String(slotSeed, slot)%uint64(len(c))]
-}
-
-func (c writeCache) get(slot string) (paxos.Record, bool) {
-	if len(c) == 0 || slot == "" {
-		return paxos.Record{}, false
-	}
-	if cached := c.place(slot); cached.Slot == slot {
-		return cached.Record, true
-	}
-	return paxos.Record{}, false
-}
-
-func (c writeCache) put(w *replica.Write) {
-	entry := replica.Entry{Slot: w.Slot, Record: w.Now}
-	if sizeOfRecord(w.Slot, w.Now) > maxCachedBytes {
-		entry = replica.Entry{}
-	}
-	*c.place(w.Slot) = entry
 }
