@@ -6,6 +6,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/admission"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
@@ -55,21 +56,16 @@ func (c *call) start(t *turn.Turn) {
 	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
 		c.finish(c.unavailable())
-	case c.crowdsRecovery() || !n.door.Admit(len(c.req.Proposal.Value), c.began):
+	case c.crowdsRecovery() || !n.door.Admit(c.atDoor(), c.began):
 		c.finish(Result{Outcome: Overloaded})
 	default:
-		c.setOut(t)
+		c.wait = n.pace.Wait(c.req.Propose, c.began)
+		c.advance(t)
 	}
 }
 
-// setOut begins a call that has been admitted.
-func (c *call) setOut(t *turn.Turn) {
-	n := c.node
-	c.wait = n.pace.Wait(c.req.Propose, c.began)
-	if n.door.PingDue(c.began) {
-		n.pingAny(t, c.route.Group)
-	}
-	c.advance(t)
+func (c *call) atDoor() admission.Call {
+	return admission.Call{Size: len(c.req.Proposal.Value), Patient: c.direct}
 }
 
 // advance asks the next replica, if any is left, and sets the timer.
@@ -242,7 +238,7 @@ func (c *call) finish(result Result) bool {
 		if result.Outcome != Unavailable {
 			took = time.Since(c.began)
 		}
-		c.node.door.Release(len(c.req.Proposal.Value), took)
+		c.node.door.Release(c.atDoor(), took)
 	}
 	done(result)
 	return true

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node/admission"
 )
 
 // Waiting returns how many reads wait.
@@ -33,13 +34,17 @@ func (n *Node) PretendTLS(age time.Duration) {
 
 // FillDoor has the node shed every call, until the function that it returns is called.
 func (n *Node) FillDoor() (empty func()) {
+	for range 1 << 14 {
+		n.door.TimedOut(true) // or strain might end the filling, and then pass
+	}
 	calls := 0
-	for n.door.Admit(0, time.Now()) {
+	for n.door.Admit(admission.Call{}, time.Now()) {
 		calls++
 	}
 	return func() {
+		n.door.TimedOut(false)
 		for range calls {
-			n.door.Release(0, 0)
+			n.door.Release(admission.Call{}, 0)
 		}
 	}
 }

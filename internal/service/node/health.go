@@ -1,7 +1,6 @@
 package node
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -42,14 +41,6 @@ func (n *Node) pingUntilCleared(t *turn.Turn, id uint32) {
 	})
 }
 
-// pingAny pings one of a group's other replicas, for the door to learn how long messages queue.
-func (n *Node) pingAny(t *turn.Turn, group uint32) {
-	seats := n.Map().Groups[group]
-	if id := seats[rand.N(len(seats))].Node; id != n.id && n.up(id) {
-		ping(t, id)
-	}
-}
-
 func ping(t *turn.Turn, id uint32) {
 	t.Send(id, peer.Urgent, wire.AppendWord(t.Message(turn.TagPing), uint64(pace.Now())))
 }
@@ -64,8 +55,7 @@ func (n *Node) receivePing(t *turn.Turn, from uint32, tag byte, r *wire.Reader) 
 		t.Send(from, peer.Urgent, wire.AppendWord(t.Message(turn.TagPong), sent))
 		return nil
 	}
-	took := pace.Now() - time.Duration(sent)
-	if n.door.Echo(took); took < n.pace.Limit() {
+	if pace.Now()-time.Duration(sent) < n.pace.Limit() {
 		n.suspected.Delete(from)
 	}
 	return nil

@@ -130,7 +130,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	n.door = admission.NewDoor(func() time.Duration { return n.replicas.SyncTime() })
+	n.door = admission.NewDoor(func() time.Duration { return n.replicas.Strain() })
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Inform(topicSeating, n.informSeating)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,21 +25,23 @@ func (s *Store) persist(batch *pebble.Batch) error {
 		}
 		return s.db.Flush()
 	}
+	if err := s.appendToLog(batch); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// appendToLog is the part of a commit that waits for the disk.
+func (s *Store) appendToLog(batch *pebble.Batch) error {
+	s.syncs.begin()
+	defer s.syncs.end()
 	if s.tablesGrew.Swap(false) {
 		if err := s.releaseLog(); err != nil {
 			return err
 		}
 	}
-	began := time.Now()
-	if err := s.log.Append(s.position.Flushes, batch.Repr()); err != nil {
-		return err
-	}
-	s.syncTime.Store(int64(time.Since(began)))
-	return batch.Commit(pebble.NoSync)
+	return s.log.Append(s.position.Flushes, batch.Repr())
 }
-
-// SyncTime returns how long the last commit waited for the disk.
-func (s *Store) SyncTime() time.Duration { return time.Duration(s.syncTime.Load()) }
 
 // beginLog follows the first commit of a lineage.
 func (s *Store) beginLog() error {

@@ -3,17 +3,15 @@
 //
 // A refusal is worse than a wait, and cures only one kind of wait: that for processors.
 // On slow disks or long links calls take longer, but as many get through. So the door
-// does not judge by how long calls take. It has two bounds on the calls in flight, and
-// as a rule both are out of the way. One holds while processors have a standing queue
-// (queue.go). The other closes as calls time out, for whatever reason.
+// does not judge by how long calls take. It has two bounds on the calls in flight, and as
+// a rule both are out of the way. One holds while the processor is far behind with its
+// work (line.go). The other closes as calls time out, for whatever reason.
 package admission
 
 import (
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 const (
@@ -25,58 +23,79 @@ const (
 	minChoked = 64
 	// timeOutCost is how many answers make up for one time-out.
 	timeOutCost = 4
-	// period is how often the queue is looked at.
+	// period is how often limits and means are revised.
 	period = 100 * time.Millisecond
 )
 
+// Call is what the door knows of a call.
+type Call struct {
+	Size int // of its value
+	// Patient says that the caller keeps a call that is refused, and offers it again.
+	Patient bool
+}
+
 // Door counts the calls in flight, and sheds those that would only lengthen a queue.
 type Door struct {
-	sync func() time.Duration
+	strain func() time.Duration
 
-	mu           sync.Mutex
-	calls, bytes int // in flight
-	trusted      int // the bound that time-outs lower and answers raise
-	queue        queue
+	mu sync.Mutex
+	// With a line each, neither kind of caller can crowd out the other.
+	patient, others line
+	bytes           int // in flight
+	trusted         int // the bound that time-outs lower and answers raise
 
-	since    time.Time // when the period began
-	answered int
-	waited   time.Duration // by those answered, in all
-	best     time.Duration // the least mean wait of any period
-
-	slowed atomic.Int64 // the last period's mean wait, less the best
+	since  time.Time     // when the period began
+	waited time.Duration // by the calls answered since, in all
+	best   time.Duration // the least mean wait of any period
+	slowed atomic.Int64  // the last period's mean wait, less the best
 }
 
-// NewDoor returns a Door that stands wide open. It asks sync how long the node's
-// disk last kept a flush waiting.
-func NewDoor(sync func() time.Duration) *Door {
-	return &Door{sync: sync, trusted: maxAdmitted, queue: newQueue(), best: never}
+// NewDoor returns a Door that stands wide open. It asks strain how long the node has lately
+// computed to get through the work that had piled up, leaving out any wait for its disk.
+func NewDoor(strain func() time.Duration) *Door {
+	return &Door{
+		strain: strain, trusted: maxAdmitted, best: time.Hour,
+		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait},
+	}
 }
 
-// Admit reports whether a call with a value of the given size may start. If so,
-// it must be released.
-func (d *Door) Admit(size int, now time.Time) bool {
+func (d *Door) lineOf(c Call) *line {
+	if c.Patient {
+		return &d.patient
+	}
+	return &d.others
+}
+
+// Admit reports whether a call may start. If so, it must be released.
+func (d *Door) Admit(c Call, now time.Time) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if now.Sub(d.since) >= period {
 		d.endPeriod(now)
 	}
-	if d.calls >= d.trusted || d.bytes+size > maxAdmittedBytes || !d.queue.admits(d.calls, now) {
+	l := d.lineOf(c)
+	// A backlog of patient calls slows the others too, but they are not refused for that.
+	if c.Patient || l.calls >= d.patient.calls {
+		l.watch(d.strain)
+	}
+	if d.calls() >= d.trusted || d.bytes+c.Size > maxAdmittedBytes || !l.admits(now) {
 		return false
 	}
-	d.calls++
-	d.bytes += size
+	l.calls++
+	d.bytes += c.Size
 	return true
 }
 
 // Release ends a call. took is how long the replicas took to answer it, or zero
 // if they did not, or were not asked.
-func (d *Door) Release(size int, took time.Duration) {
+func (d *Door) Release(c Call, took time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.calls--
-	d.bytes -= size
+	l := d.lineOf(c)
+	l.calls--
+	d.bytes -= c.Size
 	if took > 0 {
-		d.answered++
+		l.answered++
 		d.waited += took
 		d.trusted = min(d.trusted+1, maxAdmitted)
 	}
@@ -98,31 +117,31 @@ func (d *Door) TimedOut(majority bool) {
 func (d *Door) Calls() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.calls
+	return d.calls()
 }
+
+func (d *Door) calls() int { return d.patient.calls + d.others.calls }
 
 // Busy reports whether many calls are in flight.
 func (d *Door) Busy() bool { return d.Calls() >= minChoked }
 
 // Crowded reports whether more calls are in flight than a node takes on while it sheds.
-func (d *Door) Crowded() bool { return d.Calls() > minShedding }
+func (d *Door) Crowded() bool { return d.Calls() > 256 }
 
 // Queueing returns how much longer than at their best calls have lately taken, if they are many.
 func (d *Door) Queueing() time.Duration { return time.Duration(d.slowed.Load()) }
 
 func (d *Door) endPeriod(now time.Time) {
-	var mean, slowed time.Duration
-	if d.answered > 0 {
-		mean = d.waited / time.Duration(d.answered)
-		if d.best = min(d.best, mean); d.calls >= minChoked {
+	var slowed time.Duration
+	if answered := d.patient.answered + d.others.answered; answered > 0 {
+		mean := d.waited / time.Duration(answered)
+		if d.best = min(d.best, mean); d.calls() >= minChoked {
 			slowed = mean - d.best
 		}
 	}
 	d.slowed.Store(int64(slowed))
-	if now.Sub(d.since) < 2*period {
-		d.queue.revise(d.calls, d.answered, mean, max(slowed-pace.FlushesPerRound*d.sync(), 0), now)
-	} else {
-		d.queue.lapse(now) // no call came for a while, so what was seen was a burst that is over
-	}
-	d.since, d.answered, d.waited = now, 0, 0
+	strain, length := d.strain(), now.Sub(d.since)
+	d.patient.revise(strain, length, now)
+	d.others.revise(strain, length, now)
+	d.since, d.waited = now, 0
 }

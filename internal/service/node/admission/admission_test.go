@@ -1,31 +1,31 @@
 package admission
 
 import (
+	"sort"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
-// queueing is a cluster as admission sees it: calls travel for a fixed time, and
-// are served in order at a fixed rate. Its clock is simulated.
+// queueing is a cluster as admission sees it: calls travel and wait for disks for a fixed
+// time, and are then served in order at a fixed rate. Its clock is simulated.
 type queueing struct {
 	door     *Door
 	now      time.Time
 	perMilli int // calls served
 	distance time.Duration
-	disk     time.Duration // a call waits for it, and a ping does not
+	disk     time.Duration
 	majority bool
+	backlog  int           // calls that a patient caller keeps, and offers again
+	stall    time.Duration // strain that is none of the calls' doing
 	queue    []queued
 }
 
 type queued struct {
-	since  time.Time
-	pinged bool
+	Call
+	since time.Time
 }
-
-// quickDisk leaves the door to find out by itself that other disks are slow.
-func quickDisk() time.Duration { return 0 }
 
 type tally struct {
 	answered, shed int
@@ -33,35 +33,57 @@ type tally struct {
 }
 
 func newQueueing(perMilli int, distance time.Duration) *queueing {
-	return &queueing{door: NewDoor(quickDisk), now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
+	q := &queueing{now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
+	q.door = NewDoor(q.strain)
+	return q
+}
+
+// strain is one stage's share of the work that waits for the processor alone.
+func (q *queueing) strain() time.Duration {
+	if q.perMilli == 0 {
+		return 0
+	}
+	waiting := sort.Search(len(q.queue), func(i int) bool { return q.now.Sub(q.queue[i].since) < q.distance+q.disk })
+	return q.stall + time.Duration(waiting)*time.Millisecond/time.Duration(q.perMilli*stages)
+}
+
+func (q *queueing) admit(c Call) bool {
+	admitted := q.door.Admit(c, q.now)
+	if admitted {
+		q.queue = append(q.queue, queued{c, q.now})
+	}
+	return admitted
 }
 
 func (q *queueing) offer(perMilli int, length time.Duration) (t tally) {
 	for range length.Milliseconds() {
+		for window := 2 * q.perMilli; window > 0 && q.backlog > 0 && q.admit(Call{Patient: true}); window-- {
+			q.backlog--
+		}
 		for range perMilli {
-			if q.door.Admit(32, q.now) {
-				q.queue = append(q.queue, queued{q.now, q.door.PingDue(q.now)})
-			} else {
+			if !q.admit(Call{Size: 32}) {
 				t.shed++
 			}
 		}
 		q.now = q.now.Add(time.Millisecond)
-		for served := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
-			took := q.now.Sub(q.queue[0].since)
-			if served < q.perMilli && took >= q.distance+q.disk {
-				if q.door.Release(32, took); q.queue[0].pinged {
-					q.door.Echo(took - q.disk)
-				}
-				served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
-			} else if took >= pace.Deadline {
-				q.door.TimedOut(q.majority)
-				q.door.Release(32, 0)
-			} else {
-				break
-			}
-		}
+		q.serve(&t)
 	}
 	return t
+}
+
+func (q *queueing) serve(t *tally) {
+	for served := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
+		switch c, took := q.queue[0].Call, q.now.Sub(q.queue[0].since); {
+		case served < q.perMilli && took >= q.distance+q.disk:
+			q.door.Release(c, took)
+			served, t.answered, t.longest = served+1, t.answered+1, max(t.longest, took)
+		case took >= pace.Deadline:
+			q.door.TimedOut(q.majority)
+			q.door.Release(c, 0)
+		default:
+			return
+		}
+	}
 }
 
 func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
@@ -71,7 +93,7 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 			t.Errorf("%v away, below capacity: %+v", distance, got)
 		}
 		q.offer(40, 2*time.Second)
-		if got := q.offer(40, 10*time.Second); got.answered < 190_000 || got.longest > 2*(distance+maxQueueing) {
+		if got := q.offer(40, 10*time.Second); got.answered < 190_000 || got.longest > distance+2*maxWait {
 			t.Errorf("%v away, at twice capacity: %+v", distance, got)
 		}
 		q.offer(10, time.Second)
@@ -84,13 +106,55 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 func TestASlowClusterShedsNoClosedLoopButIsPromptOnceItSheds(t *testing.T) {
 	q := newQueueing(2, time.Millisecond)
 	q.offer(1, time.Second)
-	q.offer(1000, time.Millisecond)
+	q.offer(500, time.Millisecond)
 	if got := q.offer(2, 5*time.Second); got.shed > 0 {
-		t.Errorf("with 1,000 calls always in flight: %+v", got)
+		t.Errorf("with 500 calls always in flight: %+v", got)
 	}
 	q.offer(4, 2*time.Second)
-	if got := q.offer(4, 5*time.Second); got.answered < 9_500 || got.longest > 2*maxQueueing {
+	if got := q.offer(4, 5*time.Second); got.answered < 9_500 || got.longest > maxWait*3/2 {
 		t.Errorf("at twice capacity: %+v", got)
+	}
+}
+
+// Callers that give up after a second hang up and connect again, which costs more than their calls did.
+func TestNoCallWaitsLongEvenAsAnOverloadBegins(t *testing.T) {
+	for _, perMilli := range []int{2, 20} {
+		q := newQueueing(perMilli, time.Millisecond)
+		if got := q.offer(2*perMilli, 6*time.Second); got.longest > 2*maxWait || got.answered < 5900*perMilli {
+			t.Errorf("at twice a capacity of %d a millisecond: %+v", perMilli, got)
+		}
+	}
+}
+
+func TestABacklogIsClearedAtFullSpeedAndNobodyElseIsRefusedForIt(t *testing.T) {
+	for _, distance := range []time.Duration{time.Millisecond, 100 * time.Millisecond} {
+		q := newQueueing(5, distance)
+		q.backlog = 20_000
+		got := q.offer(2, 5*time.Second)
+		if busy := 5*time.Second - distance; got.shed > 0 || got.answered < int(busy.Milliseconds())*5*95/100 {
+			t.Errorf("%v away: %+v", distance, got)
+		}
+		if got.longest > distance+2*maxWait {
+			t.Errorf("%v away, calls wait %v behind the backlog", distance, got.longest)
+		}
+	}
+}
+
+func TestAnOverloadLeavesPatientCallersAShare(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.offer(40, 2*time.Second)
+	q.backlog = 2000
+	if q.offer(40, 5*time.Second); q.backlog > 0 {
+		t.Errorf("%d of 2,000 calls were never let in", q.backlog)
+	}
+}
+
+func TestAStalledProcessorIsNoReasonToRefuseCallsThatAreAnsweredInTime(t *testing.T) {
+	q := newQueueing(20, 100*time.Millisecond)
+	q.offer(10, time.Second)
+	q.stall = time.Second
+	if got := q.offer(10, time.Second); got.shed > 0 {
+		t.Errorf("with 1,000 calls in flight for a tenth of a second each: %+v", got)
 	}
 }
 
@@ -183,14 +247,13 @@ func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
 	q.disk = 400 * time.Millisecond
 	q.offer(1, time.Second)
 	q.offer(10, 4*time.Second)
-	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > 2*(q.disk+maxQueueing) {
+	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > q.disk+2*maxWait {
 		t.Errorf("at twice capacity: %+v", got)
 	}
 }
 
-func TestAQueueIsNotBlamedForTheWaitOfTheNodesOwnSlowDisk(t *testing.T) {
+func TestAQueueIsNotBlamedForTheWaitOfSlowDisks(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
-	q.door = NewDoor(func() time.Duration { return q.disk / 2 })
 	q.offer(10, time.Second)
 	q.disk = 700 * time.Millisecond
 	q.offer(2000, time.Millisecond)
@@ -211,8 +274,8 @@ func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
-		door, admitted := NewDoor(quickDisk), 0
-		for door.Admit(size, time.Unix(0, 0)) {
+		door, admitted := NewDoor(func() time.Duration { return 0 }), 0
+		for door.Admit(Call{Size: size}, time.Unix(0, 0)) {
 			admitted++
 		}
 		if admitted != want {
@@ -226,7 +289,7 @@ func TestQueueingIsToldApartFromDistance(t *testing.T) {
 	if q.offer(19, 2*time.Second); q.door.Queueing() != 0 {
 		t.Errorf("below capacity, calls are said to queue for %v", q.door.Queueing())
 	}
-	if q.offer(40, 2*time.Second); q.door.Queueing() < maxQueueing/2 {
+	if q.offer(40, 2*time.Second); q.door.Queueing() < slightStrain {
 		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.Queueing())
 	}
 	if q.offer(10, 2*time.Second); q.door.Queueing() != 0 {

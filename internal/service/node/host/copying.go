@@ -13,6 +13,10 @@ import (
 const (
 	// probeInterval is how often a voting replica compares itself with each other.
 	probeInterval = 5 * time.Second
+	// busyProbeInterval replaces it while many calls are in flight. Replicas then always
+	// differ by what is on its way, and to find that out takes a tenth of a small node.
+	// It must stay well short of levelLasts.
+	busyProbeInterval = 2 * probeInterval
 	// reprobeDelay follows a probe that found a difference, if the seat must wait
 	// for its turn to be fetched. It doubles up to maxReprobeDoublings times.
 	reprobeDelay        = 100 * time.Millisecond
@@ -56,6 +60,11 @@ type source struct {
 }
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
+
+// canWait reports whether a probe would be mere routine: the seat votes, and was level a short while ago.
+func (s *source) canWait(now time.Time) bool {
+	return s.voting() && s.misses == 0 && now.Sub(s.level.reached) < busyProbeInterval
+}
 
 // tick sends the pulls that are due, and returns how soon the group needs another
 // tick. The group must be entered.
@@ -106,7 +115,8 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
 		g.giveUp(s)
 	}
-	if s.asked.IsZero() && (c.fetching == s || !now.Before(s.due) || g.needs(seat) && s.misses == 0) {
+	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !g.node.Busy())
+	if s.asked.IsZero() && (c.fetching == s || due || g.needs(seat) && s.misses == 0) {
 		g.pull(seat, now)
 	}
 	switch {

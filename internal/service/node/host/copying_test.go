@@ -53,3 +53,16 @@ func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
 		t.Error("the replica does not fetch from the other seat that differs")
 	}
 }
+
+func TestOnlyARoutineProbeWaitsForABusyNodeAndNotForEver(t *testing.T) {
+	seat, level := source{joined: true, standing: replica.Current}, time.Now()
+	if seat.canWait(level) {
+		t.Error("a seat that was never level can wait")
+	}
+	if seat.level.reached = level; !seat.canWait(level.Add(probeInterval)) {
+		t.Error("a seat that was level cannot wait")
+	}
+	if seat.canWait(level.Add(levelLasts - probeInterval)) {
+		t.Error("a lasting crowd keeps the seat from being compared in time")
+	}
+}

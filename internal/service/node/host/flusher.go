@@ -35,6 +35,7 @@ type flusher struct {
 	full    atomic.Bool
 	// began is when the flush in progress began, or 0, and took how long the last one took.
 	began, took atomic.Int64
+	strain      strain
 
 	flushing sync.Mutex // held throughout a flush
 
@@ -133,6 +134,8 @@ func (f *flusher) between(change func()) {
 func (f *flusher) flush(ctx context.Context) error {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
+	f.strain.begin(f.workClock())
+	defer func() { f.strain.end(f.workClock(), pace.Now()) }()
 	groups, updates, writes := f.collect()
 	if len(updates) == 0 {
 		return nil

@@ -1,0 +1,45 @@
+package store
+
+import (
+	"sync"
+	"time"
+)
+
+// syncTimes tells the time that commits wait for the disk from the time that they compute.
+type syncTimes struct {
+	mu          sync.Mutex
+	began       time.Time // zero between syncs
+	last, total time.Duration
+}
+
+func (t *syncTimes) begin() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.began = time.Now()
+}
+
+func (t *syncTimes) end() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.last = time.Since(t.began)
+	t.began, t.total = time.Time{}, t.total+t.last
+}
+
+// SyncTime returns how long the last commit waited for the disk.
+func (s *Store) SyncTime() time.Duration {
+	t := &s.syncs
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.last
+}
+
+// TotalSyncTime returns how long all commits have waited for the disk, one in progress included.
+func (s *Store) TotalSyncTime() time.Duration {
+	t := &s.syncs
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.began.IsZero() {
+		return t.total
+	}
+	return t.total + time.Since(t.began)
+}
