@@ -33,13 +33,10 @@ func (s *Store) SyncTime() time.Duration {
 	return t.last
 }
 
-// TotalSyncTime returns how long all commits have waited for the disk, one in progress included.
-func (s *Store) TotalSyncTime() time.Duration {
+// TotalSyncTime returns how long all syncs that have ended took, and whether another is in progress.
+func (s *Store) TotalSyncTime() (total time.Duration, syncing bool) {
 	t := &s.syncs
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.began.IsZero() {
-		return t.total
-	}
-	return t.total + time.Since(t.began)
+	return t.total, !t.began.IsZero()
 }

@@ -10,25 +10,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestASyncCountsAsTheDisksTimeWhileItLasts(t *testing.T) {
+func TestASyncShowsWhileItLastsAndCountsOnceItHasEnded(t *testing.T) {
 	const delay = 20 * time.Millisecond
 	var slow atomic.Bool
-	var midway time.Duration
+	var shown bool
 	n := newNodeIn(t, t.TempDir())
 	n.wrap = func(fs vfs.FS) vfs.FS {
 		return errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") && slow.Swap(false) {
 				time.Sleep(delay)
-				midway = n.TotalSyncTime()
+				_, shown = n.TotalSyncTime()
 			}
 			return nil
 		}))
 	}
 	n.open()
-	before := n.TotalSyncTime()
+	before, _ := n.TotalSyncTime()
 	slow.Store(true)
 	n.decide(0, 1)
-	if after := n.TotalSyncTime(); midway-before < delay || after != before+n.SyncTime() {
-		t.Errorf("the total was %v, then %v, and is %v after a sync of %v", before, midway, after, n.SyncTime())
+	if after, syncing := n.TotalSyncTime(); !shown || syncing || n.SyncTime() < delay || after != before+n.SyncTime() {
+		t.Errorf("a sync of %v showed: %v, still shows: %v, and took the total from %v to %v", n.SyncTime(), shown, syncing, before, after)
 	}
 }

@@ -25,6 +25,8 @@ const (
 	timeOutCost = 4
 	// period is how often limits and means are revised.
 	period = 100 * time.Millisecond
+	// memory is about how many periods a mean is over.
+	memory = 3
 )
 
 // Call is what the door knows of a call.
@@ -36,7 +38,7 @@ type Call struct {
 
 // Door counts the calls in flight, and sheds those that would only lengthen a queue.
 type Door struct {
-	strain func() time.Duration
+	gauge func() time.Duration
 
 	mu sync.Mutex
 	// With a line each, neither kind of caller can crowd out the other.
@@ -45,6 +47,7 @@ type Door struct {
 	trusted         int // the bound that time-outs lower and answers raise
 
 	since  time.Time     // when the period began
+	strain time.Duration // the mean of the last few periods
 	waited time.Duration // by the calls answered since, in all
 	best   time.Duration // the least mean wait of any period
 	slowed atomic.Int64  // the last period's mean wait, less the best
@@ -54,7 +57,7 @@ type Door struct {
 // computed to get through the work that had piled up, leaving out any wait for its disk.
 func NewDoor(strain func() time.Duration) *Door {
 	return &Door{
-		strain: strain, trusted: maxAdmitted, best: time.Hour,
+		gauge: strain, trusted: maxAdmitted, best: time.Hour,
 		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait},
 	}
 }
@@ -74,9 +77,13 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 		d.endPeriod(now)
 	}
 	l := d.lineOf(c)
-	// A backlog of patient calls slows the others too, but they are not refused for that.
-	if c.Patient || l.calls >= d.patient.calls {
-		l.watch(d.strain)
+	switch {
+	case !l.long():
+	case c.Patient:
+		l.watch(d.gauge())
+	case l.calls >= d.patient.calls:
+		// The others are refused neither for one hiccup, nor for a backlog that is not theirs.
+		l.watch(min(d.gauge(), d.strain))
 	}
 	if d.calls() >= d.trusted || d.bytes+c.Size > maxAdmittedBytes || !l.admits(now) {
 		return false
@@ -140,7 +147,8 @@ func (d *Door) endPeriod(now time.Time) {
 		}
 	}
 	d.slowed.Store(int64(slowed))
-	strain, length := d.strain(), now.Sub(d.since)
+	strain, length := d.gauge(), now.Sub(d.since)
+	d.strain += (strain - d.strain) / memory
 	d.patient.revise(strain, length, now)
 	d.others.revise(strain, length, now)
 	d.since, d.waited = now, 0

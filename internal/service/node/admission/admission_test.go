@@ -242,6 +242,19 @@ func TestSlowDisksAreNotTakenForOverload(t *testing.T) {
 	}
 }
 
+func TestOnSlowDisksOneHiccupIsNotTakenForOverload(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.disk = 700 * time.Millisecond
+	for range 10 {
+		q.offer(3, 990*time.Millisecond)
+		q.stall = 150 * time.Millisecond
+		if got := q.offer(3, period); got.shed > 0 {
+			t.Fatalf("%+v", got)
+		}
+		q.stall = 0
+	}
+}
+
 func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
 	q := newQueueing(5, time.Millisecond)
 	q.disk = 400 * time.Millisecond

@@ -7,8 +7,8 @@ const (
 	// are old news, so with much more the newest calls would outwait their callers, who would then
 	// hang up and connect again. A patient caller loses nothing by a refusal, and gets half of it.
 	maxWait = 300 * time.Millisecond
-	// stages is how often a call waits for piled-up work at least: as a request, a vote and a reply.
-	stages = 3
+	// stages is about how many times the strain a call waits: as a request, an accept, a write and a vote.
+	stages = 4
 	// slightStrain shows that the processor has room for more.
 	slightStrain = 30 * time.Millisecond
 
@@ -36,9 +36,12 @@ type line struct {
 // room is Little's law: so many calls are answered in a tolerable wait.
 func (l *line) room() int { return int(l.rate * l.tolerable.Seconds()) }
 
-// watch begins an overload once calls will wait too long, and the processor is the reason.
-func (l *line) watch(strain func() time.Duration) {
-	if l.limit == 0 && l.calls >= max(minAdmitted, l.room()) && stages*strain() >= l.tolerable {
+// long reports whether the line has no limit yet, and its calls will wait too long.
+func (l *line) long() bool { return l.limit == 0 && l.calls >= max(minAdmitted, l.room()) }
+
+// watch begins an overload if the processor is the reason why the line is long.
+func (l *line) watch(strain time.Duration) {
+	if stages*strain >= l.tolerable {
 		l.limit = l.calls
 	}
 }
@@ -53,7 +56,7 @@ func (l *line) admits(now time.Time) bool {
 
 // revise ends a period. The limit moves by steps, since strain comes and goes with each flush.
 func (l *line) revise(strain, length time.Duration, now time.Time) {
-	l.rate += (float64(l.answered)/length.Seconds() - l.rate) / 3
+	l.rate += (float64(l.answered)/length.Seconds() - l.rate) / memory
 	l.answered = 0
 	switch {
 	case now.Sub(l.shed) > calmAfter:

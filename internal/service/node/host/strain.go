@@ -7,8 +7,8 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
-// maxStrain keeps a pause of the whole process from being remembered for as long as it lasted.
-const maxStrain = 400 * time.Millisecond
+// maxStrain keeps one pause of the whole process from counting for as long as it lasted.
+const maxStrain = 200 * time.Millisecond
 
 // strain is how long flushes compute, as opposed to waiting for the disk. A flush takes all
 // that has piled up, for any node's calls, so this grows with the queue for the processor.
@@ -22,8 +22,14 @@ type strain struct {
 	fades time.Duration
 }
 
-// workClock stands still while a flush waits for the disk.
-func (f *flusher) workClock() time.Duration { return pace.Now() - f.host.store.TotalSyncTime() }
+// workClock leaves out the waits for the disk. During one it reads zero, which is before any flush began.
+func (f *flusher) workClock() time.Duration {
+	now := pace.Now()
+	if synced, syncing := f.host.store.TotalSyncTime(); !syncing {
+		return now - synced
+	}
+	return 0
+}
 
 func (s *strain) begin(work time.Duration) {
 	s.mu.Lock()
@@ -41,7 +47,7 @@ func (s *strain) at(work, now time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.flushing {
-		return max(s.fades-now, work-s.began, 0)
+		return max(s.fades-now, min(work-s.began, maxStrain), 0)
 	}
 	return max(s.fades-now, 0)
 }

@@ -16,7 +16,7 @@ func TestStrainShowsWhileAFlushComputesAndFadesAsItCame(t *testing.T) {
 	}
 	s.begin(0)
 	expect("while computing", 80*ms, 80*ms, 80*ms)
-	expect("after half a second of waiting for the disk", 80*ms, 580*ms, 80*ms)
+	expect("while waiting for the disk", 0, 580*ms, 0)
 	s.end(100*ms, 600*ms)
 
 	s.begin(100 * ms)
