@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/heap"
 	"errors"
 	"time"
 
@@ -17,12 +18,16 @@ type attempt struct {
 	deadline time.Time // the caller's; zero for none
 	prompt   bool      // a caller expects the answer at once, so it can be late
 	scout    bool      // an earlier attempt of the call is late
+	// passedOver is the slot's first replica, if only its being unwell kept the call from it.
+	passedOver *link
 
 	// These are under the link's lock until it has sent the last event.
-	events   chan<- event // nil once nobody waits
-	madeAt   time.Time
+	events   chan<- event  // nil once nobody waits
+	rank     time.Duration // the least goes first in a line
+	place    int           // in the line, while it is there
+	queuedAt time.Time
+	movedTo  *link     // which has room for it
 	sentAt   time.Time // zero until written
-	among    int       // how many were in the window then, itself included
 	reported bool      // as late
 	reply    stream.Reply
 	err      error
@@ -44,12 +49,18 @@ func (a *attempt) end(reply stream.Reply, err error) {
 	}
 }
 
-// withdraw says that nobody waits any more, and reports whether the request has left.
-func (a *attempt) withdraw() (sent bool) {
-	a.link.mu.Lock()
-	defer a.link.mu.Unlock()
+// withdraw says that nobody waits any more. It reports whether the request has
+// left, and whether it had to queue, and so was held back or shed.
+func (a *attempt) withdraw() (sent, queued bool) {
+	l := a.link
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	a.events = nil
-	return !a.sentAt.IsZero()
+	if l.line.holds(a) {
+		heap.Remove(&l.line, a.place)
+		l.noteRoom()
+	}
+	return !a.sentAt.IsZero(), !a.queuedAt.IsZero()
 }
 
 // refusal returns the error of a reply that is no answer, or nil.

@@ -4,27 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-const (
-	// maxInFlight attempts of one call are enough to get past two failed replicas.
-	maxInFlight = 3
-
-	// A call pauses when it has run out of nodes, or meets an overloaded one.
-	firstPause = 20 * time.Millisecond
-	maxPause   = 500 * time.Millisecond
-)
+// maxInFlight attempts of one call are enough to get past two failed replicas.
+const maxInFlight = 3
 
 // call is the course of one request over the nodes. It belongs to the caller's
 // goroutine, and links reach it only through events.
 type call struct {
 	client   *Client
 	request  stream.Call
+	began    time.Duration // since the client was born
 	deadline time.Time
 	// events has room for all that the attempts in flight can send, which is
 	// two each, so a link never waits for a caller.
@@ -32,12 +26,10 @@ type call struct {
 
 	attempts []*attempt // of this pass over the nodes, and older ones still in flight
 	inFlight int
-	wanted   bool // another attempt is called for
-	shed     bool // but not before the pause ends, for a node is overloaded
+	wanted   bool  // another attempt is called for
+	movedTo  *link // where that should go, if a line has said so
 
-	pause    time.Duration
-	pauseEnd <-chan time.Time // nil unless pausing
-	paused   bool             // since the last attempt
+	pilotOf *outage // whose calls wait to hear how this one fares
 
 	sent  bool  // some node may have received the request
 	cause error // the latest failure
@@ -46,8 +38,10 @@ type call struct {
 // ask sends the request to one node after another, until one answers or ctx
 // ends. The reply's outcome is Won, Decided or Undecided.
 func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, error) {
-	call := call{client: c, request: request, events: make(chan event, 2*maxInFlight), wanted: true, pause: firstPause}
+	call := call{client: c, request: request, began: time.Since(c.born), events: make(chan event, 2*maxInFlight), wanted: true}
 	call.deadline, _ = ctx.Deadline()
+	c.calls.Add(1)
+	defer c.calls.Add(-1)
 	for {
 		news := c.links.news()
 		if c.open.Err() != nil {
@@ -56,52 +50,58 @@ func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, er
 		if err := ctx.Err(); err != nil {
 			return stream.Reply{}, call.giveUp(err)
 		}
+		var e event
 		if call.advance() {
-			news = nil
+			e = call.await(ctx)
 		} else if err := call.lockedOut(); err != nil {
+			call.leadOut(stream.Denied)
 			return stream.Reply{}, call.denied(err)
 		} else {
-			call.startPause()
+			e = call.sitOut(ctx, news)
 		}
-		select {
-		case e := <-call.events:
-			if call.handle(e) {
-				return call.finish(e.attempt)
-			}
-		case <-call.pauseEnd:
-			call.endPause()
-		case <-news:
-		case <-ctx.Done():
+		if e.attempt != nil && call.handle(e) {
+			call.leadOut(e.reply.Outcome)
+			return call.finish(e.attempt)
 		}
 	}
 }
 
-// advance makes another attempt if one is due. It returns false if the call has
-// to wait before it can.
+// await returns the next event, or none if ctx ends first.
+func (call *call) await(ctx context.Context) (e event) {
+	select {
+	case e = <-call.events:
+	case <-ctx.Done():
+	}
+	return e
+}
+
+// advance makes another attempt if one is due. It returns false if no node is left to take it.
 func (call *call) advance() bool {
-	if !call.wanted || call.inFlight == maxInFlight {
-		return true
-	}
-	if call.shed {
-		return false
-	}
-	for {
-		l, direct := call.choose()
-		if l == nil || call.paused && !l.allowRetry() {
+	for call.wanted && call.inFlight < maxInFlight {
+		a := &attempt{request: call.request, events: call.events, prompt: call.request.Wait == 0, scout: call.inFlight > 0}
+		if call.pilotOf == nil { // a pilot goes first, for others wait on it
+			a.rank, a.deadline = call.began, call.deadline
+		}
+		if !call.direct(a) {
 			return false
 		}
-		a := &attempt{
-			link: l, request: call.request, deadline: call.deadline, events: call.events,
-			prompt: call.request.Wait == 0, scout: call.inFlight > 0,
-		}
-		a.request.Direct = direct
-		if l.send(a) {
+		if a.link.send(a) {
 			call.attempts = append(call.attempts, a)
 			call.inFlight++
-			call.wanted, call.paused, call.pauseEnd = false, false, nil
-			return true
+			call.wanted = false
 		}
 	}
+	return true
+}
+
+// direct gives the attempt a link, and reports whether there is one.
+func (call *call) direct(a *attempt) bool {
+	if call.movedTo != nil {
+		a.link, a.request.Direct, call.movedTo = call.movedTo, true, nil
+	} else {
+		a.link, a.request.Direct, a.passedOver = call.choose()
+	}
+	return a.link != nil
 }
 
 // choose returns the first link in the slot's order that is open, untried and
@@ -110,7 +110,7 @@ func (call *call) advance() bool {
 //
 // No call waits for a connection while another will do. It makes a detour by the
 // next node, and lets that one forward it unless a node passed over is sick.
-func (call *call) choose() (_ *link, direct bool) {
+func (call *call) choose() (_ *link, direct bool, passedOver *link) {
 	var lastResort *link
 	var dialling, detour, sick bool
 	for l, isEndpoint := range call.client.links.candidates(call.request.Slot) {
@@ -121,7 +121,7 @@ func (call *call) choose() (_ *link, direct bool) {
 		open, suspect := l.open.Load(), l.health.suspect.Load()
 		switch {
 		case open && !suspect:
-			return l, sick || !detour && !isEndpoint
+			return l, sick || !detour && !isEndpoint, passedOver
 		case open:
 			l.probeIfDue(call.request.Slot)
 			if lastResort == nil {
@@ -130,12 +130,18 @@ func (call *call) choose() (_ *link, direct bool) {
 		case !dialling:
 			dialling = l.dial(isEndpoint)
 		}
+		if !detour && !sick && !isEndpoint {
+			passedOver = l
+		}
 		detour, sick = true, sick || suspect
 		if fault := l.fault.Load(); fault != nil && !call.sent {
 			call.cause = *fault
 		}
 	}
-	return lastResort, true
+	if lastResort == passedOver {
+		passedOver = nil
+	}
+	return lastResort, true, passedOver
 }
 
 // lockedOut returns a node's reason if most of the first nodes that the call
@@ -172,29 +178,10 @@ func (call *call) handle(e event) bool {
 	if e.err == nil {
 		return true
 	}
-	call.cause = fmt.Errorf("%s: %w", e.link.address, e.err)
-	// The other replicas do much the same work, so rushing to them would not help.
-	call.shed = call.shed || errors.Is(e.err, ErrOverloaded)
+	call.cause, call.movedTo = fmt.Errorf("%s: %w", e.link.address, e.err), e.movedTo
+	call.request.Wait = 0 // from now on it needs an answer soon, and the caller of a wait asks again
 	call.wanted = call.wanted || call.inFlight == 0 || e.attempt == call.attempts[len(call.attempts)-1]
 	return false
-}
-
-// startPause draws the pause at random, so that callers who failed together do
-// not return together.
-func (call *call) startPause() {
-	if call.pauseEnd == nil {
-		call.pauseEnd = time.After(call.pause/2 + rand.N(call.pause/2))
-	}
-}
-
-func (call *call) endPause() {
-	// A call that had run out of nodes begins a new pass. One that was shed goes
-	// on with the first node that has not seen it.
-	call.attempts = slices.DeleteFunc(call.attempts, func(a *attempt) bool {
-		return a.ended && (!call.shed || a.sentAt.IsZero())
-	})
-	call.shed, call.paused = false, call.sent
-	call.pauseEnd, call.pause = nil, min(2*call.pause, maxPause)
 }
 
 // finish returns the answer that an attempt brought, and learns from the race.
@@ -228,11 +215,11 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 // withdraw tells the links that nobody waits for the attempts still in flight.
 func (call *call) withdraw() {
 	for _, a := range call.attempts {
-		switch {
-		case a.ended:
-		case a.withdraw():
-			call.sent = true
-		default:
+		if a.ended {
+			continue
+		}
+		sent, queued := a.withdraw()
+		if call.sent = call.sent || sent; queued {
 			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
 		}
 	}

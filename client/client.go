@@ -11,9 +11,10 @@ import (
 )
 
 // For those who change this package: a call (call.go) makes attempts (attempt.go) on
-// links (link.go), which the map puts in order for its slot (links.go). Each link notices
-// what is late (watch.go, pace.go), judges its node (health.go), and holds calls back in
-// an overload (window.go, throttle.go).
+// links (link.go, connection.go), which the map puts in order for its slot (links.go). Each link notices
+// what is late (watch.go, pace.go), judges its node (health.go), and keeps in a line (line.go)
+// what the node has no room for (window.go, sounding.go). A call that no node will take
+// waits for its group to return (outage.go).
 
 const defaultMaxConnections = 1000
 
@@ -21,14 +22,16 @@ const defaultMaxConnections = 1000
 // program needs only one.
 type Client struct {
 	options
+	dial  func(ctx context.Context, address string) (_ connection, cluster string, _ error)
 	links *links
 	pace  pace
 
 	open  context.Context // ends with Close
 	close context.CancelFunc
 
-	answers    atomic.Uint64             // from all nodes so far
-	slowDiskAt atomic.Pointer[time.Time] // when a node last said that its disk is slow
+	born    time.Time     // the zero of times that are kept as durations
+	calls   atomic.Int64  // in progress
+	answers atomic.Uint64 // from all nodes so far
 }
 
 // Option configures a Client.
@@ -71,13 +74,14 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, because(ErrInvalid, fmt.Errorf("bad endpoint %q; write HOST:PORT", endpoint))
 		}
 	}
-	c := &Client{options: options{maxConnections: defaultMaxConnections}}
+	c := &Client{options: options{maxConnections: defaultMaxConnections}, born: time.Now()}
 	for _, opt := range opts {
 		opt(&c.options)
 	}
 	if c.token != nil && c.tls == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
+	c.dial = c.dialStream
 	c.links = newLinks(c, endpoints)
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil

@@ -35,7 +35,8 @@
 // There are no timeouts to tune. The client learns how long answers take, and
 // when one is late it asks the next replica as well. A node that is overtaken in
 // this way, be it dead, frozen or cut off, is passed over until a probe in the
-// background finds it well. An overloaded node makes calls pause.
+// background finds it well. Calls for which the nodes have no room, as after an
+// outage, wait in the client and go oldest first.
 //
 // # Speed
 //

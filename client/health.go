@@ -13,6 +13,8 @@ import (
 const (
 	firstProbeDelays = 4
 	maxProbeGap      = time.Second
+	// maxSickGap bounds it once a probe has failed, so that the end of a long sickness is soon noticed.
+	maxSickGap = 200 * time.Millisecond
 )
 
 var errOutpaced = errors.New("other replicas answer sooner")
@@ -28,6 +30,8 @@ type health struct {
 	probeGap time.Duration
 	probeAt  time.Time
 }
+
+func (l *link) well() bool { return l.open.Load() && !l.health.suspect.Load() }
 
 // convict makes the node a suspect, on the evidence of one attempt. If it has won
 // a later one meanwhile, the trouble was the slot's, as in a duel, and not the node's.
@@ -46,14 +50,14 @@ func (l *link) suspect(cause error) {
 		h.probeGap = 0
 	}
 	h.suspect.Store(true)
-	l.deferProbe()
+	l.deferProbe(maxProbeGap)
 	l.abandon(cause)
 }
 
-func (l *link) deferProbe() {
+func (l *link) deferProbe(longest time.Duration) {
 	h := &l.health
 	h.probeGap = min(max(2*h.probeGap, firstProbeDelays*l.hedgeDelay()), maxProbeGap)
-	h.probeAt = time.Now().Add(h.probeGap)
+	h.probeAt = time.Now().Add(min(h.probeGap, longest))
 }
 
 // probeIfDue is called by each call that passes over the suspect, so an idle
@@ -91,13 +95,14 @@ func (l *link) judge(reply stream.Reply, took time.Duration, err error) {
 	switch {
 	case !h.suspect.Load() && errors.Is(err, errRefused):
 		l.suspect(err)
-	case !h.suspect.Load() && err == nil:
-		l.sounded(reply, took, time.Now())
+	case !h.suspect.Load() && err == nil && l.ticking:
+		sync, _ := time.ParseDuration(reply.Value) // zero if the node does not say
+		l.sounding.record(took, sync)
 	case !h.suspect.Load():
 	case err == nil && took < l.hedgeDelay():
 		h.suspect.Store(false)
 		h.clearedAt = time.Now()
 	default:
-		l.deferProbe()
+		l.deferProbe(maxSickGap)
 	}
 }

@@ -1,23 +1,11 @@
 package client
 
 import (
-	"context"
-	"errors"
-	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
-)
-
-const (
-	dialTimeout = 2 * time.Second
-	// redialGap is the mean time from a failed dial to the next.
-	redialGap = 200 * time.Millisecond
-	// deniedGap is that time for a node that has refused the credential.
-	deniedGap = time.Second
 )
 
 // link is the client's tie to one address: a stream while one is open, the
@@ -28,126 +16,26 @@ type link struct {
 
 	// In an outage, tens of thousands of calls look at every link again and
 	// again, so what they look at takes no lock.
-	open    atomic.Bool
-	crowded atomic.Bool           // its window is narrowed, or half full
-	oldest  atomic.Int64          // when the oldest attempt that is waited for was sent; 0 for none
-	taken   atomic.Bool           // it is opening, open, or resting after a failure
-	fault   atomic.Pointer[error] // why it is not open, if it has failed
-	denial  atomic.Pointer[error] // set while it rests because the credential was refused
+	open   atomic.Bool
+	room   atomic.Int64          // in its window, less its line
+	oldest atomic.Int64          // when the oldest attempt that is waited for was sent; 0 for none
+	taken  atomic.Bool           // it is opening, open, or resting after a failure
+	fault  atomic.Pointer[error] // why it is not open, if it has failed
+	denial atomic.Pointer[error] // set while it rests because the credential was refused
 
 	mu      sync.Mutex
-	conn    *stream.ClientEnd   // nil unless open
+	conn    connection          // nil unless open
 	pending map[uint64]*attempt // written and not answered, wanted or not
 	lastID  uint64
 
 	pace     pace // of the node's groups, whichever replica answers
 	window   window
+	line     line
+	ticking  bool   // the line's timer is set
+	lineSlot string // of a call that has lately stood in it
+	sounding sounding
 	watch    watch
 	health   health
-	throttle throttle
-}
-
-// dial starts to open the link, and reports whether it did.
-func (l *link) dial(isEndpoint bool) bool {
-	if l.taken.Load() || l.taken.Swap(true) {
-		return false
-	}
-	started := l.client.links.start(isEndpoint, l.run)
-	if !started {
-		l.taken.Store(false)
-	}
-	return started
-}
-
-// run is the life of one connection.
-func (l *link) run() {
-	conn, err := l.connect()
-	if err != nil {
-		l.failed(err)
-		l.client.links.wakeOne()
-		return
-	}
-	l.opened(conn)
-	l.client.links.wakeAll()
-	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
-	for {
-		replies, err := conn.Receive()
-		if err != nil {
-			l.hangUp(conn, err)
-			return
-		}
-		l.deliver(replies)
-		l.client.links.refreshMap(l, replies[0].MapVersion)
-	}
-}
-
-func (l *link) connect() (*stream.ClientEnd, error) {
-	ctx, cancel := context.WithTimeout(l.client.open, dialTimeout)
-	defer cancel()
-	var token string
-	if l.client.token != nil {
-		token = l.client.token()
-	}
-	conn, cluster, err := stream.Dial(ctx, l.address, l.client.tls, token)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.client.links.admit(cluster); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (l *link) opened(conn *stream.ClientEnd) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, window{size: usualWindow}
-	if l.fault.Load() != nil {
-		l.window.size = returnWindow
-	}
-	l.noteRoom()
-	l.startWatch()
-	l.fault.Store(nil)
-	l.open.Store(true)
-}
-
-// failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
-func (l *link) failed(cause error) {
-	l.fault.Store(new(fmt.Errorf("%s: %v", l.address, cause)))
-	gap := redialGap
-	if errors.Is(cause, ErrDenied) {
-		gap = deniedGap
-		l.denial.Store(new(fmt.Errorf("%s: %w", l.address, cause)))
-	}
-	time.AfterFunc(gap/2+rand.N(gap), func() {
-		l.denial.Store(nil)
-		l.taken.Store(false)
-	})
-}
-
-// hangUp ends conn for the given cause, unless it has ended already.
-func (l *link) hangUp(conn *stream.ClientEnd, cause error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn == conn {
-		l.close(cause)
-	}
-}
-
-// close ends the open connection: for a cause, or if that is nil for idleness.
-func (l *link) close(cause error) {
-	go l.conn.Close() // TLS may block as it says goodbye
-	l.conn = nil
-	l.open.Store(false)
-	l.watch.timer.Stop()
-	if cause != nil {
-		l.failed(cause)
-		l.suspect(cause)
-	} else {
-		l.taken.Store(false)
-	}
-	l.pending, l.window = nil, window{}
 }
 
 // send starts an attempt, unless the link has closed.
@@ -166,8 +54,6 @@ func (l *link) write(a *attempt) {
 	l.pending[l.lastID] = a
 	if a.prompt {
 		l.window.used++
-		a.among = l.window.used
-		l.noteRoom()
 	}
 	l.watchAttempt(a)
 	l.conn.Space(l.writeGap())
@@ -188,8 +74,7 @@ func (l *link) exchange(request stream.Call) (stream.Reply, error) {
 func (l *link) deliver(replies []stream.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	var again []*attempt
+	now, inFlight, answers := time.Now(), l.window.used, 0
 	for _, reply := range replies {
 		a := l.pending[reply.ID]
 		if a == nil {
@@ -200,17 +85,23 @@ func (l *link) deliver(replies []stream.Reply) {
 			l.health.lastWon = max(l.health.lastWon, reply.ID)
 		}
 		err := refusal(reply)
-		l.throttle.record(err)
-		if a.prompt && l.release(a, reply.Outcome == stream.Overloaded, now) {
-			again = append(again, a)
-		} else {
-			a.end(reply, err)
+		if a.prompt {
+			l.window.used--
+			if err == nil {
+				answers++
+			} else if reply.Outcome == stream.Overloaded {
+				l.window.shed(inFlight)
+				if l.takeBack(a, now) {
+					continue
+				}
+			}
 		}
+		a.end(reply, err)
 	}
+	l.window.answered(answers, now)
 	l.watch.heard = true
 	l.noteOldest()
-	l.refill(again, now)
-	l.noteRoom()
+	l.refill(now)
 }
 
 // abandon fails every attempt, so that its call moves on.
@@ -218,9 +109,10 @@ func (l *link) abandon(cause error) {
 	for _, a := range l.pending {
 		a.end(stream.Reply{}, cause)
 	}
-	for _, a := range l.window.queue {
+	for _, a := range l.line {
 		a.end(stream.Reply{}, cause)
 	}
-	l.window.queue = nil
+	l.line = nil
+	l.noteRoom()
 	l.noteOldest()
 }

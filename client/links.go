@@ -34,6 +34,8 @@ type links struct {
 	layout      atomic.Pointer[layout] // nil until fetched
 	fetching    atomic.Bool
 	newsChannel atomic.Pointer[chan struct{}]
+	outages     sync.Map     // by group
+	sittingOut  atomic.Int64 // the calls in them
 
 	mu          sync.Mutex
 	byAddress   map[string]*link
@@ -133,17 +135,17 @@ func (ls *links) wait() {
 	ls.running.Wait()
 }
 
-// news returns a channel that tells paused calls when to look for a link again.
+// news returns a channel that tells the calls in an outage when to look for a link again.
 func (ls *links) news() <-chan struct{} { return *ls.newsChannel.Load() }
 
-// wakeAll is for a link that has opened, which every paused call may want.
+// wakeAll is for a link that has opened at the first try, which every call may want.
 func (ls *links) wakeAll() {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	close(*ls.newsChannel.Swap(new(make(chan struct{}, 1))))
 }
 
-// wakeOne is for a dial that has failed. One call is enough to dial the next
+// wakeOne is for any other dial. One call is enough to try the next
 // address, and in an outage there may be tens of thousands.
 func (ls *links) wakeOne() {
 	ls.mu.Lock()

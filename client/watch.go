@@ -15,9 +15,6 @@ const (
 	idleLimit = time.Minute
 )
 
-// origin is the zero of times that are kept in atomics.
-var origin = time.Now()
-
 var errSilent = errors.New("the node has fallen silent")
 
 // watch is a link's one timer, which notices late attempts, silence and idleness.
@@ -124,7 +121,7 @@ func (l *link) reportLate(now time.Time, all bool) time.Duration {
 func (l *link) noteOldest() {
 	for w := &l.watch; w.first <= l.lastID; w.first++ {
 		if a := l.pending[w.first]; a != nil && a.prompt && a.events != nil {
-			l.oldest.Store(int64(a.sentAt.Sub(origin)))
+			l.oldest.Store(int64(a.sentAt.Sub(l.client.born)))
 			return
 		}
 	}
@@ -141,7 +138,7 @@ func (ls *links) heldUp(a *attempt, now time.Time) bool {
 	}
 	holders, slow := m.holders[m.Locate(a.request.Slot).Group], 0
 	for _, l := range holders {
-		if since := l.oldest.Load(); since != 0 && now.Sub(origin)-time.Duration(since) > age/2 && !l.health.suspect.Load() {
+		if since := l.oldest.Load(); since != 0 && now.Sub(ls.client.born)-time.Duration(since) > age/2 && !l.health.suspect.Load() {
 			slow++
 		}
 	}

@@ -12,7 +12,7 @@ import (
 func TestAllCallsLeaveANodeThatIsSilentWhileOthersAnswer(t *testing.T) {
 	const calls = 100
 	for othersAnswer, want := range map[bool]int{true: calls, false: 1} {
-		c, froze, events := &Client{}, time.Now().Add(-quietLimit), make(chan event, calls)
+		c, froze, events := &Client{born: time.Now().Add(-time.Hour)}, time.Now().Add(-quietLimit), make(chan event, calls)
 		c.links = newLinks(c, nil)
 		l := &link{client: c, conn: new(stream.ClientEnd), pending: map[uint64]*attempt{}, lastID: calls}
 		l.watch = watch{timer: time.NewTimer(time.Hour), cursor: 1, owedFrom: froze}

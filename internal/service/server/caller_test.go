@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -147,8 +148,10 @@ func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	must(t, err)
 	defer conn.Close()
 	conn.Send(stream.Call{Kind: stream.Probe, Slot: "probe/1"})
-	if got, err := conn.Receive(); err != nil || got[0].Outcome != stream.Undecided || got[0].Value != "" && got[0].Value != stream.SlowDisk {
-		t.Errorf("got %+v, %v", got, err)
+	got, err := conn.Receive()
+	must(t, err)
+	if _, err := time.ParseDuration(got[0].Value); err != nil || got[0].Outcome != stream.Undecided {
+		t.Errorf("got %+v, want only the time of a sync", got)
 	}
 }
 

@@ -27,11 +27,9 @@ const (
 	Probe  // a Direct Read that needs no right, and says Undecided whatever it finds
 )
 
-// ProbePrefix begins the slot of every Probe.
+// ProbePrefix begins the slot of every Probe. The Value of its reply says how long
+// the node's disk now takes for a sync, as a [time.Duration] prints.
 const ProbePrefix = "probe/"
-
-// SlowDisk is the Value of the reply to a Probe, from a node whose flushes are slow.
-const SlowDisk = "slow disk"
 
 // Call is a client's request.
 type Call struct {

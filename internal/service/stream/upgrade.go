@@ -11,6 +11,8 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/service/socket"
 )
@@ -23,6 +25,10 @@ const (
 
 	clusterHeader   = "Verdict-Cluster"
 	maxProblemBytes = 4 << 10
+
+	// knockGap is how soon a machine that was without power or network is found to be back. TCP
+	// would ask it again only after a second or more.
+	knockGap = 250 * time.Millisecond
 )
 
 // ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
@@ -32,7 +38,7 @@ var ErrDenied = errors.New("access is denied")
 // with a bearer token unless that is empty. It also returns the id of the node's
 // cluster. The context limits only the opening.
 func Dial(ctx context.Context, address string, config *tls.Config, token string) (conn *ClientEnd, cluster string, err error) {
-	tcp, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -48,6 +54,33 @@ func Dial(ctx context.Context, address string, config *tls.Config, token string)
 		return nil, "", err
 	}
 	return newConn[Call](link, reader, decodeReply, maxReplyBytes), cluster, nil
+}
+
+// knock returns what comes first of the dials that it begins, one in every knockGap.
+func knock(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan result, 1)
+	var once sync.Once
+	for {
+		go func() {
+			conn, err := dial(ctx)
+			spare := err == nil
+			once.Do(func() { first <- result{conn, err}; spare = false })
+			if spare {
+				conn.Close()
+			}
+		}()
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-time.After(knockGap):
+		}
+	}
 }
 
 // secure adds TLS, unless config is nil. The handshake comes with the first write.

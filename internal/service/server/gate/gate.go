@@ -99,10 +99,7 @@ func (b Burst) Probe(slot string, done func(node.Result, *reply.Problem)) {
 		return
 	}
 	b.burst.Submit(req, func(result node.Result) {
-		answer := node.Result{Outcome: node.Undecided, Reason: result.Reason}
-		if g.node.Replicas().SlowDisk() {
-			answer.Value = stream.SlowDisk
-		}
+		answer := node.Result{Outcome: node.Undecided, Value: g.node.Replicas().SyncTime().String(), Reason: result.Reason}
 		done(answer, g.refusal(req, result))
 	})
 }

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"slices"
+	"strconv"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/stream"
+)
+
+const forever = 2 * time.Minute
+
+var (
+	down     = behaviour{down: true}
+	refusing = behaviour{refusal: stream.Unavailable}
+	shedding = behaviour{refusal: stream.Overloaded}
+)
+
+func simulated(t *testing.T, story func(*testing.T, *simulation)) {
+	synctest.Test(t, func(t *testing.T) { story(t, simulate(t)) })
+}
+
+func atMost[T int | time.Duration](t *testing.T, what string, got, limit T) {
+	t.Helper()
+	if got > limit {
+		t.Errorf("%s: %v, want at most %v", what, got, limit)
+	}
+}
+
+func TestAReturnIsNoticedAtOnceHoweverLongTheOutage(t *testing.T) {
+	for name, fault := range map[string]behaviour{"down": down, "refusing": refusing, "shedding": shedding} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(fault)
+				calls := s.offer(100, time.Second, forever)
+				time.Sleep(time.Minute)
+				s.set(usual)
+				atMost(t, "the last answer after the return", calls.drain(), 600*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestRetriesDoNotGrowWithTheCallsThatWait(t *testing.T) {
+	for name, fault := range map[string]behaviour{"refusing": refusing, "shedding": shedding} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(fault)
+				calls := s.offer(5000, time.Second, 5*time.Second)
+				time.Sleep(time.Second)
+				s.tallies()
+				time.Sleep(time.Second)
+				for _, node := range s.tallies() {
+					atMost(t, "retries in a second", node.refused, 250)
+				}
+				calls.Wait()
+			})
+		})
+	}
+}
+
+// The first node to be reached is given the whole backlog, and it would take five seconds over it.
+func TestABacklogDrainsAtTheSpeedOfAllNodesWithoutBuryingAny(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		calls := s.offer(2000, 5*time.Second, forever)
+		s.set(usual, 0)
+		time.Sleep(500 * time.Millisecond)
+		s.set(usual)
+
+		atMost(t, "the time for a second's work", calls.drain(), 1500*time.Millisecond)
+		for _, node := range s.tallies() {
+			atMost(t, "the wait of the node's other callers", node.longestQueue, 200*time.Millisecond)
+		}
+	})
+}
+
+func TestABacklogGoesOldestFirstAndAheadOfNewCalls(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down, 1, 2, 3, 4)
+		s.set(shedding, 0)
+		old := s.offer(2000, time.Second, forever)
+		s.set(usual, 0)
+		s.offer(1000, time.Second, forever).Wait()
+		old.Wait()
+
+		number := func(slot string) int { n, _ := strconv.Atoi(slot); return n }
+		if served := s.tallies()[0].served; !slices.IsSortedFunc(served, func(a, b string) int { return number(a) - number(b) }) {
+			t.Errorf("the node served them in this order: %v", served)
+		}
+	})
+}
+
+func TestCallsDoNotWaitForANodeThatShedsWhileOthersHaveRoom(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(shedding, 0, 1)
+		calls := s.offer(3000, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 200*time.Millisecond)
+	})
+}
+
+func TestAClientWithABacklogIsNotLostInTheCrowdThatDialsANode(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		calls := s.offer(1000, time.Second, forever)
+		rushed := usual
+		rushed.hangsUp = 10
+		s.set(rushed)
+		atMost(t, "the last answer after the return", calls.drain(), time.Second)
+	})
+}
+
+func TestAtTwiceCapacityNodesAnswerOnlyCallersWhoStillWait(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const capacity, seconds = 2500, 4
+		s.set(behaviour{cost: 5 * time.Second / capacity})
+		calls := s.offer(2*capacity, seconds*time.Second, 2*time.Second)
+		if calls.Wait(); calls.answered < capacity*(seconds+1) {
+			t.Errorf("%d were answered in time, of the %d that the nodes can serve", calls.answered, capacity*(seconds+2))
+		}
+	})
+}
+
+func TestWhenDisksSuddenlyGrowSlowCallsDoNotAlsoQueueInTheClient(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.offer(5000, 500*time.Millisecond, forever).Wait()
+		s.set(behaviour{sync: 700 * time.Millisecond})
+		calls := s.offer(5000, 2*time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, time.Second)
+		atMost(t, "calls that missed their home, and so need two phases", s.strays(), 0)
+	})
+}
+
+func TestABacklogDrainsSoonBetweenDistantReplicas(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		calls := s.offer(3000, 5*time.Second, forever)
+		s.set(behaviour{distance: 200 * time.Millisecond}, 0, 1, 2)
+		atMost(t, "the last answer after the return", calls.drain(), 3*time.Second)
+	})
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// simulation is a client and five nodes that decide nothing, but take their time over it. It is
+// for the clock of testing/synctest, so what it shows does not depend on the machine's speed.
+type simulation struct {
+	*Client
+	layout *topology.Map
+
+	mu    sync.Mutex
+	nodes []*simulatedNode
+	slots int
+}
+
+// behaviour is how a simulated node treats its client.
+type behaviour struct {
+	down     bool
+	hangsUp  int            // on so many dials
+	refusal  stream.Outcome // of every call, if it is Unavailable or Overloaded
+	cost     time.Duration  // of processor time, for each call
+	distance time.Duration  // which each call takes besides
+	sync     time.Duration  // which each proposal takes besides
+}
+
+// usual nodes answer 2,000 calls a second each.
+var usual = behaviour{cost: 500 * time.Microsecond, distance: time.Millisecond}
+
+type simulatedNode struct {
+	behaviour
+	conn      *simulatedConn
+	busyUntil time.Time
+	tally
+}
+
+// tally is what a node has seen.
+type tally struct {
+	refused      int
+	served       []string // proposals, in their order
+	longestQueue time.Duration
+}
+
+func simulate(t *testing.T) *simulation {
+	s := new(simulation)
+	var nodes []topology.Node
+	var addresses []string
+	for i := range 5 {
+		addresses = append(addresses, strconv.Itoa(i)+":1")
+		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: addresses[i]})
+		s.nodes = append(s.nodes, &simulatedNode{behaviour: usual})
+	}
+	var err1, err2 error
+	s.layout, _, err1 = topology.New(nodes, 20)
+	s.Client, err2 = New(addresses)
+	if err := cmp.Or(err1, err2); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { s.Close() })
+	s.dial = s.accept
+	s.offer(1000, time.Second, time.Minute).Wait()
+	s.tallies()
+	return s
+}
+
+// set changes the given nodes, by default all.
+func (s *simulation) set(b behaviour, nodes ...int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if nodes == nil {
+		nodes = []int{0, 1, 2, 3, 4}
+	}
+	for _, i := range nodes {
+		n := s.nodes[i]
+		if n.behaviour = b; b.down && n.conn != nil {
+			n.conn.Close()
+		}
+	}
+}
+
+// tallies returns what each node has seen since it was last asked.
+func (s *simulation) tallies() (all []tally) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, n := range s.nodes {
+		all, n.tally = append(all, n.tally), tally{}
+	}
+	return all
+}
+
+// strays returns how many proposals were served by another node than their slot's home.
+func (s *simulation) strays() (n int) {
+	for i, node := range s.tallies() {
+		for _, slot := range node.served {
+			if route := s.layout.Locate(slot); s.layout.Groups[route.Group][route.Order[0]].Node != s.layout.Nodes[i].ID {
+				n++
+			}
+		}
+	}
+	return n
+}
+
+// load is calls on their way, and what has come of those that have ended.
+type load struct {
+	sync.WaitGroup
+	mu       sync.Mutex
+	answered int
+	longest  time.Duration
+}
+
+// offer makes proposals at the given rate, and returns when it has begun the last.
+func (s *simulation) offer(rate int, length, timeout time.Duration) *load {
+	l := new(load)
+	for range int(length.Seconds() * float64(rate)) {
+		s.slots++
+		slot := strconv.Itoa(s.slots)
+		l.Go(func() {
+			began := time.Now()
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			defer cancel()
+			_, err := s.Propose(ctx, slot, nil, WithKey("key"))
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			if l.longest = max(l.longest, time.Since(began)); err == nil {
+				l.answered++
+			}
+		})
+		time.Sleep(time.Second / time.Duration(rate))
+	}
+	return l
+}
+
+// drain returns how long it takes for the last call to end.
+func (l *load) drain() time.Duration {
+	began := time.Now()
+	l.Wait()
+	return time.Since(began)
+}
+
+func (s *simulation) accept(_ context.Context, address string) (connection, string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := s.nodes[address[0]-'0']
+	if n.down {
+		return nil, "", errors.New("connection refused")
+	}
+	if n.hangsUp > 0 {
+		n.hangsUp--
+		return nil, "", io.EOF
+	}
+	n.conn = &simulatedConn{simulation: s, node: n, replies: make(chan stream.Reply)}
+	n.conn.open, n.conn.close = context.WithCancel(context.Background())
+	return n.conn, "cluster", nil
+}
+
+type simulatedConn struct {
+	simulation *simulation
+	node       *simulatedNode
+	replies    chan stream.Reply
+	open       context.Context
+	close      func()
+}
+
+func (c *simulatedConn) Send(call stream.Call) {
+	reply, delay := c.simulation.serve(c.node, call)
+	time.AfterFunc(delay, func() {
+		select {
+		case c.replies <- reply:
+		case <-c.open.Done():
+		}
+	})
+}
+
+func (c *simulatedConn) Receive() ([]stream.Reply, error) {
+	select {
+	case reply := <-c.replies:
+		return []stream.Reply{reply}, nil
+	case <-c.open.Done():
+		return nil, errors.New("the connection was closed")
+	}
+}
+
+func (c *simulatedConn) Space(time.Duration) {}
+func (c *simulatedConn) Close()              { c.close() }
+
+// serve returns a node's reply, and how long that takes. As in a real node, the
+// queue is in front of the flushes, and a probe does not meet it.
+func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply := stream.Reply{ID: call.ID, MapVersion: s.layout.Version}
+	switch {
+	case call.Kind == stream.GetMap:
+		reply.Outcome, reply.Value = stream.Decided, string(s.layout.Marshal())
+	case n.refusal != stream.Won:
+		reply.Outcome = n.refusal
+		n.refused++
+	case call.Kind == stream.Probe:
+		reply.Outcome, reply.Value = stream.Undecided, n.sync.String()
+	default:
+		queue := max(time.Until(n.busyUntil), 0) + n.cost
+		n.busyUntil, n.longestQueue = time.Now().Add(queue), max(n.longestQueue, queue)
+		n.served = append(n.served, call.Slot)
+		return reply, queue + n.distance + n.sync
+	}
+	return reply, max(n.distance, time.Millisecond)
+}

@@ -1,0 +1,52 @@
+# The Go client's backlog
+
+## The problem
+
+In two [audits](auditing.md), calls through the Go client took up to 10 s after a majority had returned, while HTTP callers were served in time.
+And at twice a cluster's capacity, the client got only 56 to 86% of that capacity out of it.
+
+We ran the audit's recorder against five two-core machines with TLS. A throwaway build printed each link's state four times a second, and the course of late calls.
+
+## What the traces showed
+
+- **The first node to be reached got the whole backlog.** Its opening woke every paused call, and they all queued there: 12,288 in one trace, while the other three
+  links had none. A queued call could leave only for a link whose window was back at 1,024. After a return that window began at 64 and grew by four in a round trip, so none ever was.
+  In another return, two links had queues of 3,398 and 2,002 behind windows of about 50, and three were idle.
+- **The client lost the race to connect.** A node that has just started [hangs up on most of its crowd](slow-is-not-overloaded.md#three-of-five). HTTP pools dial thousands of times a second,
+  and the client five times. It reached some nodes two seconds after they had begun to serve.
+- **In an overload the window was far too wide.** Calls spent 300 to 600 ms of their one second inside the nodes, and a slot took 1.17 ballots.
+
+By reading, too: a call that was refused, shed or moved went to the back, or drew lots for one of 100 retries a second. Nothing favoured the old.
+
+## The design
+
+- **One order.** Each link has a line, sorted by when the calls began (`line.go`). A call keeps that rank wherever it goes. A line sends calls home when their
+  home is back, and hands its oldest to any replica with room.
+- **No retries of their own.** A call that all nodes refuse waits with its group until some call shows that the group is back (`outage.go`). The pauses and the ration of retries are gone.
+- **A window in time, not in calls** (`window.go`): what the node answers in 80 ms, and 128 more. So a backlog of any size delays other callers by about that much.
+- A client with many calls waiting dials a node that hangs up every 20 ms, and a machine that is silent every 250 ms.
+
+## How wide a window
+
+The hard part is to tell a queue for processors, which a wider window only lengthens, from distance or slow disks, which need one.
+Five nodes on two cores of a busy machine; `verdict bench flat-out --go-client`, and then `no-racers --timeout 1s` at twice its rate. One run each, unless more are given.
+
+| window | of the closed loop's rate | ballots a slot | |
+|---|---|---|---|
+| before: 1,024, and wider while that is no slower | 81%, 75% | 1.17 | |
+| fixed at 1,024; 512; 256 | 89%; 108%; 102% | 1.03; 1.02; 1.01 | too narrow for slow disks |
+| from 128, wider while that is no slower | 82% | 1.08 | reached 3,600 |
+| from 256, wider while probes are prompt | 85% | 1.05 | reached 4,400 |
+| rate x (50 ms + recent probes and syncs) | 83% | 1.08 | reached 4,400 |
+| **rate x the greater of 80 ms and the least of eight probes and syncs** | 95% | 1.02 | stayed at 300 to 500 |
+
+**Wrong guess: a link can tell by itself whether more at once are slower.** Five links share the same processors. Each took the queue that the others had made for its own usual wait, and they raised each other.
+
+**Wrong guess: a probe meets the queue.** It needs no flush, and that is where the queue is. With calls waiting 500 ms, many probes still came back in 20.
+So the probe is now used for the opposite: to learn the wait *without* the queue. Only the least of several will do, for a starved node finds its disk slow too.
+
+**Slow disks broke the new window twice** (`verdict bench slow-disks --go-client --patience 3s`, whose longest wait had been 1.0 s).
+First 2.8 s: a rate measured through a narrow window rises once in a round trip, here 0.9 s. A long span now presumes a rate. Then 2.7 s: the first link
+to open its window was handed the others' lines, and each of those calls needed two phases. Now all open together, and a call waits a whole span for its home.
+
+**Found by a simulated test:** a lone call never left a node that shed everything, since it was sent again before it could be handed over.
