@@ -1,6 +1,5 @@
 # The longer stories about clusters: the tests under the tag "long", but for those of the job "searches".
 # Each package gets eight cores.
 # cores: 8
-packages=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -u |
-	grep -v -x -E 'check/.*|internal/lab/plant|internal/service/store')
+packages=$(git grep -l -E '^//go:build.* long\b' -- '*_test.go' | xargs -n1 dirname | sort -u | grep -v -E -f .ci/computing)
 sed 's|^|.ci/test-long |' <<<"$packages" | .ci/together $(($(nproc) / 8))

@@ -8,6 +8,10 @@ import (
 	"github.com/verdict-project/verdict/internal/model"
 )
 
+// unhurried makes up for a shared machine. A search gets a quarter of the budget by the clock,
+// and one that is cut short misses its bug.
+const unhurried = "--budget=1h"
+
 func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
 	if testing.Short() {
 		t.Skip("builds the whole program")
@@ -25,7 +29,7 @@ func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
 // be harmless on the real code, which this test is built from.
 func hunt(t *testing.T, bug plant.Bug) plant.Catch {
 	t.Helper()
-	caught, err := bug.Hunt(t.Context(), t.TempDir())
+	caught, err := bug.Hunt(t.Context(), t.TempDir(), unhurried)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -41,7 +41,7 @@ func TestTheProofOfALostDiskFailsOnAWeakFence(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			caught, err := bug.Hunt(t.Context(), t.TempDir(), strings.Fields("--replicas 5 --proposers 2 --disk-losses 1 "+flags)...)
+			caught, err := bug.Hunt(t.Context(), t.TempDir(), strings.Fields(unhurried+" --replicas 5 --proposers 2 --disk-losses 1 "+flags)...)
 			if err != nil || caught.Trace.Property != "agreement" {
 				t.Fatal(caught.Trace, err)
 			}

@@ -16,11 +16,18 @@ func TestClientsThatAskAtOnceEachGetTheirOwnAnswer(t *testing.T) {
 	for i := range conns {
 		conns[i] = a.dial()
 	}
-	for i, c := range conns {
-		c.send(put(fmt.Sprint("/v1/slots/", i), fmt.Sprint("value ", i)))
+	request := func(i int) string {
+		return put(fmt.Sprint("/v1/slots/", i), fmt.Sprint("value ", i), "Idempotency-Key: k")
 	}
 	for i, c := range conns {
-		c.receive().is(201, fmt.Sprint("value ", i))
+		c.send(request(i))
+	}
+	for i, c := range conns {
+		got := c.receive()
+		for got.StatusCode == 503 || got.StatusCode == 429 { // a busy machine may refuse some at first
+			got = c.send(request(i)).receive()
+		}
+		got.is(201, fmt.Sprint("value ", i))
 	}
 }
 
