@@ -53,7 +53,7 @@ func TestRetriesDoNotGrowWithTheCallsThatWait(t *testing.T) {
 				s.tallies()
 				time.Sleep(time.Second)
 				for _, node := range s.tallies() {
-					atMost(t, "retries in a second", node.refused, 250)
+					atMost(t, "retries in a second", node.refused, 120)
 				}
 				calls.Wait()
 			})

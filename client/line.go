@@ -127,7 +127,7 @@ func (l *link) tend(now time.Time) (slot string, busy bool) {
 	defer l.mu.Unlock()
 	l.window.span = l.span(l.lineSlot)
 	l.share(now)
-	l.window.crack()
+	l.window.crack(now)
 	l.refill(now)
 	if l.ticking = len(l.line) > 0 || l.window.used > baseWindow; l.ticking {
 		l.soundIfDue(l.lineSlot, now)

@@ -90,7 +90,7 @@ func (l *link) deliver(replies []stream.Reply) {
 			if err == nil {
 				answers++
 			} else if reply.Outcome == stream.Overloaded {
-				l.window.shed(inFlight)
+				l.window.shed(inFlight, now)
 				if l.takeBack(a, now) {
 					continue
 				}

@@ -10,7 +10,7 @@ import (
 )
 
 // pilotGap is the time between one group's pilots, and so about how late its return is noticed.
-const pilotGap = 100 * time.Millisecond
+const pilotGap = 200 * time.Millisecond
 
 // outage is where the calls of one group wait once every node has refused them, or is out of reach.
 //

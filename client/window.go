@@ -22,6 +22,8 @@ const (
 	rateMemory = 250 * time.Millisecond
 	// wariness is after how many round trips without shedding the window doubles in each again.
 	wariness = 8
+	// maxShut is the longest that nothing is sent to a node that sheds.
+	maxShut = 200 * time.Millisecond
 )
 
 // window says how many attempts may be on their way to one node: as many as it answers within
@@ -39,8 +41,10 @@ type window struct {
 	ratedAt time.Time
 
 	// allowed is a second bound, for a node that sheds: it falls to what the node has taken on.
-	allowed float64
-	run     float64 // answers since the node last shed
+	allowed   float64
+	run       float64   // answers since the node last shed
+	shedFrom  time.Time // since when it has done nothing else
+	shutUntil time.Time
 }
 
 func newWindow() window { return window{span: minSpan, allowed: maxWindow} }
@@ -64,9 +68,18 @@ func (w *window) answered(answers int, now time.Time) {
 }
 
 // shed takes note of an attempt that the node turned away, as one of so many in flight.
-func (w *window) shed(among int) {
+func (w *window) shed(among int, now time.Time) {
+	if w.run > 0 || w.shedFrom.IsZero() {
+		w.shedFrom = now
+	}
 	w.allowed, w.run = max(min(w.allowed, float64(among))-1, 0), 0
+	w.shutUntil = now.Add(min(now.Sub(w.shedFrom), maxShut))
 }
 
 // crack lets one attempt go to a node that has shed them all, to learn when that ends.
-func (w *window) crack() { w.allowed = max(w.allowed, 1) }
+// The gaps between them double, for the node may have thousands of clients.
+func (w *window) crack(now time.Time) {
+	if !now.Before(w.shutUntil) {
+		w.allowed = max(w.allowed, 1)
+	}
+}

@@ -25,12 +25,15 @@ func (t *syncTimes) end() {
 	t.began, t.total = time.Time{}, t.total+t.last
 }
 
-// SyncTime returns how long the last commit waited for the disk.
+// SyncTime returns how long the last commit waited for the disk, or the present one if that is longer.
 func (s *Store) SyncTime() time.Duration {
 	t := &s.syncs
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.last
+	if t.began.IsZero() {
+		return t.last
+	}
+	return max(t.last, time.Since(t.began))
 }
 
 // TotalSyncTime returns how long all syncs that have ended took, and whether another is in progress.
