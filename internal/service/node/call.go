@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is so
-	// after an outage, when every client connects at once and the queue is longest.
-	minorityDeadline = time.Second
-	// slowDiskDeadline replaces it while flushes are slow, but do end. Then the answer
-	// is most likely on its way, and worth nearly all of the time that is promised.
-	slowDiskDeadline     = 1900 * time.Millisecond
-	slowFlush, hungFlush = 200 * time.Millisecond, time.Second
+	// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is when every
+	// client connects at once, and a request may have spent a second in the port already.
+	minorityDeadline = 500 * time.Millisecond
+	// slowDiskDeadline replaces it while flushes do end, but are too slow for two phases by then.
+	// The answer is most likely on its way, and worth nearly all of the time that is promised.
+	slowDiskDeadline     = 1850 * time.Millisecond
+	slowFlush, hungFlush = 350 * time.Millisecond, time.Second
 )
 
 // call takes one request to the replicas of its slot until one answers.
@@ -40,7 +40,6 @@ type call struct {
 	done     func(Result) // nil once called
 	tried    paxos.Seats  // since the last time that all had been
 	lapped   bool         // all have been tried once
-	awaited  int          // the replicas in reach that were asked, less those that refused
 	expiries int          // of the timer, so far
 	target   uint32       // the node asked last; 0 if none was left
 	asked    time.Time
@@ -79,9 +78,6 @@ func (c *call) advance(t *turn.Turn) {
 	target, ok := c.choose()
 	c.target, c.asked = target, time.Now()
 	c.setTimer(c.asked)
-	if ok && (target == n.id || n.up(target)) {
-		c.awaited++
-	}
 	if ok && target != n.id {
 		id := n.forwards.add(c)
 		c.forwards = append(c.forwards, id)
@@ -93,26 +89,31 @@ func (c *call) advance(t *turn.Turn) {
 	}
 }
 
-// setTimer has expired called at the next deadline, or sooner if another replica could be asked.
 func (c *call) setTimer(now time.Time) {
-	var delay time.Duration
-	for _, deadline := range [...]time.Duration{minorityDeadline, pace.Deadline, slowDiskDeadline} {
-		if delay = deadline - now.Sub(c.began); delay > 0 {
-			break
-		}
-	}
-	if !c.alone() {
-		delay = min(delay, c.node.pace.Hedge(c.expiries))
-		// Once every replica has let it down the call backs off, or a large cluster would bury a group that is behind.
-		if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 && !c.lapped {
-			delay = min(delay, left)
-		}
-	}
-	if c.timer == nil {
+	if delay := c.nextLook(now); c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.expired)
 	} else {
 		c.timer.Reset(delay)
 	}
+}
+
+// nextLook returns how soon a deadline may have come, or another replica could be asked.
+func (c *call) nextLook(now time.Time) (delay time.Duration) {
+	for _, deadline := range [...]time.Duration{pace.Deadline, slowDiskDeadline} {
+		if delay = deadline - now.Sub(c.began); delay > 0 {
+			break
+		}
+	}
+	// The majority may be found missing at any age.
+	delay = min(delay, minorityDeadline-now.Sub(c.began)%minorityDeadline)
+	if c.alone() {
+		return delay
+	}
+	// Once every replica has let it down the call backs off, or a large cluster would bury a group that is behind.
+	if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 && !c.lapped {
+		delay = min(delay, left)
+	}
+	return min(delay, c.node.pace.Hedge(c.expiries))
 }
 
 func (c *call) expired() {
@@ -142,32 +143,39 @@ func (c *call) expired() {
 
 // hopeless reports whether the call has had its time, and if so tells the door.
 func (c *call) hopeless(now time.Time) bool {
-	age := now.Sub(c.began)
-	if age < minorityDeadline && (!c.node.door.Crowded() || c.awaits()) {
+	n, age := c.node, now.Sub(c.began)
+	if age < minorityDeadline {
 		return false
 	}
-	status, member := c.node.replicas.StatusOf(c.route.Group)
-	// An heir may not have heard from the others yet, so it does not hurry.
-	if member && status.Voters < paxos.Majority(c.route.Size) && (age >= minorityDeadline || !status.Heir) {
-		c.node.outage.Store(new(now))
-	} else if age < pace.Deadline || age < slowDiskDeadline && c.node.flushesSlowly() {
+	status, member := n.replicas.StatusOf(c.route.Group)
+	if c.inMinority(status, member) && (member || c.triedAll()) {
+		n.outage.Store(new(now))
+		n.unserved.add(1)
+	} else if age < pace.Deadline || age < slowDiskDeadline && n.flushesSlowly() {
 		return false
 	}
-	c.node.door.TimedOut(member && status.Trouble == "")
+	n.door.TimedOut(member && status.Trouble == "")
 	return true
+}
+
+// inMinority reports whether the node should know of a majority, and does not. That leaves
+// out an heir, which may not have heard from the others yet, and a node outside the group.
+func (c *call) inMinority(own host.ReplicaStatus, member bool) bool {
+	if !member {
+		return !c.node.replicas.Opened()
+	}
+	return !own.Heir && own.Voters < paxos.Majority(c.route.Size)
+}
+
+func (c *call) triedAll() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lapped
 }
 
 func (n *Node) flushesSlowly() bool {
 	took := n.replicas.FlushTime()
 	return slowFlush < took && took < hungFlush
-}
-
-// awaits reports whether a replica in reach is working on the call. It may
-// have a majority that this node has not.
-func (c *call) awaits() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.awaited > 0
 }
 
 // passOver reports whether it is time to ask another replica, and otherwise sets the timer again.
@@ -177,7 +185,7 @@ func (c *call) passOver(now time.Time) bool {
 		c.tried, c.lapped = 0, true // all were tried; some may have recovered since
 		return true
 	}
-	if c.letDown(now) {
+	if !c.alone() && c.letDown(now) {
 		c.wait.LetDown = true
 		return true
 	}
@@ -207,13 +215,13 @@ func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
 	case outcome != replica.Refused:
 		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && c.timer != nil {
 			c.node.pace.End(c.wait, outcome, time.Now())
+			if outcome == replica.Won || outcome == replica.Undecided {
+				c.node.unserved.add(-1)
+			}
 		}
 	case c.alone():
 		c.finish(c.unavailable())
 	default:
-		c.mu.Lock()
-		c.awaited--
-		c.mu.Unlock()
 		c.advance(t)
 	}
 }

@@ -34,6 +34,7 @@ const (
 	preferred = iota
 	healthy
 	suspected
+	down // or not dialled yet
 	unfit
 )
 
@@ -46,12 +47,12 @@ func (c *call) rank(id uint32) int {
 		return healthy
 	case c.alone():
 		return unfit
+	case !n.up(id):
+		return down
 	case n.suspects(id):
 		return suspected
-	case n.peers.Up(id):
-		return healthy
 	}
-	return suspected // down, or not dialled yet
+	return healthy
 }
 
 // alone reports whether this node's replica is the only one to be asked. Not so at

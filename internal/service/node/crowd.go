@@ -1,10 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 // Over HTTP/1 a call that waits holds its connection, so the client's next call opens
@@ -20,13 +18,26 @@ const (
 	recoveryCalls = 128
 )
 
+// unserved counts the calls given up for want of a majority, less the answers since that took one.
+// So it stays near zero at a node that has no majority itself, but a neighbour that has.
+type unserved struct{ atomic.Int64 }
+
+// maxUnserved is how many answers make up for an outage of any length.
+const maxUnserved = 32
+
+// add may miss one of two calls that end at the same moment, which does no harm.
+func (u *unserved) add(calls int64) {
+	if sum := u.Load() + calls; 0 <= sum && sum <= maxUnserved {
+		u.Store(sum)
+	}
+}
+
 // futile reports whether the call would only join a crowd that waits to be refused.
 func (c *call) futile() bool {
-	if last := c.node.outage.Load(); last == nil || c.began.Sub(*last) > pace.Deadline || !c.node.door.Busy() {
+	if c.node.unserved.Load() < maxUnserved/2 || !c.node.door.Busy() {
 		return false
 	}
-	status, member := c.node.replicas.StatusOf(c.route.Group)
-	return member && !status.Heir && status.Voters < paxos.Majority(c.route.Size)
+	return c.inMinority(c.node.replicas.StatusOf(c.route.Group))
 }
 
 // crowdsRecovery reports whether the call is part of a backlog that would hold up HTTP calls, and so make

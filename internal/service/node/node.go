@@ -70,6 +70,7 @@ type Node struct {
 	began     time.Time
 	pooled    atomic.Bool               // some clients hold a TLS connection for each call; see crowd.go
 	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
+	unserved  unserved
 	pace      *pace.Pace
 	forwards  forwards
 	watches   *watches

@@ -104,8 +104,8 @@ func (s *standIn) clearItself(member int) {
 	}
 }
 
-func decidedReply(id uint64, value string) []byte {
-	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{turn.TagReply}, id), uint64(replica.Chosen)), value)
+func reply(id uint64, outcome replica.Outcome, value string) []byte {
+	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{turn.TagReply}, id), uint64(outcome)), value)
 }
 
 // outsider is the member of a cluster of six nodes and one group that holds no seat.
@@ -145,7 +145,7 @@ func TestALateReplyToAnEarlierProcessAnswersNobody(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		seat.tell(outsider, decidedReply(early, "another slot's value"), decidedReply(late, "its own value"))
+		seat.tell(outsider, reply(early, replica.Chosen, "another slot's value"), reply(late, replica.Chosen, "its own value"))
 		got := <-result
 		if got.Outcome == node.Unavailable {
 			return errors.New(got.Reason)
@@ -173,7 +173,7 @@ func TestAHomeThatLetACallDownIsAskedFirstAgainOnceItAnswersAPing(t *testing.T) 
 	go func() { // the next seat answers at once, so a call that goes there first never reaches the home
 		for t.Context().Err() == nil {
 			if id, err := next.forwarded("slot"); err == nil {
-				next.tell(outsider, decidedReply(id, "value"))
+				next.tell(outsider, reply(id, replica.Chosen, "value"))
 			}
 		}
 	}()
@@ -218,33 +218,60 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 }
 
 func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.T) {
+	const crowd = 200
 	c := newCluster(t, 5, 1)
 	neighbour := c.standIn(2)
 	c.start(0)
-	c.eventually(func() error {
+	// ask has a crowd read, and counts those that are refused without a word to the neighbour.
+	ask := func(answer func(forwarded []uint64)) (turnedAway int) {
 		neighbour.settle(c, 0)
 		var results []<-chan node.Result
-		for i := range 500 {
-			results = append(results, c.begin(0, read(fmt.Sprint("crowd/", i))))
-			c.members[0].Excuse()
+		for i := range crowd {
+			result := c.begin(0, read(fmt.Sprint("crowd/", i)))
+			results, turnedAway = append(results, result), turnedAway+len(result)
 		}
-		time.Sleep(200 * time.Millisecond) // every call's timer expires meanwhile
-		for len(neighbour.heard) > 0 {
-			if m := <-neighbour.heard; m[0] == turn.TagForward {
-				neighbour.tell(0, decidedReply(new(wire.NewReader(m[1:])).Word(), "value"))
-			}
-		}
-		var err error
+		answer(neighbour.allForwarded(0))
 		for _, result := range results {
-			if got := <-result; got.Outcome != node.Decided {
-				err = fmt.Errorf("got %+v", got)
-			}
+			<-result
 		}
-		if err != nil {
-			neighbour.clearItself(0) // on a busy machine it may have been too slow, and be suspected
+		return turnedAway
+	}
+	ignore := func([]uint64) {}
+	allButOne := func(forwarded []uint64) {
+		for i := 1; i < len(forwarded); i++ {
+			neighbour.tell(0, reply(forwarded[i], replica.Undecided, ""))
 		}
-		return err
+	}
+
+	c.eventually(func() error {
+		if ask(ignore) == 0 {
+			return errors.New("a whole crowd waits, though nobody has been served")
+		}
+		return nil
 	})
+	c.eventually(func() error {
+		if turnedAway := ask(allButOne); turnedAway > 0 {
+			return fmt.Errorf("%d were turned away, though the neighbour serves nearly all", turnedAway)
+		}
+		return nil
+	})
+}
+
+// allForwarded returns the ids of the requests that the member has passed on to s so far.
+func (s *standIn) allForwarded(member int) (ids []uint64) {
+	s.tell(member, wire.AppendWord([]byte{turn.TagPing}, 1))
+	for patience := time.After(time.Second); ; {
+		select {
+		case m := <-s.heard:
+			if m[0] == turn.TagForward {
+				ids = append(ids, new(wire.NewReader(m[1:])).Word())
+			} else if m[0] == turn.TagPong {
+				return ids
+			}
+		case <-patience:
+			return ids
+		}
+	}
 }
 
 func TestJustAfterAStartABacklogGivesWayToCallsThatHoldConnections(t *testing.T) {

@@ -132,9 +132,6 @@ func (d *Door) calls() int { return d.patient.calls + d.others.calls }
 // Busy reports whether many calls are in flight.
 func (d *Door) Busy() bool { return d.Calls() >= minChoked }
 
-// Crowded reports whether more calls are in flight than a node takes on while it sheds.
-func (d *Door) Crowded() bool { return d.Calls() > 256 }
-
 // Queueing returns how much longer than at their best calls have lately taken, if they are many.
 func (d *Door) Queueing() time.Duration { return time.Duration(d.slowed.Load()) }
 

@@ -23,6 +23,11 @@ func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Aske
 		return
 	}
 	defer g.leave(t)
+	g.take(t, req, from)
+}
+
+// take hands a request to the replica, now or once its record is in memory.
+func (g *group) take(t *turn.Turn, req *Request, from turn.Asker) {
 	if !g.replica.Voting() || g.inMemory(req.Slot) {
 		g.askOrRefuse(t, req, from)
 		return
@@ -34,10 +39,15 @@ func (rs *Replicas) Ask(t *turn.Turn, group uint32, req *Request, from turn.Aske
 }
 
 func (g *group) askOrRefuse(t *turn.Turn, req *Request, from turn.Asker) {
-	if g.canRunRound() || g.replica.Knows(req.Slot) {
-		g.ask(req, from)
-	} else {
+	switch {
+	case !g.canRunRound() && !g.replica.Knows(req.Slot):
 		t.Answer(from, replica.Refused, "")
+	case req.Propose && g.castingVote(req.Slot) && !g.proposes(req.Slot):
+		later := *req
+		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+		g.yield(t, func(t *turn.Turn) { g.take(t, &later, from) })
+	default:
+		g.ask(req, from)
 	}
 }
 

@@ -185,6 +185,7 @@ func (f *flusher) release(groups []*group) {
 	for _, g := range groups {
 		if g.enter() {
 			g.endFlush()
+			g.resume(t)
 			g.leave(t)
 		}
 	}

@@ -36,6 +36,7 @@ type group struct {
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
 	open        map[string]*openSlot
+	yielded     []func(*turn.Turn) // see yield.go
 
 	copying copying
 }

@@ -73,13 +73,17 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 
 // receive hands a message to the replica, now or once its records are in memory.
 func (g *group) receive(t *turn.Turn, m *replica.Message) {
+	g.noteRival(m)
 	switch {
 	case m.Kind == replica.Page:
 		later := *m
 		g.lookUp(func(t *turn.Turn) { g.takePage(t, &later) }, slotsOf(m.Page.Entries)...).start(t, g.host.pages)
+	case m.Kind == replica.Prepare && g.castingVote(m.Slot):
+		later := *m
+		g.yield(t, func(t *turn.Turn) { g.receive(t, &later) })
 	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
 		later := *m
-		g.lookUp(func(*turn.Turn) { g.replica.Receive(&later) }, m.Slot).start(t, g.host.records)
+		g.lookUp(func(t *turn.Turn) { g.receive(t, &later) }, m.Slot).start(t, g.host.records)
 	default:
 		g.replica.Receive(m)
 	}

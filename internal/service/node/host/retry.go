@@ -11,17 +11,34 @@ import (
 // A replica has no clock. It names the slots that it would like to try again, and
 // these timers call it back for as long as somebody waits.
 
-// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
-const looksPerRetry = 4
+const (
+	// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
+	looksPerRetry = 4
+	// maxHastyTries get past an abandoned vote and an abandoned promise. Any more would be
+	// a duel with a proposer that cannot reach this replica.
+	maxHastyTries = 2
+)
 
 // openSlot is the retry timer of a slot that the replica has open.
 type openSlot struct {
 	timer *time.Timer
 	wait  pace.Wait // begun when the timer was last armed
 	tries int
+	rival rival
 	asks  []replica.RequestID
 	pin   *pin // so that no reply and no timeout has to wait for the disk
 }
+
+// rival is what a slot has shown, while open, of other replicas' rounds. A read that meets a
+// vote, or a round that is rejected, waits for that other round to finish. But a proposer
+// asks every seat, so a round that shows only in replies is one that was abandoned.
+type rival uint8
+
+const (
+	noRival   rival = iota
+	abandoned       // replies tell of it
+	atWork          // it has asked this replica too
+)
 
 func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
@@ -47,6 +64,32 @@ func (g *group) arm(slot string) {
 	}
 }
 
+// noteRival cuts short the wait for a round that nobody works on. Its proposer
+// first gets another round trip in which to be heard.
+func (g *group) noteRival(m *replica.Message) {
+	s := g.open[m.Slot]
+	if s == nil {
+		return
+	}
+	switch m.Kind {
+	case replica.Prepare, replica.Accept:
+		if s.rival == abandoned {
+			g.arm(m.Slot)
+		}
+		s.rival = atWork
+	case replica.HasVote:
+		if own, _ := g.replica.Record(m.Slot); own.HasVote() {
+			return // it did ask, before the slot was opened
+		}
+		fallthrough
+	case replica.Reject:
+		if s.rival == noRival && s.tries < maxHastyTries {
+			s.rival = abandoned
+			s.timer.Reset(s.wait.AsLongAgain(time.Now()))
+		}
+	}
+}
+
 // disarm drops the slot's timer if nobody waits for the slot any more.
 func (g *group) disarm(slot string) {
 	if s := g.open[slot]; s != nil && !g.replica.Open(slot) {
@@ -69,8 +112,10 @@ func (g *group) timeout(slot string, s *openSlot) {
 		return // the timer fired just as the slot was closed
 	}
 	g.expire(slot, s)
-	if g.replica.Open(slot) && g.node.Pace.Excused(s.wait, time.Now()) {
-		s.timer.Reset(g.node.Pace.Retry(s.tries) / looksPerRetry)
+	if now := time.Now(); s.rival == abandoned {
+		s.rival = noRival
+	} else if g.replica.Open(slot) && g.node.Pace.Excused(s.wait, now) {
+		s.timer.Reset(max(g.node.Pace.Retry(s.tries), s.wait.AsLongAgain(now)) / looksPerRetry)
 		return
 	}
 	s.tries++
@@ -83,11 +128,17 @@ func (g *group) timeout(slot string, s *openSlot) {
 // from the rounds under way. A bare majority needs them, and would wait for the timers.
 // Reads are left to theirs, or they would start rounds of their own.
 func (g *group) solicitAgain() {
-	for slot, s := range g.open {
-		if slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes }) {
+	for slot := range g.open {
+		if g.proposes(slot) {
 			g.replica.Timeout(slot)
 		}
 	}
+}
+
+// proposes reports whether a proposal waits for the slot, which then has a round here.
+func (g *group) proposes(slot string) bool {
+	s := g.open[slot]
+	return s != nil && slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes })
 }
 
 // expire cancels the requests whose callers were told Unavailable long ago. Until

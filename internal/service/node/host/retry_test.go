@@ -1,22 +1,36 @@
 package host
 
 import (
+	"net"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
+// votingReplica is a lone replica that votes, and knows that it holds nothing for "slot".
+func votingReplica(t *testing.T) *group {
 	g := loneReplica(t, vfs.Default)
 	g.node.Pace = pace.New(func() time.Duration { return 0 })
 	header := g.replica.Header()
 	header.Joined, header.Standing = true, replica.Current
 	g.replica = replica.Start(replica.Config{Self: g.node.ID, Boot: 1, Seat: header.Seat}, g.memory, header, replica.Current)
+	g.pin("slot").known = true // which spares the test a reader
+	return g
+}
+
+func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
+	g := votingReplica(t)
+	header := g.replica.Header()
 	preparesAfterFlush := func() bool {
 		g.replica.Effects()
 		g.beginFlush()
@@ -24,7 +38,6 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 		return slices.ContainsFunc(g.replica.Effects().Messages, func(m replica.Message) bool { return m.Kind == replica.Prepare })
 	}
 
-	g.pin("slot").known = true // as empty, which spares the test a reader
 	g.ask(&Request{Slot: "slot", Propose: true}, nil)
 	if preparesAfterFlush() {
 		t.Error("a round asks again, though it has lost nothing")
@@ -35,5 +48,137 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	g.replica.Receive(&replica.Message{Kind: replica.NoVote, Seat: other, Epoch: header.Epoch})
 	if !preparesAfterFlush() {
 		t.Error("a round waits for its timer, though another seat has begun a new life")
+	}
+}
+
+// distantReplica votes, on a simulated clock, where a decision usually takes three round trips.
+type distantReplica struct{ *group }
+
+const roundTrip = 100 * time.Millisecond
+
+func newDistantReplica(t *testing.T) distantReplica {
+	g := votingReplica(t)
+	for range 20 {
+		g.node.Pace.End(g.node.Pace.Wait(true, time.Now().Add(-3*roundTrip)), replica.Won, time.Now())
+	}
+	network := peer.New(peer.Config{
+		Self: g.node.ID, Listener: noListener{}, Address: func(uint32) (string, bool) { return "", false },
+		Handler: nobody{}, Logger: g.node.Log, Metrics: prometheus.NewRegistry(),
+	})
+	g.node.Outbox.Connect(network)
+	g.node.Up = func(uint32) bool { return true }
+	t.Cleanup(network.Close)
+	t.Cleanup(g.close)
+	return distantReplica{g}
+}
+
+type noListener struct{ net.Listener }
+
+func (noListener) Accept() (net.Conn, error) { return nil, net.ErrClosed }
+func (noListener) Close() error              { return nil }
+
+type nobody struct{}
+
+func (nobody) Answered(*turn.Turn, replica.Outcome, string) {}
+func (nobody) Receive(uint32, peer.Lane, [][]byte)          {}
+func (nobody) Changed(uint32, bool)                         {}
+
+func (r distantReplica) event(event func(*turn.Turn)) {
+	t := r.node.Outbox.Begin()
+	defer t.End()
+	r.enter()
+	defer r.leave(t)
+	event(t)
+}
+
+func (r distantReplica) read() {
+	r.event(func(*turn.Turn) { r.ask(&Request{Slot: "slot"}, nobody{}) })
+}
+
+// hear delivers a message from another seat.
+func (r distantReplica) hear(m replica.Message) {
+	r.event(func(t *turn.Turn) {
+		header := r.replica.Header()
+		m.Slot, m.Seat, m.Epoch = "slot", (header.Seat+1)%3, header.Epoch
+		m.From, m.Query = header.Epoch[m.Seat].Holder, replica.QueryID{Boot: 1, Request: r.lastRequest}
+		r.receive(t, &m)
+	})
+}
+
+// roundAfter lets so many round trips pass, and returns the round that the replica has promised.
+func (r distantReplica) roundAfter(roundTrips time.Duration) (round uint64) {
+	time.Sleep(roundTrips * roundTrip)
+	synctest.Wait()
+	r.event(func(*turn.Turn) {
+		record, _ := r.replica.Record("slot")
+		round = record.Promised.Round
+	})
+	return round
+}
+
+// In an outage the others have voted for the slot, and then promised a ballot that nobody holds any more.
+func TestAReadDoesNotWaitForRoundsThatWereAbandoned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.read()
+		time.Sleep(roundTrip)
+		r.hear(replica.Message{Kind: replica.HasVote})
+		if r.roundAfter(1) != 1 {
+			t.Fatal("the read waits for a vote to be followed up, though its proposer was never heard")
+		}
+
+		time.Sleep(roundTrip)
+		own := paxos.Ballot{Round: 1, Seat: r.replica.Header().Seat, Boot: 1}
+		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 5}})
+		if r.roundAfter(1) != 6 {
+			t.Fatal("the rejected round waits for a rival that was never heard")
+		}
+	})
+}
+
+func TestAReadLeavesARivalAtWorkItsUsualTime(t *testing.T) {
+	read := distantReplica.read
+	accept := func(r distantReplica) { r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}}) }
+	hasVote := func(r distantReplica) { r.hear(replica.Message{Kind: replica.HasVote}) }
+	for when, events := range map[string][]func(distantReplica){
+		"before the read":  {accept, read, hasVote},
+		"before the reply": {read, accept, hasVote},
+		"after the reply":  {read, hasVote, accept},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			for _, event := range events {
+				event(r)
+			}
+			if r.roundAfter(4) != 1 {
+				t.Errorf("the read undoes a round that asked for a vote %s", when)
+			}
+			if r.roundAfter(10) == 1 {
+				t.Error("the read never finishes the round")
+			}
+		})
+	}
+}
+
+func TestANewBallotYieldsToAVoteUntilThatIsFlushed(t *testing.T) {
+	for name, rival := range map[string]func(distantReplica){
+		"another replica's": func(r distantReplica) { r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 2}}) },
+		"its own": func(r distantReplica) {
+			r.event(func(t *turn.Turn) { r.take(t, &Request{Slot: "slot", Propose: true}, nobody{}) })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
+			if rival(r); r.roundAfter(0) != 1 {
+				t.Errorf("%s ballot takes the place of a vote whose reply has not left", name)
+			}
+			if err := r.host.flusher.flush(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			if r.roundAfter(0) != 2 {
+				t.Errorf("%s ballot still waits after the flush", name)
+			}
+		})
 	}
 }

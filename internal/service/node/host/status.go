@@ -93,6 +93,9 @@ func (rs *Replicas) SlowDisk() bool { return rs.SyncTime() > 100*time.Millisecon
 // hungDisk is longer than any flush whose votes a caller still waits for.
 const hungDisk = 2 * time.Second
 
+// Opened reports whether the store is open. Until then the node runs no replica.
+func (rs *Replicas) Opened() bool { return rs.host.Load() != nil }
+
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {

@@ -37,6 +37,9 @@ func (p *Pace) Wait(proposal bool, now time.Time) Wait {
 	return Wait{since: now, begun: p.begun.Load(), ended: p.ended.Load()}
 }
 
+// AsLongAgain returns the delay that doubles a wait, but is no mere hiccup of the scheduler.
+func (w Wait) AsLongAgain(now time.Time) time.Duration { return max(now.Sub(w.since), minRetry) }
+
 // End reports how a wait has ended. Only a winner's time counts: a loser may have come late.
 func (p *Pace) End(w Wait, outcome replica.Outcome, now time.Time) {
 	switch outcome {
