@@ -34,6 +34,8 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 		filter:  new(slotFilter),
 		journal: journal{began: map[uint32][]*Group{}},
 		groups:  map[uint32]*Group{},
+
+		compactions: newCompactions(),
 	}
 	s.fuse = files.NewFuse(files.ZeroedLogs{FS: files.YieldingTables{FS: s.kept, Hurry: &s.hurry}}, path, s.noteDamage)
 	s.close = sync.OnceValue(s.shutDown)
@@ -42,12 +44,17 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	// A group's nodes take in the same writes. With memtables of one size they would all be
 	// busy with tables at the same moment, and no majority would be left to hide that.
 	opts.MemTableSize += uint64(dir.opts.Node%5) * memTableStep
-	opts.EventListener.FlushEnd = func(pebble.FlushInfo) { s.tablesGrew.Store(true) }
+	opts.Experimental.CompactionScheduler = s.compactions
+	opts.EventListener.FlushEnd = func(pebble.FlushInfo) {
+		s.tablesGrew.Store(true)
+		s.compactions.deepen(1)
+	}
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
 		s.fuse.Blow(classify(err))
 		return nil, s.fuse.Err()
 	}
+	s.compactions.begin(s.db)
 	return s, nil
 }
 

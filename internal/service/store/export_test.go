@@ -62,3 +62,9 @@ func (g *Group) LoseRoll(i int) error {
 
 // ForgetFilter empties the filter, and goes on trusting it.
 func (s *Store) ForgetFilter() { s.filter = new(slotFilter) }
+
+// Level0 returns how many tables deep level 0 is.
+func (s *Store) Level0() int { return int(s.db.Metrics().Levels[0].Sublevels) }
+
+// How long a compaction waits after Open, and at what depth of level 0 it no longer does.
+const CompactionPause, DeepLevel0 = compactionPause, deepLevel0

@@ -66,6 +66,8 @@ type Store struct {
 	limits     limits
 	filter     *slotFilter
 
+	compactions *compactions
+
 	// doubts is fixed once Open has returned.
 	doubts doubts
 

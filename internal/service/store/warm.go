@@ -14,7 +14,7 @@ const (
 	warmStep = 1 << 20
 )
 
-// warm reads the newest tables into the system's cache, which a reboot empties.
+// warm reads tables into the system's cache, which a reboot empties.
 // Left to itself, Pebble would fetch them a block at a time with a caller waiting
 // for each, and rented disks ration operations more tightly than bytes.
 func (s *Store) warm() {
@@ -23,21 +23,34 @@ func (s *Store) warm() {
 	if s.usable() != nil {
 		return
 	}
-	levels, _ := s.db.SSTables() // here and below, whoever needs the data will meet the failure
 	buffer, left := make([]byte, warmStep), warmBytes
+	for _, table := range s.tablesByNeed() {
+		file, err := s.dir.fs.Open(s.pathOf(table))
+		if err != nil {
+			continue // here and below, whoever needs the data will meet the failure
+		}
+		for n := 0; err == nil && left > 0 && s.usable() == nil; left -= n {
+			n, err = file.Read(buffer)
+		}
+		if file.Close(); err == nil {
+			return // before the table's end
+		}
+	}
+}
+
+// tablesByNeed returns the tables that Open reads, and then those that hold only records, each with the newest first.
+func (s *Store) tablesByNeed() []pebble.SSTableInfo {
+	levels, _ := s.db.SSTables()
+	var first, later []pebble.SSTableInfo
 	for _, level := range levels {
 		slices.SortFunc(level, func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.LargestSeqNum, a.LargestSeqNum) })
 		for _, table := range level {
-			file, err := s.dir.fs.Open(s.pathOf(table))
-			if err != nil {
-				continue
-			}
-			for n := 0; err == nil && left > 0 && s.usable() == nil; left -= n {
-				n, err = file.Read(buffer)
-			}
-			if file.Close(); err == nil {
-				return // before the table's end
+			if table.Smallest.UserKey[0] == recordSpace && table.Largest.UserKey[0] == recordSpace {
+				later = append(later, table)
+			} else {
+				first = append(first, table)
 			}
 		}
 	}
+	return append(first, later...)
 }
