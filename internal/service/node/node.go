@@ -160,6 +160,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		Outbox:     n.outbox,
 		Pace:       n.pace,
 		Up:         n.up,
+		Down:       func(id uint32) bool { return n.peers.Down(id) },
 		Answering:  n.answering,
 		FullCopies: n.fullCopies,
 		Busy:       n.door.Busy,
@@ -186,6 +187,22 @@ func (n *Node) connect() {
 	n.outbox.Connect(n.peers)
 	close(n.started)
 	n.peers.Keep(n.Map().Neighbours(n.id))
+}
+
+// useProbe is how long one read may take to show that the others can answer.
+const useProbe = 250 * time.Millisecond
+
+// AwaitUse returns once the node could be of use to a client, or ctx ends: when its store
+// has opened, or the other nodes have answered a read without it.
+func (n *Node) AwaitUse(ctx context.Context) {
+	for !n.replicas.Opened() && ctx.Err() == nil {
+		try, cancel := context.WithTimeout(ctx, useProbe)
+		_, err := n.decided(try, randomKey())
+		cancel()
+		if err == nil {
+			return
+		}
+	}
 }
 
 // Close stops the node. Requests in flight end as Unavailable.

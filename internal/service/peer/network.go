@@ -129,6 +129,12 @@ func (n *Network) Up(node uint32) bool {
 	return state == up || state == untried && !r.links[Urgent].steady.Load()
 }
 
+// Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
+func (n *Network) Down(node uint32) bool {
+	r := n.find(node)
+	return r != nil && r.state() == down
+}
+
 // Silence returns how long it is since the node was heard, not counting time
 // for which this process was itself paused. One that talks but does not hear this
 // node is silent too. An idle neighbour is heard once a Beat. It is zero for a node with no link.

@@ -29,6 +29,7 @@ type Config struct {
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
 func Run(ctx context.Context, cfg Config) error {
+	began := time.Now()
 	clientAddress, peerAddress, err := cfg.addresses(ctx)
 	if err != nil {
 		return err
@@ -47,7 +48,10 @@ func Run(ctx context.Context, cfg Config) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	cfg.Node.PeerListener, cfg.Node.Metrics = peers, registry
-	restarted := cfg.ranBefore()
+	var back time.Time
+	if cfg.ranBefore() {
+		back = began
+	}
 	n, err := node.Start(cfg.Node)
 	if err != nil {
 		return err
@@ -57,8 +61,11 @@ func Run(ctx context.Context, cfg Config) error {
 		defer stop()
 		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
 	}
-	// Starting can take two seconds. Until now a client was refused at once and
-	// went elsewhere; on an open port it would have waited unanswered.
+	// While the port is closed a client is refused at once, and goes elsewhere. On an open one
+	// it would wait for a node that cannot help it, and take the processor from the opening store.
+	patient, cancel := context.WithDeadline(ctx, began.Add(port.Grace))
+	defer cancel()
+	n.AwaitUse(patient)
 	clients, err := listen(clientAddress)
 	if err != nil {
 		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
@@ -69,7 +76,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Restarted: restarted}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Back: back}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())

@@ -6,11 +6,13 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/server/port"
 )
 
 // refusesToRun checks that m says why it will not start.
@@ -63,13 +65,18 @@ func TestNoClientIsKeptWaitingWhileTheStoreOpens(t *testing.T) {
 	firstAccess.Do(func() { t.Error("the node never used its disk") })
 }
 
+// Sooner, it could only refuse its clients, and they would take the processor from a store that may yet open.
 func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
 	mended := make(chan struct{})
 	defer close(mended)
 	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
+	began := time.Now()
 	a.start()
+	if took := time.Since(began); took < port.Grace { // however slow the machine, it can only be longer
+		t.Errorf("with no store and no majority, the node took clients after %v", took)
+	}
 	a.get("/readyz").isProblem(503, "not-ready")
 }
 

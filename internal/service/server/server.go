@@ -40,10 +40,10 @@ type Server struct {
 	Node  *node.Node
 	Guard *access.Guard // nil for plain text and no credentials
 	// Registry takes the server's metrics, and all that it holds is published.
-	Registry  *prometheus.Registry
-	Log       *slog.Logger
-	MaxConns  int
-	Restarted bool // as in port.Config
+	Registry *prometheus.Registry
+	Log      *slog.Logger
+	MaxConns int
+	Back     time.Time // as in port.Config
 }
 
 // Serve answers the clients that connect to listener until ctx ends. It then
@@ -73,7 +73,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 
 func (s Server) newPort(stopping context.Context, listener net.Listener, g *gate.Gate) *port.Port {
 	cfg := port.Config{
-		Listener: listener, MaxConns: s.MaxConns, Restarted: s.Restarted, Log: s.Log,
+		Listener: listener, MaxConns: s.MaxConns, Back: s.Back, Log: s.Log,
 		FastPath: func(conn net.Conn, head []byte) []byte { return httpslots.ServePlain(stopping, g, conn, head) },
 	}
 	if s.Guard != nil {

@@ -25,6 +25,9 @@ const (
 	fewEntries = 16
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
+	// probeTimeout replaces it for the probes of a replica that cannot vote. A node whose
+	// store is still opening drops them, and the majority may be waiting for just that one.
+	probeTimeout = pullTimeout / 5
 	// sourcePatience is how long a seat must be silent to be left out of a
 	// catch-up that could use it.
 	sourcePatience = time.Second
@@ -83,9 +86,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			continue
 		}
 		s := &c.seats[seat]
-		if g.needs(seat) && min(now.Sub(s.heard), now.Sub(c.since)) < sourcePatience {
-			awaited = true
-		}
+		awaited = awaited || g.awaits(seat, now)
 		if g.node.Up(header.Epoch[seat].Holder) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
@@ -108,11 +109,22 @@ func (g *group) needs(seat paxos.Seat) bool {
 	return g.replica.CatchingUp() && !g.replica.Copied().Has(seat)
 }
 
+// awaits reports whether a catch-up should wait for the seat, though it could do without. A node
+// that is known to be down has had its time while this one's store was opening.
+func (g *group) awaits(seat paxos.Seat, now time.Time) bool {
+	c := &g.copying
+	since := c.since
+	if g.node.Down(g.replica.Header().Epoch[seat].Holder) {
+		since = g.host.began
+	}
+	return g.needs(seat) && min(now.Sub(c.seats[seat].heard), now.Sub(since)) < sourcePatience
+}
+
 // tickSource pulls from one seat if that is due, with a result as for tick.
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if !s.asked.IsZero() && now.Sub(s.asked) > pullTimeout {
+	if !s.asked.IsZero() && now.Sub(s.asked) > g.timeoutFor(s) {
 		g.giveUp(s)
 	}
 	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !g.node.Busy())
@@ -128,6 +140,13 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	return idleTick
 }
 
+func (g *group) timeoutFor(s *source) time.Duration {
+	if g.replica.Voting() || g.copying.fetching == s {
+		return pullTimeout
+	}
+	return probeTimeout
+}
+
 // beginFetch fetches from the best seat that differs, if there is room.
 func (g *group) beginFetch(now time.Time) {
 	c, repair := &g.copying, g.host.repair
@@ -135,7 +154,7 @@ func (g *group) beginFetch(now time.Time) {
 		return
 	}
 	seat, found := g.bestSource()
-	if found && c.seats[seat].asked.IsZero() && repair.mayFetch(g.replica.CatchingUp()) && repair.beginFetch(g.replica.Voting()) {
+	if found && c.seats[seat].asked.IsZero() && g.mayFetch() && repair.beginFetch(g.replica.Voting()) {
 		c.fetching, c.brought = &c.seats[seat], 0
 		g.pull(seat, now)
 	}
@@ -169,7 +188,7 @@ func (g *group) bestSource() (best paxos.Seat, found bool) {
 func (g *group) pull(seat paxos.Seat, now time.Time) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if c.fetching == s && !g.host.repair.mayFetch(urgent) {
+	if c.fetching == s && !g.mayFetch() {
 		if !urgent {
 			g.stopFetching() // the cursor keeps the place
 		}
@@ -177,6 +196,10 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 	}
 	s.asked = now
 	g.replica.Pull(seat, c.fetching != s)
+}
+
+func (g *group) mayFetch() bool {
+	return g.host.repair.mayFetch(g.replica.CatchingUp())
 }
 
 func (g *group) giveUp(s *source) {

@@ -66,3 +66,30 @@ func TestOnlyARoutineProbeWaitsForABusyNodeAndNotForEver(t *testing.T) {
 		t.Error("a lasting crowd keeps the seat from being compared in time")
 	}
 }
+
+func TestAReplicaThatCannotVoteSoonRepeatsAProbeThatWasDropped(t *testing.T) {
+	g, began := loneReplica(t, vfs.Default), time.Now()
+	other := (g.replica.Header().Seat + 1) % 3
+	for _, now := range []time.Time{began, began.Add(pullTimeout / 4)} {
+		if g.tickSource(other, now); g.copying.seats[other].asked != now {
+			t.Errorf("no probe goes out after %v", now.Sub(began))
+		}
+	}
+}
+
+func TestACatchUpWaitsASecondForEachSeatButNotAgainForOneThatIsKnownToBeDown(t *testing.T) {
+	g := loneReplica(t, vfs.Default)
+	other := (g.replica.Header().Seat + 1) % 3
+	awaited := func(down bool, opening, since time.Duration) bool {
+		g.node.Down = func(uint32) bool { return down }
+		g.copying.since = g.host.began.Add(opening)
+		return g.awaits(other, g.copying.since.Add(since))
+	}
+	const half = sourcePatience / 2
+	if !awaited(true, 0, half) || !awaited(false, time.Minute, half) {
+		t.Error("a seat is left out that has not had its time")
+	}
+	if awaited(true, half, half) || awaited(false, 0, sourcePatience) {
+		t.Error("a seat is awaited that has had its time")
+	}
+}

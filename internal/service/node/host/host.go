@@ -27,6 +27,7 @@ type host struct {
 	node    *Node
 	metrics *metrics
 	store   *store.Store
+	began   time.Time               // when the store began to open
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
 	repair  *repair
@@ -40,6 +41,7 @@ type host struct {
 }
 
 func openHost(n *Node, m *metrics) (*host, error) {
+	began := time.Now()
 	s, err := store.Open(n.Store)
 	if err != nil {
 		return nil, err
@@ -48,7 +50,7 @@ func openHost(n *Node, m *metrics) (*host, error) {
 		return nil, errors.Join(err, s.Close())
 	}
 	layout := n.Map()
-	h := &host{node: n, metrics: m, store: s, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
 	for _, id := range layout.GroupsOf(n.ID) {

@@ -44,8 +44,8 @@ type Node struct {
 
 	Outbox *turn.Outbox
 	Pace   *pace.Pace
-	// Up reports whether the link to a node is up, and Answering asks nodes whether they are.
-	Up        func(node uint32) bool
+	// Up and Down say what is known of the link to a node, and Answering asks nodes whether they are there.
+	Up, Down  func(node uint32) bool
 	Answering func(ctx context.Context, nodes []uint32) []uint32
 	// FullCopies asks nodes of which groups they have a full copy, by the given map.
 	FullCopies func(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32

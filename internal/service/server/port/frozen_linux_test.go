@@ -99,7 +99,7 @@ func TestNothingIsComputedForAClientThatHasGone(t *testing.T) {
 func TestJustAfterARestartOnlyAFewHandshakesMayWait(t *testing.T) {
 	const room, excess = 1 + shortQueue/rushShare, 20
 	p := freeze(t)
-	p.cfg.Restarted = true
+	p.cfg.Back = time.Now().Add(time.Hour) // however slow the machine, its grace is not over
 	ended := p.crowd(room + excess)
 	p.wake()
 	for range excess {
@@ -161,8 +161,8 @@ func TestTheLobbyAdmitsAllThatFitAndDoesNotSendTheRestAwayTogether(t *testing.T)
 		<-ended
 	}
 	// However slow the machine, this can only be longer.
-	if took := time.Since(began); took < maxSpell/2 {
-		t.Errorf("the last was sent away after %v, of a spell of %v", took, maxSpell)
+	if took := time.Since(began); took < Grace/2 {
+		t.Errorf("the last was sent away after %v, of a spell of %v", took, Grace)
 	}
 	close(p.proceed)
 	for range room {

@@ -8,9 +8,9 @@ import (
 func TestACrowdLeavesAtAnEvenPaceAndIsGoneWhenTheSpellEnds(t *testing.T) {
 	const size = 12_000
 	crowd := size
-	for left := maxSpell - lobbyStep; left >= 0; left -= lobbyStep {
+	for left := Grace - lobbyStep; left >= 0; left -= lobbyStep {
 		leaving := share(crowd, lobbyStep, left)
-		if even := int(size * lobbyStep / maxSpell); leaving != even {
+		if even := int(size * lobbyStep / Grace); leaving != even {
 			t.Fatalf("with %v to go, %d of %d leave in one step, want %d", left, leaving, crowd, even)
 		}
 		crowd -= leaving

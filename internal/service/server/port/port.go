@@ -54,8 +54,8 @@ type Config struct {
 	Listener net.Listener
 	TLS      *tls.Config // nil for plain text
 	MaxConns int
-	// Restarted says that clients know the node, and have been trying to reach it.
-	Restarted bool
+	// Back is when the node began to start, if its clients know it and have been trying to reach it.
+	Back time.Time
 	// FastPath serves an HTTP/1 connection, from which head has been read. It returns
 	// nil once it has closed the connection, or else the bytes that it leaves to HTTP1.
 	FastPath func(conn net.Conn, head []byte) (rest []byte)
@@ -107,7 +107,7 @@ func (p *Port) Accept(stopping context.Context) {
 		p.handshakes.underWay.Add(1)
 		conns.Go(func() { p.open(stopping, socket.Wrap(conn), &conns) })
 	}
-	for opened := time.Now(); ; {
+	for {
 		if _, spell := p.handshakes.outlook(); spell > 0 {
 			p.holdCrowd(stopping, admit)
 		}
@@ -118,7 +118,7 @@ func (p *Port) Accept(stopping context.Context) {
 		case err != nil:
 			p.cfg.Log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
 			time.Sleep(100 * time.Millisecond)
-		case !p.inFirstRush(opened) && p.takeToken():
+		case !p.inFirstRush() && p.takeToken():
 			admit(conn)
 		default:
 			p.refuse(conn)
@@ -127,9 +127,8 @@ func (p *Port) Accept(stopping context.Context) {
 }
 
 // inFirstRush reports whether a connection is one too many for a node that is just back.
-func (p *Port) inFirstRush(opened time.Time) bool {
-	return p.cfg.Restarted && p.cfg.TLS != nil && time.Since(opened) < firstRush &&
-		p.handshakes.underWay.Load() > int64(p.handshakes.short/rushShare)
+func (p *Port) inFirstRush() bool {
+	return p.cfg.TLS != nil && time.Since(p.cfg.Back) < Grace && p.handshakes.underWay.Load() > int64(p.handshakes.short/rushShare)
 }
 
 func (p *Port) takeToken() bool {

@@ -12,22 +12,22 @@ import (
 // more connections, and the node never recovers. They therefore take turns.
 // journal/handshake-storms.md has the measurements.
 
+// Grace is how long a node that is back, from a stop or a pause, may turn clients
+// away. It owes an answer to every one that is still there after 5 s.
+const Grace = 4 * time.Second
+
 const (
 	// patience is how long a handshake must really have waited before any is sent away. It is
 	// more than a request may take: a queue that is barely late drains, as pools get their connections.
 	patience = 3 * time.Second
-	// maxSpell is the longest that the queue is then kept short. A node that
-	// wakes from a pause owes an answer to every client that is still there after 5 s.
-	maxSpell = 4 * time.Second
 	// shortQueue is how many may wait for each turn meanwhile: a third of a second's work on a slow machine.
 	shortQueue = 128
 	// The turnstile is backed up once 1/backlogShare of a short queue waits.
 	backlogShare = 8
 
-	// For firstRush after a restart, only 1/rushShare of a short queue may wait. Every pool is empty then,
+	// In the grace after a restart, only 1/rushShare of a short queue may wait. Every pool is empty then,
 	// so each request dials until the first connections are free again. A few hundred will do for
 	// all, and the handshakes of the other thousands would take the time that the backlog needs.
-	firstRush = 3500 * time.Millisecond
 	rushShare = 8
 )
 
@@ -121,7 +121,7 @@ func (t *turnstile) observe(waited time.Duration) {
 	defer t.mu.Unlock()
 	// The last of one crowd do not announce another.
 	if now := time.Now(); now.Add(-waited).After(t.shortUntil) {
-		t.shortUntil = now.Add(min(waited, maxSpell))
+		t.shortUntil = now.Add(min(waited, Grace))
 	}
 	t.trim()
 }

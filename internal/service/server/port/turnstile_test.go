@@ -88,7 +88,7 @@ func TestTheLastOfACrowdDoNotBeginAnotherSpell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		gate := newTurnstile(1)
 		gate.observe(time.Minute)
-		time.Sleep(maxSpell + time.Millisecond)
+		time.Sleep(Grace + time.Millisecond)
 		gate.observe(patience)
 		if _, spell := gate.outlook(); spell != 0 {
 			t.Errorf("one that came during the last spell began another, of %v", spell)
