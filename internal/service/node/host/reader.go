@@ -21,6 +21,8 @@ const (
 	pageReaders = 4
 	// maxFinished bounds how many errands that have been read wait for company.
 	maxFinished = 32
+	// linger is how long a worker with nothing to do waits to be recalled.
+	linger = time.Second
 )
 
 // An errand is work that needs the disk.
@@ -39,6 +41,7 @@ type reader struct {
 	turnedAway prometheus.Counter
 	limit      int // of workers
 	patience   time.Duration
+	recall     chan struct{}
 
 	mu       sync.Mutex
 	queue    []queued
@@ -56,7 +59,7 @@ type queued struct {
 }
 
 func newReader(h *host, limit int, patience time.Duration) *reader {
-	return &reader{outbox: h.node.Outbox, turnedAway: h.metrics.turnedAway, limit: limit, patience: patience}
+	return &reader{outbox: h.node.Outbox, turnedAway: h.metrics.turnedAway, limit: limit, patience: patience, recall: make(chan struct{})}
 }
 
 // add takes an errand, unless the disk is too far behind. That also bounds the memory
@@ -96,7 +99,23 @@ func (r *reader) summon() {
 	if !r.summoned && r.workers < r.limit {
 		r.summoned = true
 		r.workers++
-		go r.work()
+		select {
+		case r.recall <- struct{}{}:
+		default:
+			go r.serve()
+		}
+	}
+}
+
+// serve lingers after its work, because a read needs a deep stack, and to grow one costs as much again.
+func (r *reader) serve() {
+	for {
+		r.work()
+		select {
+		case <-r.recall:
+		case <-time.After(linger):
+			return
+		}
 	}
 }
 

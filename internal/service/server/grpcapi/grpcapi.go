@@ -22,6 +22,9 @@ import (
 // maxStreams is how many calls one connection may have open. More wait in the client.
 const maxStreams = 1 << 14
 
+// workers are goroutines kept for calls, so that each call need not grow a new stack. Any more get their own.
+const workers = 16
+
 // How many bytes a client may send ahead. Unless these are fixed, gRPC measures the
 // link with a ping for nearly every call.
 const (
@@ -40,6 +43,7 @@ type Service struct {
 func NewServer(stopping context.Context, s *Service) *grpc.Server {
 	rpc := grpc.NewServer(append(checkCallers(s.Gate),
 		grpc.Creds(handshaken{insecure.NewCredentials()}),
+		grpc.NumStreamWorkers(workers),
 		grpc.MaxConcurrentStreams(maxStreams),
 		grpc.StaticStreamWindowSize(streamWindow),
 		grpc.StaticConnWindowSize(connWindow),
