@@ -1,32 +1,12 @@
 package turn
 
 import (
-	"runtime"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
-
-const (
-	// The budget of writes a second. The first core has all other work to do as
-	// well; on a small virtual machine this is about a tenth of it.
-	firstCoreWrites = 1500
-	spareCoreWrites = 6000
-	// syncWrites is what a flush of the disk costs, counted in writes.
-	syncWrites = 2
-	// burstWrites may go out back to back, so light traffic is never held.
-	burstWrites = 32
-	// queueingPerWrite makes writes dearer while calls queue: each then costs this
-	// part of the time spent queueing, so that holding adds little to a wait.
-	queueingPerWrite = 32
-	// maxHold bounds the delay that is added to one hop.
-	maxHold = 4 * time.Millisecond
-)
-
-// PromptFlush is a flush so short that messages may as well wait for its end.
-const PromptFlush = time.Millisecond
 
 // Outbox ends turns: it writes to their peers and wakes the flusher.
 //
@@ -36,24 +16,21 @@ const PromptFlush = time.Millisecond
 // output of many turns leaves together. A machine with cores to spare never
 // reaches that point.
 type Outbox struct {
-	network  *peer.Network
-	queueing func() time.Duration
-	began    time.Time
-	cost     time.Duration // of one write, to the budget
+	network *peer.Network
+	began   time.Time
 
-	mu        sync.Mutex
-	nextWrite time.Duration // when the budget allows a write again, since began
-	peers     []uint32      // those with messages queued
-	flusher   Flusher       // set if a flush is due
-	timer     *time.Timer
-	holding   bool // the timer is set
+	mu      sync.Mutex
+	budget  *budget  // whose times count from began
+	peers   []uint32 // those with messages queued
+	flusher Flusher  // set if a flush is due
+	timer   *time.Timer
+	holding bool // the timer is set
 }
 
 // NewOutbox returns an outbox that asks queueing how long calls have lately waited
 // for each other.
 func NewOutbox(queueing func() time.Duration) *Outbox {
-	cores := min(runtime.NumCPU(), runtime.GOMAXPROCS(0))
-	o := &Outbox{queueing: queueing, began: time.Now(), cost: time.Second / time.Duration(firstCoreWrites+spareCoreWrites*(cores-1))}
+	o := &Outbox{began: time.Now(), budget: newBudget(queueing)}
 	o.timer = time.AfterFunc(maxHold, o.expired)
 	return o
 }
@@ -67,7 +44,8 @@ func (o *Outbox) release(t *Turn) {
 	var flusher Flusher
 	o.mu.Lock()
 	o.collect(t)
-	switch overBudget := now < o.nextWrite; {
+	o.budget.count(now, t.messages)
+	switch overBudget := now < o.budget.next; {
 	case overBudget && !t.flushed:
 		o.hold(now)
 	case overBudget:
@@ -76,10 +54,10 @@ func (o *Outbox) release(t *Turn) {
 		if o.flusher != nil {
 			o.hold(now)
 		}
-	case o.holding && !t.flushed && o.flusher != nil && o.flusher.Prompt():
+	case o.holding && !t.flushed && o.flusher != nil && o.flusher.EndsWithin(o.budget.promptFlush()):
 		// The flush will soon have more for the same peers, so the writes wait for it.
 		flusher = o.takeFlush(now)
-		o.nextWrite = max(o.nextWrite, now+PromptFlush)
+		o.budget.next = max(o.budget.next, now+o.budget.promptFlush())
 	default:
 		o.takeWrites(t, now)
 		flusher = o.takeFlush(now)
@@ -110,28 +88,22 @@ func (o *Outbox) collect(t *Turn) {
 // takeWrites pays for all the writes that are due, and gives them to t to make.
 func (o *Outbox) takeWrites(t *Turn, now time.Duration) {
 	t.peers, o.peers = o.peers, t.peers
-	o.spend(now, len(t.peers))
+	o.budget.spend(now, len(t.peers))
 }
 
 // takeFlush pays for the flush that is due, and returns the flusher to wake, if any.
 func (o *Outbox) takeFlush(now time.Duration) (flusher Flusher) {
 	if flusher, o.flusher = o.flusher, nil; flusher != nil {
-		o.spend(now, syncWrites)
+		o.budget.spend(now, syncWrites)
 	}
 	return flusher
-}
-
-// spend puts the next write off by the cost of these. Unspent budget is saved up to burstWrites.
-func (o *Outbox) spend(now time.Duration, writes int) {
-	cost := max(o.cost, o.queueing()/queueingPerWrite)
-	o.nextWrite = min(max(o.nextWrite, now-burstWrites*o.cost)+time.Duration(writes)*cost, now+maxHold)
 }
 
 // hold makes sure that what is in the outbox leaves once the budget allows.
 func (o *Outbox) hold(now time.Duration) {
 	if !o.holding {
 		o.holding = true
-		o.timer.Reset(o.nextWrite - now)
+		o.timer.Reset(o.budget.next - now)
 	}
 }
 
