@@ -30,6 +30,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [Hiding a failing node](hiding-a-failing-node.md) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
 | [A node that talks but does not hear](a-node-that-does-not-hear.md) | Deafness counts as silence, and a failure no longer lengthens the timers: no refusal over slow links, where there were 17 | The slow calls are duels. |
+| [Waiting only for what can still come](waiting-for-the-right-things.md) | No wait for a round that nobody works on, and a hedge no longer undoes a vote: on slow disks 2 to 4 calls over 1.2 s, where there were 16 to 21 | The needless rivals came from reads of the disk. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving plain HTTP](serving-http.md) | A fast path saves 6 to 8% of a node's time | HTTP is a large part of the wait. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |

@@ -81,6 +81,15 @@ The blackout was repeated on five machines of two cores, with 5.5 million slots,
 **A wrong guess:** that this blackout would show the full scan that a fault run had once met. It did not, in either place. What it showed instead is that healthy nodes were copying a wiped one's records back from it as it filled.
 A voter now leaves such a seat alone.
 
+### A pause in a faster flood
+
+The last case then gave 0.6 million on 0b48197 and 3.7 million on 12a4785, with no change to copying in between. A build that logged what each node fetched, and how, gave 1.3 million, and showed why.
+The flood ran at about 60,000 decisions a second, so the frozen node missed 135,000, or 675 in a group: more than a sketch tells. While flooded it may waste little on following logs, and had got only 28,000 of them
+when its cursors fell out of those logs, 10 to 20 s later. After its restart it therefore scanned, and fetched 1,331,000 records to learn 126,000. The other four fetched nothing to speak of.
+
+So the case sits on a cliff. Below 70,000 missed in all, sketches mend it at once. Above, a group is scanned until what it still lacks fits a sketch, and the cost depends on how fast the machine floods that day.
+The node voted after 0.3 s and no call waited over 47 ms, so we left it.
+
 ## What it costs
 
 Nothing for each slot in memory: 12 KiB and a few pending edits for each group. On the disk each change carries its hash, and a store of 5 million took 89 bytes a record, against 86.
