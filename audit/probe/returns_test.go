@@ -69,7 +69,7 @@ func TestDamagedFilesAreKeptAsideAndTheirRecordsCopied(t *testing.T) {
 }
 
 // Only a, b and e have the decision. Then a and b are put back to before it, marks and all.
-func TestTwoMachinesThatAreRolledBackWholeAreCorrected(t *testing.T) {
+func TestTwoMachinesThatAreRolledBackWholeAreCorrectedByAThird(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.stop("abcd", syscall.SIGKILL)
@@ -82,8 +82,12 @@ func TestTwoMachinesThatAreRolledBackWholeAreCorrected(t *testing.T) {
 		os.Rename(old, c.path(filepath.Base(old)))
 	}
 
-	c.start("abcde")
-	c.awaitAllWell()
+	c.start("abc")
+	c.expect(4, "propose", asApp, "--timeout=3s", "s", "another")
+	c.start("e")
+	anyone := c.as("")
+	c.eventually("a is ready", func() bool { status, _ := anyone.send('a', "GET", "/readyz", "", ""); return status == 200 })
 	c.stop("e", syscall.SIGKILL)
+	c.start("d")
 	c.expect(3, "propose", asApp, "--timeout=30s", "s", "another")
 }
