@@ -218,12 +218,12 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 }
 
 func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.T) {
-	const crowd = 200
+	const crowd = 500
 	c := newCluster(t, 5, 1)
 	neighbour := c.standIn(2)
 	c.start(0)
-	// ask has a crowd read, and counts those that are refused without a word to the neighbour.
-	ask := func(answer func(forwarded []uint64)) (turnedAway int) {
+	// ask has a crowd read, and counts those that are served, and those refused without a word to the neighbour.
+	ask := func(answer func(forwarded []uint64)) (served, turnedAway int) {
 		neighbour.settle(c, 0)
 		var results []<-chan node.Result
 		for i := range crowd {
@@ -232,9 +232,11 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 		}
 		answer(neighbour.allForwarded(0))
 		for _, result := range results {
-			<-result
+			if (<-result).Outcome == node.Undecided {
+				served++
+			}
 		}
-		return turnedAway
+		return served, turnedAway
 	}
 	ignore := func([]uint64) {}
 	allButOne := func(forwarded []uint64) {
@@ -244,14 +246,14 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 	}
 
 	c.eventually(func() error {
-		if ask(ignore) == 0 {
+		if _, turnedAway := ask(ignore); turnedAway == 0 {
 			return errors.New("a whole crowd waits, though nobody has been served")
 		}
 		return nil
 	})
 	c.eventually(func() error {
-		if turnedAway := ask(allButOne); turnedAway > 0 {
-			return fmt.Errorf("%d were turned away, though the neighbour serves nearly all", turnedAway)
+		if served, turnedAway := ask(allButOne); served < crowd-1 || turnedAway > 0 {
+			return fmt.Errorf("%d of %d were served and %d turned away, though the neighbour answers all but one", served, crowd, turnedAway)
 		}
 		return nil
 	})
