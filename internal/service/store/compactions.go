@@ -29,6 +29,7 @@ type compactions struct {
 	running atomic.Int32
 
 	changed, stop chan struct{}
+	stopping      sync.Once
 	granting      sync.WaitGroup
 }
 
@@ -81,14 +82,17 @@ func (c *compactions) grant() {
 	}
 }
 
+// end returns once no more compactions will be started.
+func (c *compactions) end() {
+	c.stopping.Do(func() { close(c.stop) })
+	c.granting.Wait()
+}
+
 // The rest is for Pebble to call, which may hold its lock meanwhile.
 
 func (c *compactions) Register(_ int, db pebble.DBForCompaction) { c.db = db }
 
-func (c *compactions) Unregister() {
-	close(c.stop)
-	c.granting.Wait()
-}
+func (c *compactions) Unregister() { c.end() }
 
 func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	c.wake()

@@ -59,6 +59,7 @@ func (s *Store) compact(keys *pebble.IterOptions) {
 	go func() {
 		select {
 		case <-s.closing:
+			s.compactions.end() // Pebble panics if it is told to start one that it picked before it was cancelled
 			cancel()
 		case <-ctx.Done():
 		}

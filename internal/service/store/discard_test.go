@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -34,5 +35,18 @@ func TestADiscardedGroupIsEmptyKnowsItAndCanBeFilledAgain(t *testing.T) {
 	n.crash().open().expectDecided(0, 2020)
 	if _, sent := follower.pull(n, cursor); sent != 10 {
 		t.Errorf("10 missed records took %d entries", sent)
+	}
+}
+
+func TestAStoreMayBeClosedAtAnyMomentOfTheCompactionAfterADiscard(t *testing.T) {
+	n := newNode(t)
+	for pause := range 100 {
+		n.decide(0, 10)
+		must(t, n.FlushTables())
+		must(t, n.Group(0).Discard())
+		must(t, n.FlushTables())
+		time.Sleep(time.Duration(pause) * time.Microsecond)
+		n.stop()
+		n.open()
 	}
 }
