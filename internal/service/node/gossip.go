@@ -88,7 +88,7 @@ func (n *Node) keepMap(ctx context.Context) {
 				n.announce(n.strangers(1)...)
 			}
 		case <-n.gossip.spread:
-			neighbours := n.Map().Neighbours(n.id)
+			neighbours := n.neighbours()
 			n.peers.Keep(neighbours)
 			n.announce(slices.Concat(neighbours, n.strangers(gossipFanOut))...)
 		}
@@ -106,7 +106,7 @@ func (n *Node) strangers(count int) (ids []uint32) {
 // greet is for a node that is said to be up. That is also said of a dead stranger
 // once it is forgotten, and to greet it would start the dialling all over again.
 func (n *Node) greet(id uint32) {
-	if slices.Contains(n.Map().Neighbours(n.id), id) {
+	if slices.Contains(n.neighbours(), id) {
 		n.announce(id)
 	}
 }

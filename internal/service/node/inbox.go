@@ -17,6 +17,7 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.started
 	t := n.outbox.Begin()
 	defer t.End()
+	n.complainIfDue(t)
 	for _, message := range messages {
 		if err := n.receive(t, from, message); err != nil {
 			n.malformed.Inc()
@@ -54,6 +55,8 @@ func (n *Node) receive(t *turn.Turn, from uint32, message []byte) error {
 		return n.receiveWatch(from, tag, &r)
 	case turn.TagPing, turn.TagPong:
 		return n.receivePing(t, from, tag, &r)
+	case turn.TagStrain:
+		return n.receiveStrain(from, &r)
 	case turn.TagVersion:
 		return n.receiveVersion(t, from, &r)
 	case turn.TagMap:

@@ -2,7 +2,7 @@
 // replica that can answer, here or on another node, and keeps the cluster's map.
 //
 // Start with request.go, then call.go, choose.go and forward.go. Which calls are
-// refused is settled by package admission and, around an outage, by crowd.go.
+// refused is settled by package admission, with strain.go, and around an outage, by crowd.go.
 // Messages from other nodes arrive in inbox.go. The map is spread by gossip.go and
 // changed by members.go. The node's own replicas run in package host.
 //
@@ -60,21 +60,24 @@ type Node struct {
 	id  uint32
 	log *slog.Logger
 
-	layout   atomic.Pointer[topology.Map]
-	gossip   gossip
-	peers    *peer.Network
-	outbox   *turn.Outbox
-	replicas *host.Replicas
+	layout        atomic.Pointer[topology.Map]
+	neighbourhood atomic.Pointer[neighbourhood]
+	gossip        gossip
+	peers         *peer.Network
+	outbox        *turn.Outbox
+	replicas      *host.Replicas
 
-	door      *admission.Door
-	began     time.Time
-	pooled    atomic.Bool               // some clients hold a TLS connection for each call; see crowd.go
-	outage    atomic.Pointer[time.Time] // when a call was last given up for want of a majority
-	unserved  unserved
-	pace      *pace.Pace
-	forwards  forwards
-	watches   *watches
-	suspected sync.Map // the ids of nodes that have let a call down; see health.go
+	door         *admission.Door
+	complaints   admission.Complaints
+	complaintDue metronome
+	began        time.Time
+	pooled       atomic.Bool               // some clients hold a TLS connection for each call; see crowd.go
+	outage       atomic.Pointer[time.Time] // when a call was last given up for want of a majority
+	unserved     unserved
+	pace         *pace.Pace
+	forwards     forwards
+	watches      *watches
+	suspected    sync.Map // the ids of nodes that have let a call down; see health.go
 
 	inquiries *inquiry.Desk
 	records   *records.Reader
@@ -131,7 +134,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	n.door = admission.NewDoor(func() time.Duration { return n.replicas.Strain() })
+	n.door = admission.NewDoor(n.strain)
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Inform(topicSeating, n.informSeating)
@@ -186,7 +189,7 @@ func (n *Node) connect() {
 	})
 	n.outbox.Connect(n.peers)
 	close(n.started)
-	n.peers.Keep(n.Map().Neighbours(n.id))
+	n.peers.Keep(n.neighbours())
 }
 
 // useProbe is how long one read may take to show that the others can answer.

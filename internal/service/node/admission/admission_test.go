@@ -302,7 +302,7 @@ func TestQueueingIsToldApartFromDistance(t *testing.T) {
 	if q.offer(19, 2*time.Second); q.door.Queueing() != 0 {
 		t.Errorf("below capacity, calls are said to queue for %v", q.door.Queueing())
 	}
-	if q.offer(40, 2*time.Second); q.door.Queueing() < slightStrain {
+	if q.offer(40, 2*time.Second); q.door.Queueing() < SlightStrain {
 		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.Queueing())
 	}
 	if q.offer(10, 2*time.Second); q.door.Queueing() != 0 {

@@ -9,8 +9,8 @@ const (
 	maxWait = 300 * time.Millisecond
 	// stages is about how many times the strain a call waits: as a request, an accept, a write and a vote.
 	stages = 4
-	// slightStrain shows that the processor has room for more.
-	slightStrain = 30 * time.Millisecond
+	// SlightStrain shows that the processor has room for more.
+	SlightStrain = 30 * time.Millisecond
 
 	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little,
 	// and clients that each wait for an answer slow down of their own accord.
@@ -61,7 +61,7 @@ func (l *line) revise(strain, length time.Duration, now time.Time) {
 	switch {
 	case now.Sub(l.shed) > calmAfter:
 		l.limit = 0
-	case strain > slightStrain && l.limit > l.room():
+	case strain > SlightStrain && l.limit > l.room():
 		l.limit = max(l.limit*3/4, l.room(), minShedding)
 	default:
 		l.limit = l.limit * 9 / 8

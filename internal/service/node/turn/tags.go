@@ -14,4 +14,5 @@ const (
 	TagMap                     // gossip.go: that, and the map's cluster file
 	TagInquiry                 // inquiry/: id, topic, question
 	TagFinding                 // inquiry/: id, error, answer
+	TagStrain                  // strain.go: milliseconds
 )

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/service/node/admission"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// A call needs a majority's processors, and the node that takes it may be stronger than they
+// are. So a strained node tells its neighbours, and their doors go by what most of them say.
+
+// strain is what the door goes by.
+func (n *Node) strain() time.Duration {
+	return max(n.replicas.Strain(), n.complaints.Majority(pace.Now()))
+}
+
+// complainIfDue is called as messages arrive, for a node may be strained with no client of its own.
+func (n *Node) complainIfDue(t *turn.Turn) {
+	if !n.complaintDue.passed(admission.ComplaintGap) {
+		return
+	}
+	if strain := n.replicas.Strain(); strain > admission.SlightStrain {
+		for _, id := range n.neighbours() {
+			if n.up(id) {
+				t.Send(id, peer.Urgent, wire.AppendUint(t.Message(turn.TagStrain), uint64(strain.Milliseconds())))
+			}
+		}
+	}
+}
+
+func (n *Node) receiveStrain(from uint32, r *wire.Reader) error {
+	strain := time.Duration(r.Uint32()) * time.Millisecond
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	n.complaints.Hear(from, strain, len(n.neighbours()), pace.Now())
+	return nil
+}
+
+// neighbourhood is a node's neighbours by one map, which take a walk over all groups to find.
+type neighbourhood struct {
+	layout *topology.Map
+	nodes  []uint32
+}
+
+func (n *Node) neighbours() []uint32 {
+	known, layout := n.neighbourhood.Load(), n.Map()
+	if known == nil || known.layout != layout {
+		known = &neighbourhood{layout, layout.Neighbours(n.id)}
+		n.neighbourhood.Store(known)
+	}
+	return known.nodes
+}
+
+// metronome lets one of many goroutines act in each interval.
+type metronome struct{ next atomic.Int64 }
+
+func (m *metronome) passed(interval time.Duration) bool {
+	now, next := pace.Now(), m.next.Load()
+	return int64(now) >= next && m.next.CompareAndSwap(next, int64(now+interval))
+}
