@@ -1,7 +1,7 @@
 # Shedding load
 
 The aim: at twice what it can serve, a cluster says 429 early, keeps 90% of its best throughput and bounded memory, and recovers within 2 s.
-**All but the 90% is met.** The figures here are of their time; [later ones](../docs/comparison.md#at-twice-capacity) are worse. This is the first design; [the present one](slow-is-not-overloaded.md) keeps its use of Little's law, and tells a queue from slow disks.
+**All but the 90% is met.** The figures here are of their time; [later ones](../docs/comparison.md#at-twice-capacity) differ. This is the first design. [The second](slow-is-not-overloaded.md) told a queue from slow disks by pings; [the present one](twice-capacity.md) keeps only Little's law.
 
 ## How it was measured
 

@@ -34,6 +34,7 @@ What is kept:
   others have just been. With no other traffic, the node's own flush time speaks instead.
 - `node/admission`: the queue is the calls' extra wait, less what the node's own disk explains, and at most 8 times the delay of the quickest ping.
   A second bound closes by four for each time-out and opens by one for each answer. It replaces a mode with three constants, which a single bad tenth of a second could set off.
+  The pings have [since been replaced](twice-capacity.md).
 - While flushes are slow a call gets 1.9 s, not 1.5.
 - The Go client sends no scout while most of a slot's replicas are late, and opens its window when a node says that its disk is slow.
 
