@@ -143,3 +143,14 @@ func TestABacklogDrainsSoonBetweenDistantReplicas(t *testing.T) {
 		atMost(t, "the last answer after the return", calls.drain(), 3*time.Second)
 	})
 }
+
+// Such a node answers probes late, and finds its disk slow.
+func TestANodeThatIsStarvedOfProcessorTimeIsNotTakenForADistantOneOnASlowDisk(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(down)
+		calls := s.offer(4000, 2*time.Second, forever)
+		s.set(behaviour{cost: time.Millisecond, distance: 700 * time.Millisecond, sync: 700 * time.Millisecond}, 0)
+		calls.Wait()
+		atMost(t, "the queue at the node", s.tallies()[0].longestQueue, 1500*time.Millisecond)
+	})
+}

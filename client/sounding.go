@@ -12,6 +12,9 @@ const (
 	// spanRounds leaves room for the two phases of a call that misses its home, and then some.
 	spanRounds = 3
 
+	// maxRound is the most of a probe's time that is put down to distance.
+	maxRound = 150 * time.Millisecond
+
 	soundingGap = 20 * time.Millisecond
 	// soundingsKept are enough for the least of them to have met no queue.
 	soundingsKept = 8
@@ -41,9 +44,10 @@ func (l *link) soundIfDue(slot string, now time.Time) {
 	}
 }
 
-// record takes the answer to a probe.
+// record takes the answer to a probe. A node that is short of processor time is slow
+// to answer, and is as slow to notice that a sync has ended, so that much is taken off.
 func (s *sounding) record(round, sync time.Duration) {
-	s.rounds, s.syncs = latest(s.rounds, round), latest(s.syncs, sync)
+	s.rounds, s.syncs = latest(s.rounds, min(round, maxRound)), latest(s.syncs, max(sync-round, 0))
 	s.round = slices.Min(s.rounds)
 	s.sync.Store(int64(slices.Min(s.syncs)))
 }
