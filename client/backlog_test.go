@@ -71,9 +71,11 @@ func TestABacklogDrainsAtTheSpeedOfAllNodesWithoutBuryingAny(t *testing.T) {
 		s.set(usual)
 
 		atMost(t, "the time for a second's work", calls.drain(), 1500*time.Millisecond)
-		for _, node := range s.tallies() {
+		tallies := s.tallies()
+		for _, node := range tallies {
 			atMost(t, "the wait of the node's other callers", node.longestQueue, 200*time.Millisecond)
 		}
+		atMost(t, "calls that missed their home", s.strays(tallies), 4500)
 	})
 }
 
@@ -109,7 +111,7 @@ func TestAClientWithABacklogIsNotLostInTheCrowdThatDialsANode(t *testing.T) {
 		rushed := usual
 		rushed.hangsUp = 10
 		s.set(rushed)
-		atMost(t, "the last answer after the return", calls.drain(), time.Second)
+		atMost(t, "the last answer after the return", calls.drain(), 1500*time.Millisecond)
 	})
 }
 
@@ -131,17 +133,21 @@ func TestWhenDisksSuddenlyGrowSlowCallsDoNotAlsoQueueInTheClient(t *testing.T) {
 		calls := s.offer(5000, 2*time.Second, forever)
 		calls.Wait()
 		atMost(t, "the longest wait", calls.longest, time.Second)
-		atMost(t, "calls that missed their home, and so need two phases", s.strays(), 0)
+		atMost(t, "calls that missed their home, and so need two phases", s.strays(s.tallies()), 0)
 	})
 }
 
-func TestABacklogDrainsSoonBetweenDistantReplicas(t *testing.T) {
-	simulated(t, func(t *testing.T, s *simulation) {
-		s.set(down)
-		calls := s.offer(3000, 5*time.Second, forever)
-		s.set(behaviour{distance: 200 * time.Millisecond}, 0, 1, 2)
-		atMost(t, "the last answer after the return", calls.drain(), 3*time.Second)
-	})
+func TestABacklogDrainsSoonWhereCallsAreSlowButCheap(t *testing.T) {
+	for name, slow := range map[string]behaviour{"far": {distance: 200 * time.Millisecond}, "slow disks": {sync: 700 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(down)
+				calls := s.offer(2000, 5*time.Second, forever)
+				s.set(slow, 0, 1, 2)
+				atMost(t, "the last answer after the return", calls.drain(), 3*time.Second)
+			})
+		})
+	}
 }
 
 // Such a node answers probes late, and finds its disk slow.

@@ -100,8 +100,8 @@ func (s *simulation) tallies() (all []tally) {
 }
 
 // strays returns how many proposals were served by another node than their slot's home.
-func (s *simulation) strays() (n int) {
-	for i, node := range s.tallies() {
+func (s *simulation) strays(tallies []tally) (n int) {
+	for i, node := range tallies {
 		for _, slot := range node.served {
 			if route := s.layout.Locate(slot); s.layout.Groups[route.Group][route.Order[0]].Node != s.layout.Nodes[i].ID {
 				n++
