@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -75,9 +76,9 @@ func (f *flusher) Wake() {
 	}
 }
 
-// EndsWithin implements turn.Flusher.
-func (f *flusher) EndsWithin(limit time.Duration) bool {
-	return f.began.Load() == 0 && f.took.Load() < int64(limit)
+// Prompt implements turn.Flusher.
+func (f *flusher) Prompt() bool {
+	return f.began.Load() == 0 && f.took.Load() < int64(turn.PromptFlush)
 }
 
 // flushTime returns how long the last flush took, or the one in progress if that is longer.

@@ -13,8 +13,6 @@ const (
 	spareCoreWrites = 6000
 	// syncWrites is what a flush of the disk costs, counted in writes.
 	syncWrites = 2
-	// roundWrites pay for a flush, and a write to each other replica of a group.
-	roundWrites = syncWrites + 4
 	// burstWrites may go out back to back, so light traffic is never held.
 	burstWrites = 32
 	// queueingPerWrite makes writes dearer while calls queue: each then costs this
@@ -56,12 +54,6 @@ func newBudget(queueing func() time.Duration) *budget {
 
 func (b *budget) cost() time.Duration {
 	return max(b.least, time.Duration(b.price.Load()), b.queueing()/queueingPerWrite)
-}
-
-// promptFlush is a flush so short that messages may as well wait for its end,
-// since the budget would not pay for writes both before and after it.
-func (b *budget) promptFlush() time.Duration {
-	return min(max(roundWrites*b.cost(), time.Millisecond), maxHold)
 }
 
 // spend puts the next write off by the cost of these. Unspent budget is saved up to burstWrites.

@@ -8,6 +8,9 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
+// PromptFlush is a flush so short that messages may as well wait for its end.
+const PromptFlush = time.Millisecond
+
 // Outbox ends turns: it writes to their peers and wakes the flusher.
 //
 // As a rule it does so at once. But a packet costs a small machine far more than
@@ -54,10 +57,10 @@ func (o *Outbox) release(t *Turn) {
 		if o.flusher != nil {
 			o.hold(now)
 		}
-	case o.holding && !t.flushed && o.flusher != nil && o.flusher.EndsWithin(o.budget.promptFlush()):
+	case o.holding && !t.flushed && o.flusher != nil && o.flusher.Prompt():
 		// The flush will soon have more for the same peers, so the writes wait for it.
 		flusher = o.takeFlush(now)
-		o.budget.next = max(o.budget.next, now+o.budget.promptFlush())
+		o.budget.next = max(o.budget.next, now+PromptFlush)
 	default:
 		o.takeWrites(t, now)
 		flusher = o.takeFlush(now)

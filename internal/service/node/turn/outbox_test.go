@@ -12,8 +12,8 @@ import (
 // disk counts how often it is told to flush.
 type disk struct{ flushes atomic.Int64 }
 
-func (d *disk) Wake()                         { d.flushes.Add(1) }
-func (d *disk) EndsWithin(time.Duration) bool { return false }
+func (d *disk) Wake()        { d.flushes.Add(1) }
+func (d *disk) Prompt() bool { return false }
 
 // busy ends turns that each need a flush, and returns how many flushes they have had so far.
 func busy(o *turn.Outbox, d *disk, turns int) int64 {

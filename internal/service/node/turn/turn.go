@@ -9,7 +9,6 @@ package turn
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/peer"
@@ -35,8 +34,8 @@ type Asker interface {
 // A Flusher makes the replicas' writes durable.
 type Flusher interface {
 	Wake()
-	// EndsWithin reports whether a flush begun now would probably take less than that.
-	EndsWithin(time.Duration) bool
+	// Prompt reports whether a flush begun now would probably end within PromptFlush.
+	Prompt() bool
 }
 
 type answer struct {
