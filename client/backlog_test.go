@@ -111,7 +111,7 @@ func TestAClientWithABacklogIsNotLostInTheCrowdThatDialsANode(t *testing.T) {
 		rushed := usual
 		rushed.hangsUp = 10
 		s.set(rushed)
-		atMost(t, "the last answer after the return", calls.drain(), 1500*time.Millisecond)
+		atMost(t, "the last answer after the return", calls.drain(), time.Second)
 	})
 }
 
@@ -142,7 +142,7 @@ func TestABacklogDrainsSoonWhereCallsAreSlowButCheap(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			simulated(t, func(t *testing.T, s *simulation) {
 				s.set(down)
-				calls := s.offer(2000, 5*time.Second, forever)
+				calls := s.offer(3000, 5*time.Second, forever)
 				s.set(slow, 0, 1, 2)
 				atMost(t, "the last answer after the return", calls.drain(), 3*time.Second)
 			})
