@@ -36,10 +36,13 @@ func (s *Store) SyncTime() time.Duration {
 	return max(t.last, time.Since(t.began))
 }
 
-// TotalSyncTime returns how long all syncs that have ended took, and whether another is in progress.
+// TotalSyncTime returns how long all commits have waited for the disk so far, and whether one is waiting.
 func (s *Store) TotalSyncTime() (total time.Duration, syncing bool) {
 	t := &s.syncs
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.total, !t.began.IsZero()
+	if t.began.IsZero() {
+		return t.total, false
+	}
+	return t.total + time.Since(t.began), true
 }

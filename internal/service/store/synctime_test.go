@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
-func TestASyncShowsWhileItLastsAndCountsOnceItHasEnded(t *testing.T) {
+func TestASyncShowsWhileItLastsAndIsAddedToTheTotal(t *testing.T) {
 	const delay = 20 * time.Millisecond
 	var slow atomic.Bool
 	var shown bool

@@ -22,13 +22,10 @@ type strain struct {
 	fades time.Duration
 }
 
-// workClock leaves out the waits for the disk. During one it reads zero, which is before any flush began.
+// workClock stands still while the store waits for its disk.
 func (f *flusher) workClock() time.Duration {
-	now := pace.Now()
-	if synced, syncing := f.host.store.TotalSyncTime(); !syncing {
-		return now - synced
-	}
-	return 0
+	synced, _ := f.host.store.TotalSyncTime()
+	return pace.Now() - synced
 }
 
 func (s *strain) begin(work time.Duration) {
@@ -43,10 +40,11 @@ func (s *strain) end(work, now time.Duration) {
 	s.flushing, s.fades = false, max(s.fades, now+min(work-s.began, maxStrain))
 }
 
-func (s *strain) at(work, now time.Duration) time.Duration {
+// at leaves out a flush that waits for the disk, or one hiccup would count throughout a long sync.
+func (s *strain) at(work, now time.Duration, syncing bool) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.flushing {
+	if s.flushing && !syncing {
 		return max(s.fades-now, min(work-s.began, maxStrain), 0)
 	}
 	return max(s.fades-now, 0)
@@ -58,5 +56,7 @@ func (rs *Replicas) Strain() time.Duration {
 	if h == nil || h.flusher.full.Load() {
 		return 0
 	}
-	return h.flusher.strain.at(h.flusher.workClock(), pace.Now())
+	now := pace.Now()
+	synced, syncing := h.store.TotalSyncTime()
+	return h.flusher.strain.at(now-synced, now, syncing)
 }

@@ -10,13 +10,15 @@ func TestStrainShowsWhileAFlushComputesAndFadesAsItCame(t *testing.T) {
 	var s strain
 	expect := func(when string, work, now, want time.Duration) {
 		t.Helper()
-		if got := s.at(work, now); got != want {
+		if got := s.at(work, now, false); got != want {
 			t.Errorf("%s: strain is %v, want %v", when, got, want)
 		}
 	}
 	s.begin(0)
 	expect("while computing", 80*ms, 80*ms, 80*ms)
-	expect("while waiting for the disk", 0, 580*ms, 0)
+	if got := s.at(80*ms, 580*ms, true); got != 0 {
+		t.Errorf("while waiting for the disk: strain is %v", got)
+	}
 	s.end(100*ms, 600*ms)
 
 	s.begin(100 * ms)
