@@ -38,6 +38,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Making the store cheap](store-speed.md) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 | [Two cores at the peak](two-cores-at-the-peak.md) | A tenth less work under mixed traffic; the rest is packets, and fewer of them cost waiting | A third of the messages is a third of the packets. |
+| [Room to spare](room-to-spare.md) | The filter is stored, which takes a quarter off a node after a start; packets merge as cores run short. The ceiling did not move | The collector runs all the time. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
 | [Shedding load](shedding-load.md) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
 | [The crowd after an outage](after-an-outage.md) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |

@@ -20,6 +20,7 @@ each new slot was sought in every level. The 272,000 had been measured a few min
 
 **Wrong guess:** that Pebble's own filters were missing its cache. A node that had not restarted hardly asks them.
 We did not store the filter, since a kill would lose it anyway, and wrote no second scan for keys alone, since the scrub is also what shows that none was missed.
+We [found a way to store it](room-to-spare.md#the-filter-is-stored) later.
 
 The other quarter is compaction, and stays. Tables of 16 MiB did not help it (69 and 72), and let the disk in use swing between 85 and 157 bytes a record during a flood. They were adopted for another reason, slow disks.
 

@@ -2,7 +2,7 @@
 // that they share each flush. It does three things:
 //
 //   - It holds records. Start with commit.go, the only way to the disk, and replay.go;
-//     lookup.go reads them back, and keys.go shows the layout.
+//     lookup.go reads them back, filter.go spares it that for new slots, and keys.go shows the layout.
 //   - It tells what another replica lacks (changes.go), from a log of each group's
 //     changes (changelog.go, journal.go) and a sketch of its records (summary.go).
 //   - It never takes a clean open for proof that nothing was forgotten (open.go). A tally
