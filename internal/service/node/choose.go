@@ -45,7 +45,7 @@ func (c *call) rank(id uint32) int {
 		return preferred // a read starts no round, so it need not go to the home
 	case id == n.id:
 		return healthy
-	case c.alone():
+	case c.alone(), n.peers.Down(id): // what is sent to a node that is down is dropped
 		return unfit
 	case !n.up(id):
 		return down
