@@ -54,6 +54,7 @@ func (c *call) start(t *turn.Turn) {
 	switch n := c.node; {
 	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
+		n.EaseIn()
 		c.finish(c.unavailable())
 	case c.crowdsRecovery() || !n.door.Admit(c.atDoor(), c.began):
 		c.finish(Result{Outcome: Overloaded})

@@ -40,6 +40,13 @@ func (c *call) futile() bool {
 	return c.inMinority(c.node.replicas.StatusOf(c.route.Group))
 }
 
+// EaseIn says that clients are about to crowd in, as after an outage or a restart.
+func (n *Node) EaseIn() {
+	if n.cfg.Guard != nil { // in plain text a connection is cheap
+		n.door.EaseIn(time.Now())
+	}
+}
+
 // crowdsRecovery reports whether the call is part of a backlog that would hold up HTTP calls, and so make
 // their clients open more connections. A client that routes by itself can queue it at no cost.
 func (c *call) crowdsRecovery() bool {

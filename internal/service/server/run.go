@@ -76,6 +76,9 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
+	if !back.IsZero() {
+		n.EaseIn()
+	}
 	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Back: back}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")

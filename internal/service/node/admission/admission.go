@@ -25,6 +25,8 @@ const (
 	timeOutCost = 4
 	// period is how often limits and means are revised.
 	period = 100 * time.Millisecond
+	// firstPatient and firstOthers calls in flight keep a node busy while it eases in.
+	firstPatient, firstOthers = 64, 192
 	// memory is about how many periods a mean is over.
 	memory = 3
 )
@@ -91,6 +93,15 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 	l.calls++
 	d.bytes += c.Size
 	return true
+}
+
+// EaseIn has the door open gradually, from a few calls in flight, as it does when an overload ends. It
+// is wide open again as soon as nothing is shed, so callers that do not crowd in never notice.
+func (d *Door) EaseIn(now time.Time) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.patient.limit, d.patient.shed = firstPatient, now
+	d.others.limit, d.others.shed = firstOthers, now
 }
 
 // Release ends a call. took is how long the replicas took to answer it, or zero
