@@ -56,7 +56,7 @@ func (c *call) start(t *turn.Turn) {
 	case c.futile():
 		n.EaseIn()
 		c.finish(c.unavailable())
-	case c.crowdsRecovery() || !n.door.Admit(c.atDoor(), c.began):
+	case !n.door.Admit(c.atDoor(), c.began):
 		c.finish(Result{Outcome: Overloaded})
 	default:
 		c.wait = n.pace.Wait(c.req.Propose, c.began)
@@ -150,7 +150,6 @@ func (c *call) hopeless(now time.Time) bool {
 	}
 	status, member := n.replicas.StatusOf(c.route.Group)
 	if c.inMinority(status, member) && (member || c.triedAll()) {
-		n.outage.Store(new(now))
 		n.unserved.add(1)
 	} else if age < pace.Deadline || age < slowDiskDeadline && n.flushesSlowly() {
 		return false

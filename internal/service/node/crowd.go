@@ -8,15 +8,7 @@ import (
 // Over HTTP/1 a call that waits holds its connection, so the client's next call opens
 // another. Around an outage that feeds on itself: calls wait for the backlog, thousands
 // connect, and their handshakes take the time that the backlog needs. So during an outage
-// only a few calls may wait, and just after it the Go client's backlog gives way to HTTP.
-
-const (
-	// recovery is how long the backlog gives way, after an outage or a start. It is half of the
-	// time that a majority has before it must answer all; the rest is for noticing that it is back.
-	recovery = 2500 * time.Millisecond
-	// recoveryCalls in flight are enough to keep a node busy meanwhile.
-	recoveryCalls = 128
-)
+// only a few calls may wait, and after it their number grows no faster than pools can.
 
 // unserved counts the calls given up for want of a majority, less the answers since that took one.
 // So it stays near zero at a node that has no majority itself, but a neighbour that has.
@@ -45,14 +37,4 @@ func (n *Node) EaseIn() {
 	if n.cfg.Guard != nil { // in plain text a connection is cheap
 		n.door.EaseIn(time.Now())
 	}
-}
-
-// crowdsRecovery reports whether the call is part of a backlog that would hold up HTTP calls, and so make
-// their clients open more connections. A client that routes by itself can queue it at no cost.
-func (c *call) crowdsRecovery() bool {
-	n, since := c.node, c.node.began
-	if last := n.outage.Load(); last != nil {
-		since = *last
-	}
-	return c.direct && n.pooled.Load() && c.began.Sub(since) < recovery && !n.replicas.SlowDisk() && n.door.Calls() > recoveryCalls
 }

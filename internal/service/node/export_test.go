@@ -27,10 +27,8 @@ func (n *Node) Reaches(id uint32) bool { return n.up(id) }
 // Excuse makes it seem that the calls in flight are held up, together with a later proposal.
 func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }
 
-// PretendTLS makes the node think that its clients' connections are dear, and that it began so long ago.
-func (n *Node) PretendTLS(age time.Duration) {
-	n.cfg.Guard, n.began = new(access.Guard), time.Now().Add(-age)
-}
+// PretendTLS makes the node think that its clients' connections are dear.
+func (n *Node) PretendTLS() { n.cfg.Guard = new(access.Guard) }
 
 // FillDoor has the node shed every call, until the function that it returns is called.
 func (n *Node) FillDoor() (empty func()) {

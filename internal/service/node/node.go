@@ -70,9 +70,6 @@ type Node struct {
 	door         *admission.Door
 	complaints   admission.Complaints
 	complaintDue metronome
-	began        time.Time
-	pooled       atomic.Bool               // some clients hold a TLS connection for each call; see crowd.go
-	outage       atomic.Pointer[time.Time] // when a call was last given up for want of a majority
 	unserved     unserved
 	pace         *pace.Pace
 	forwards     forwards
@@ -105,7 +102,6 @@ func Start(cfg Config) (*Node, error) {
 		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
 	})
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.began = time.Now()
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {
@@ -190,22 +186,6 @@ func (n *Node) connect() {
 	n.outbox.Connect(n.peers)
 	close(n.started)
 	n.peers.Keep(n.neighbours())
-}
-
-// useProbe is how long one read may take to show that the others can answer.
-const useProbe = 250 * time.Millisecond
-
-// AwaitUse returns once the node could be of use to a client, or ctx ends: when its store
-// has opened, or the other nodes have answered a read without it.
-func (n *Node) AwaitUse(ctx context.Context) {
-	for !n.replicas.Opened() && ctx.Err() == nil {
-		try, cancel := context.WithTimeout(ctx, useProbe)
-		_, err := n.decided(try, randomKey())
-		cancel()
-		if err == nil {
-			return
-		}
-	}
 }
 
 // Close stops the node. Requests in flight end as Unavailable.

@@ -24,8 +24,6 @@ type Request struct {
 	// Direct says that the caller chose this node and will itself try others.
 	// A member of the slot's group then answers or refuses, and does not forward.
 	Direct bool
-	// HoldsConnection says that the caller's connection can carry nothing else meanwhile.
-	HoldsConnection bool
 }
 
 // Outcome is how a Request ended.
@@ -103,9 +101,6 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
-	}
-	if req.HoldsConnection && n.cfg.Guard != nil && !n.pooled.Load() {
-		n.pooled.Store(true)
 	}
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()

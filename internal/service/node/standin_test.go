@@ -276,26 +276,30 @@ func (s *standIn) allForwarded(member int) (ids []uint64) {
 	}
 }
 
-func TestJustAfterAStartABacklogGivesWayToCallsThatHoldConnections(t *testing.T) {
+func TestOnlyWithTLSDoesANodeEaseInAndThenABacklogFirst(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.standIn(1) // it answers nothing, so calls stay in flight
-	shed := func(age time.Duration, inFlight int, last node.Request) bool {
+	sheds := func(tls, direct bool) bool {
 		c.start(outsider)
 		defer c.stop(outsider)
-		c.members[outsider].PretendTLS(age)
-		for i := range inFlight {
-			c.begin(outsider, node.Request{Slot: fmt.Sprint("crowd/", i), HoldsConnection: true})
+		if tls {
+			c.members[outsider].PretendTLS()
 		}
-		result := c.begin(outsider, last)
-		return len(result) > 0 && (<-result).Outcome == node.Overloaded
+		for i := range 100 {
+			c.members[outsider].EaseIn()
+			result := c.begin(outsider, node.Request{Slot: fmt.Sprint("crowd/", i), Direct: direct})
+			if len(result) > 0 && (<-result).Outcome == node.Overloaded {
+				return true
+			}
+		}
+		return false
 	}
-	pooled, queued := node.Request{Slot: "last", HoldsConnection: true}, node.Request{Slot: "last", Direct: true}
-	if shed(0, 200, pooled) || shed(0, 100, queued) || shed(time.Minute, 200, queued) {
-		t.Error("a call is shed that holds a connection, or among few others, or long after the start")
+	if sheds(false, true) || sheds(true, false) {
+		t.Error("of a hundred calls some are shed in plain text, or though their callers cannot queue them")
 	}
 	c.eventually(func() error {
-		if !shed(0, 200, queued) {
-			return errors.New("the backlog does not give way")
+		if !sheds(true, true) {
+			return errors.New("a backlog is let in all at once")
 		}
 		return nil
 	})

@@ -61,11 +61,13 @@ func Run(ctx context.Context, cfg Config) error {
 		defer stop()
 		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
 	}
-	// While the port is closed a client is refused at once, and goes elsewhere. On an open one
-	// it would wait for a node that cannot help it, and take the processor from the opening store.
 	patient, cancel := context.WithDeadline(ctx, began.Add(port.Grace))
 	defer cancel()
 	n.AwaitUse(patient)
+	if !back.IsZero() && cfg.TLSDir != "" { // a crowd is waiting, and each of it needs a handshake
+		n.AwaitCatchUp(patient)
+		n.EaseIn()
+	}
 	clients, err := listen(clientAddress)
 	if err != nil {
 		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
@@ -76,9 +78,6 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	if !back.IsZero() {
-		n.EaseIn()
-	}
 	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Back: back}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")

@@ -19,7 +19,7 @@ func (n *node) deepen(tables int) {
 func TestACompactionThatIsDueWaitsUntilTheNodeHasHadTimeToStart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const due = store.DeepLevel0 * 3 / 4
-		n := newNode(t)
+		n := newNode(t).crash().open() // a new store does not pause
 		n.deepen(due)
 		n.crash().open()
 		time.Sleep(store.CompactionPause - time.Millisecond)

@@ -90,6 +90,9 @@ func start(dir *directory, marked *mark.File) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	if !found.live {
+		s.compactions.resume() // none was cut short
+	}
 	go s.warm()
 	finding, err := s.inspect(marked)
 	if err == nil {

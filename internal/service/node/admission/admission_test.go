@@ -309,3 +309,26 @@ func TestQueueingIsToldApartFromDistance(t *testing.T) {
 		t.Errorf("after the overload, calls are said to queue for %v", q.door.Queueing())
 	}
 }
+
+// Each call that waits holds a connection, so the wait must grow no faster than pools can, and then end.
+func TestADoorThatEasesInKeepsTheFirstWaitsShortAndIsSoonWideOpen(t *testing.T) {
+	q := newQueueing(5, time.Millisecond)
+	q.backlog = 10_000
+	q.door.EaseIn(q.now)
+	if got := q.offer(2, time.Second/2); got.longest > maxWait/3 || got.answered < 2400 {
+		t.Errorf("in the first half second: %+v", got)
+	}
+	if got := q.offer(2, 3500*time.Millisecond); got.shed > 0 || q.backlog > 0 {
+		t.Errorf("after four seconds %d of the backlog are left, and of the others: %+v", q.backlog, got)
+	}
+}
+
+func TestEasingInIsOverInTimeEvenOnVerySlowDisks(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.disk = 900 * time.Millisecond
+	q.door.EaseIn(q.now)
+	q.offer(2, 3*time.Second)
+	if got := q.offer(2, 3*time.Second); got.shed > 0 {
+		t.Errorf("after three seconds: %+v", got)
+	}
+}

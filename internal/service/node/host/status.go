@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -87,14 +88,25 @@ func (rs *Replicas) SyncTime() time.Duration {
 	return 0
 }
 
-// SlowDisk reports whether the disk is so slow that the usual load means a crowd of calls in flight.
-func (rs *Replicas) SlowDisk() bool { return rs.SyncTime() > 100*time.Millisecond }
-
 // hungDisk is longer than any flush whose votes a caller still waits for.
 const hungDisk = 2 * time.Second
 
 // Opened reports whether the store is open. Until then the node runs no replica.
 func (rs *Replicas) Opened() bool { return rs.host.Load() != nil }
+
+// CaughtUp reports whether every replica has copied what it missed. Until then a
+// replica that votes needs two phases even for the slots whose home it is.
+func (rs *Replicas) CaughtUp() bool {
+	return !slices.ContainsFunc(rs.host.Load().all(), (*group).catchingUp)
+}
+
+func (g *group) catchingUp() bool {
+	if !g.enter() {
+		return false
+	}
+	defer g.mu.Unlock()
+	return g.replica.CatchingUp()
+}
 
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.

@@ -27,7 +27,7 @@ func Matches(r *http.Request) bool {
 // Serve answers a request that Matches.
 func Serve(g *gate.Gate, from gate.Caller, w http.ResponseWriter, r *http.Request) {
 	name, query, _ := cutSlotTarget(r.RequestURI)
-	req := node.Request{Propose: r.Method == http.MethodPut, HoldsConnection: true}
+	req := node.Request{Propose: r.Method == http.MethodPut}
 	if !req.Propose && r.Method != http.MethodGet && r.Method != http.MethodHead {
 		reply.RefuseMethod(w, r, "GET, HEAD, PUT")
 		return

@@ -143,7 +143,6 @@ func (c *plainConn) read(size int) error {
 
 func (c *plainConn) submit(sending context.Context, req plainRequest) {
 	from := gate.Caller{Authorization: req.authorization, Chain: port.ChainOf(c.conn)}
-	req.HoldsConnection = true
 	c.unanswered.Lock()
 	if req.Wait > 0 {
 		go func() { c.answer(ask(sending, c.gate, from, req.Request)) }()
