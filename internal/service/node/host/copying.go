@@ -69,6 +69,8 @@ func (s *source) canWait(now time.Time) bool {
 	return s.voting() && s.misses == 0 && now.Sub(s.level.reached) < busyProbeInterval
 }
 
+func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind }
+
 // tick sends the pulls that are due, and returns how soon the group needs another
 // tick. The group must be entered.
 func (g *group) tick(now time.Time) (next time.Duration) {
@@ -80,13 +82,12 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	if c.since.IsZero() {
 		c.since = now
 	}
-	next, awaited := idleTick, false
+	next = idleTick
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if seat == header.Seat {
 			continue
 		}
 		s := &c.seats[seat]
-		awaited = awaited || g.awaits(seat, now)
 		if g.node.Up(header.Epoch[seat].Holder) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
@@ -95,13 +96,33 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		}
 	}
 	g.beginFetch(now)
-	if g.replica.CatchingUp() && !awaited {
-		g.replica.Settle()
-		if now.Sub(c.lossAccepted) < consentLasts && g.host.salvaged.Load() && !g.forerunnerUp() {
-			g.replica.AcceptLoss()
-		}
+	if g.replica.CatchingUp() {
+		g.stopWaiting(now)
 	}
 	return next
+}
+
+// stopWaiting ends a catch-up with the sources that it has, if no other is worth waiting for.
+func (g *group) stopWaiting(now time.Time) {
+	witness, some := g.awaited(now)
+	if !witness {
+		g.replica.Settle()
+	}
+	if !some && now.Sub(g.copying.lossAccepted) < consentLasts && g.host.salvaged.Load() && !g.forerunnerUp() {
+		g.replica.AcceptLoss()
+	}
+}
+
+// awaited reports whether a seat is awaited that could expose a rollback, and whether any is. One that has
+// lost its disk could not, and while it is being filled, its copy would have no end.
+func (g *group) awaited(now time.Time) (witness, some bool) {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		if s := &g.copying.seats[seat]; seat != header.Seat && g.awaits(seat, now) {
+			witness, some = witness || s.heard.IsZero() || !s.lost(), true
+		}
+	}
+	return witness, some
 }
 
 // needs reports whether catching up has yet to copy the seat to its end.
@@ -169,7 +190,7 @@ func (g *group) bestSource() (best paxos.Seat, found bool) {
 	least := none
 	for seat, cursor := range g.replica.Header().Cursors {
 		s, cost := &g.copying.seats[seat], follow
-		switch lost := !s.joined || s.standing == replica.Behind; {
+		switch lost := s.lost(); {
 		case s.misses == 0, (lost || store.Lagging(cursor)) && g.replica.Voting():
 			cost = none
 		case lost:

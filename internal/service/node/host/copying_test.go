@@ -93,3 +93,23 @@ func TestACatchUpWaitsASecondForEachSeatButNotAgainForOneThatIsKnownToBeDown(t *
 		t.Error("a seat is awaited that has had its time")
 	}
 }
+
+// After a loss of power four disks vouch for each other. They must not chase a fifth that is being filled.
+func TestOnlyAnAcceptedLossWaitsForASeatThatHasLostItsDisk(t *testing.T) {
+	g, now := loneReplica(t, vfs.Default), time.Now()
+	g.node.Down = func(uint32) bool { return false }
+	g.copying.since = now
+	for says, want := range map[source]bool{
+		{}: true, // it has not answered yet
+		{heard: now, joined: true, standing: replica.Unknown}: true,
+		{heard: now, joined: true, standing: replica.Behind}:  false,
+		{heard: now, standing: replica.Unknown}:               false,
+	} {
+		for seat := range g.copying.seats {
+			g.copying.seats[seat] = says
+		}
+		if witness, some := g.awaited(now); witness != want || !some {
+			t.Errorf("with seats that are %+v, a witness is awaited: %v, and any seat: %v", says, witness, some)
+		}
+	}
+}
