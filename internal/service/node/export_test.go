@@ -46,3 +46,6 @@ func (n *Node) FillDoor() (empty func()) {
 		}
 	}
 }
+
+// Strain returns what the door goes by.
+func (n *Node) Strain() time.Duration { return n.strain() }

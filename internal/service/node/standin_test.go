@@ -94,16 +94,6 @@ func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 	})
 }
 
-// clearItself answers the member's next ping at once, as a real node would.
-func (s *standIn) clearItself(member int) {
-	for len(s.heard) > 0 {
-		<-s.heard
-	}
-	if ping := s.hears(turn.TagPing); ping != nil {
-		s.tell(member, wire.AppendWord([]byte{turn.TagPong}, ping.Word()))
-	}
-}
-
 func reply(id uint64, outcome replica.Outcome, value string) []byte {
 	return wire.AppendString(wire.AppendUint(wire.AppendWord([]byte{turn.TagReply}, id), uint64(outcome)), value)
 }
