@@ -70,6 +70,8 @@ and in three more runs the longest wait was 8.7 ms.
 
 ## Overload
 
+The window, the order of the queue and the ration of retries in this section [have been replaced](the-go-clients-backlog.md).
+
 **Wrong guess:** that with no storm of hedges, and nodes that shed load, overload was dealt with. At twice the rate
 that a cluster could serve, and with a timeout of 1 s, useful answers fell to between a fifth and a third of its best.
 Counters in the client showed no suspects and no hedges, but 2,000 to 5,000 calls on their way to each node, many of

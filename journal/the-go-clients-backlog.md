@@ -28,7 +28,7 @@ By reading, too: a call that was refused, shed or moved went to the back, or dre
 
 ## How wide a window
 
-The hard part is to tell a queue for processors, which a wider window only lengthens, from distance or slow disks, which need one.
+The 80 ms are the window's *span*. The hard part is to tell a queue for processors, which a wider window only lengthens, from distance or slow disks, which need one.
 Five nodes on two cores of a busy machine; `verdict bench flat-out --go-client`, and then `no-racers --timeout 1s` at twice its rate. One run each, unless more are given.
 
 | window | of the closed loop's rate | ballots a slot | |
@@ -38,7 +38,7 @@ Five nodes on two cores of a busy machine; `verdict bench flat-out --go-client`,
 | from 128, wider while that is no slower | 82% | 1.08 | reached 3,600 |
 | from 256, wider while probes are prompt | 85% | 1.05 | reached 4,400 |
 | rate x (50 ms + recent probes and syncs) | 83% | 1.08 | reached 4,400 |
-| **rate x the greater of 80 ms and the least of eight probes and syncs** | 95% | 1.02 | stayed at 300 to 500 |
+| **rate x the greater of 80 ms and the least of eight probes and syncs** | 95% | 1.02 | stayed at about 300 to 500 |
 
 **Wrong guess: a link can tell by itself whether more at once are slower.** Five links share the same processors. Each took the queue that the others had made for its own usual wait, and they raised each other.
 
@@ -48,5 +48,46 @@ So the probe is now used for the opposite: to learn the wait *without* the queue
 **Slow disks broke the new window twice** (`verdict bench slow-disks --go-client --patience 3s`, whose longest wait had been 1.0 s).
 First 2.8 s: a rate measured through a narrow window rises once in a round trip, here 0.9 s. A long span now presumes a rate. Then 2.7 s: the first link
 to open its window was handed the others' lines, and each of those calls needed two phases. Now all open together, and a call waits a whole span for its home.
+That left 1.3 s. With nodes also reporting a sync that is still running, it was 0.94 s in each of three runs, against 0.93 to 0.96 for the old client.
+
+**A node in a storm of handshakes passed for a distant one on a slow disk.** Its probes took 700 ms and more, and the span grew to 3.5 s. A probe now counts for 150 ms at most, and is taken off the sync.
 
 **Found by a simulated test:** a lone call never left a node that shed everything, since it was sent again before it could be handed over.
+
+## What it gained
+
+Seconds from the majority's return until the last call that had waited was answered; seven are allowed. The peak times 1.2, disks held to 200 operations a second,
+and the two clients in turn against the same nodes (about `8c7597c`). One run each, and the worse of its two recorders. None broke a promise.
+
+| outage | old client | new |
+|---|---|---|
+| all killed, and three start after 12 s | 5.0 | 4.1 |
+| three killed, and one starts after 12 s | 4.3 | 4.0 |
+| three killed, and they start after 60 s | 4.1 | 3.3 |
+| all killed, and four boot after 3 s without their marks | 5.1 | 4.0 |
+| three run, one of them on an old disk, and two rejoin after 13 s | 4.3 | 3.8 |
+
+Little of that was the client's any more. Those nodes held it to some 16 calls each for 2.5 s after an outage, and the backlog then went in about a second.
+Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to 3.0 s. The rule has since been [replaced](slow-is-not-overloaded.md).
+
+**At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two of them and [their new admission](twice-capacity.md), in thousands a second:
+
+| | closed loop | then twice that, with 1 s to wait |
+|---|---|---|
+| 15 s each, old client | 25.0, 25.2, 23.4 | 20.1, 23.5, 21.8 |
+| 15 s each, new | 22.8, 28.2, 28.1 | 21.8, 22.5, 24.1 |
+| 12 s each, new | 23.1, 25.2, 23.9 | 23.0, 21.1, 24.4 |
+| the same with a span of 200 ms | 24.0, 24.5, 21.4 | 21.6, 22.4, 24.7 |
+| a second closed loop in place of the overload | 23.7, 24.5, 23.1 | 21.9, 24.3, 23.9 |
+
+So the new client keeps 79 to 101% of the closed loop before it, and 90% in the mean; of a closed loop in the same place, 98%. Runs of 4 and 6 s on nodes that had just started gave
+as little as 68%. Those nodes put off their compactions for ten seconds, and the bill came during the overload.
+
+With no overload we could not tell the clients apart, on a machine whose speed wandered. The closed loop gave 57, 89 and 57 thousand against 74, 86 and 50; p99 with a node frozen was 4.2, 4.7 and 5.6 ms
+against 3.9, 5.3 and 10.3, and with one killed 9.5, 6.1 and 6.1 against 5.4, 4.9 and 11.3.
+
+## What is left
+
+- **Three of five frozen for 8 s, with TLS, broke promise 4 with either client,** over HTTP too. The recorders ran out of sockets, so the runs prove little. One trace did show that the client, which gives up
+  a silent connection after 3 s, needed 6 s to get a new one through the crowd at the woken nodes. Keeping the old one until then should help, and was not built.
+- The design is not smaller. Pauses, the ration and two modes of the window went; the line and the outage came.

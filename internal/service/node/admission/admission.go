@@ -5,7 +5,7 @@
 // On slow disks or long links calls take longer, but as many get through. So the door
 // does not judge by how long calls take. It has two bounds on the calls in flight, and as
 // a rule both are out of the way. One holds while the processor is far behind with its
-// work (line.go). The other closes as calls time out, for whatever reason.
+// work (line.go), and for a moment after an outage. The other closes as calls time out, for whatever reason.
 package admission
 
 import (
