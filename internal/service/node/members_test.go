@@ -140,6 +140,7 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.holds(21, 0) // the other two could have decided without it
 	c.members[3].file = c.members[0].Map()
 	c.stop(0, 1, 2)
 	c.reboot(1, 2)
@@ -170,6 +171,7 @@ func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) 
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.holds(21, 0) // the other two could have decided without it
 	c.stop(1, 2)
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(1)
