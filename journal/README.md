@@ -46,6 +46,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Slow is not overloaded](slow-is-not-overloaded.md) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
 | [At twice capacity](twice-capacity.md) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP no longer collapses | Rival rounds are what an overload wastes. |
 | [The Go client's backlog](the-go-clients-backlog.md) | One line for each node, oldest first, behind a window that is measured in time | A link can tell by itself whether more calls at once are slower. |
+| [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait, and a crowd polls only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size

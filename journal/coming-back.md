@@ -1,0 +1,92 @@
+# Coming back
+
+## The problem
+
+Two [audits](auditing.md#the-round-on-12a4785) missed promise 4 when nodes started or a majority returned. Once a store took 6.6 s to open after a loss of power, which
+cost 91,812 answers. Once a node shed load until 7 s after its start. The rules for those seconds were windows of 2.5, 3.5 and 4 s, each fitted to a trial.
+
+The trials here use the audit's recorder and judge, from two machines of six cores, against five of two cores with TLS and 1.5 million slots stored. A throwaway build
+logged each step of a start with the disk's count of operations, and the node's queues four times a second. It could also change a rule while it ran, so that
+variants took turns every 12 s. That mattered: the machines' speed drifted by more than most effects, and one build at one rate was clean once and collapsed ten minutes later.
+**Only figures that were taken in turn can be compared.** The peak is 3,000 decisions a second.
+
+## The slow start
+
+We suspected the log's replay and the flush that follows it. Seconds for each step of `Open`, after a kill that emptied the system's cache, at 200 operations a second:
+
+| | Pebble opens | the logs are read | they are replayed | the groups are loaded | flush, new log and mark | in all |
+|---|---|---|---|---|---|---|
+| as a rule | 0.2 | 0.6 to 1.4 | under 0.1 | 0.1 to 0.6 | 0.2 at most | 1.0 to 2.0 |
+| with a compaction due | **1.1 to 2.4** | 0.4 to 0.7 | under 0.1 | 0.2 to **1.9** | 0.3 at most | 1.9 to 5.1 |
+
+**It was a compaction.** One that the loss of power has cut short is due again, and Pebble starts it while it is still opening. Each of its own syncs, and then each of our reads,
+waited among some 400 of the compaction's operations. After 2 s the node took its disk for hung and opened its port. It held each call for 1.5 s, so thousands connected, and
+the opening lost the processor too. A start writes about 25 times and reads 250 to 350 times; the logs are slow to read only because the tables are [read ahead](a-cold-start.md) beside them.
+
+What is kept (`d8dfcd0`, `cbfe339`):
+
+- **No compaction in the first 10 s** (`store/compactions.go`), unless level 0 is twice as deep as usual or the store is new.
+- **The port stays closed until the node can be of use** (`node/return.go`): its store is open, or a read through the other nodes has been answered. Failing both, it opens after 4 s.
+- A node whose store is still opening drops the others' probes, and they waited a second before they asked again. Those that cannot vote now ask after 0.2 s.
+- Rebooted nodes wait a second for the fifth. For one that is known to be down, that second now runs while the store opens. Nor do they wait for one that has lost its disk (`3629457`),
+  which the audit found them chasing as it filled.
+
+Four rebooted nodes, at 3,600 a second, with a compaction due, in turn:
+
+| | the last store is open | first decision | last refusal |
+|---|---|---|---|
+| before | 5.1 | 6.8 | 8.0 |
+| after, twice | 1.8, 1.8 | 2.0, 2.1 | 2.8, 2.9 |
+
+The price: a store that has not compacted is larger, so a second start within those 10 s took 1.9 s, where it had taken 1.2.
+
+Not done: reading only the live part of each log would save about 35 operations, and weaken the search for a gap. Loading the groups without touching every table needs a new format.
+
+## The crowd
+
+An HTTP call holds a connection, so a pool needs as many as its rate times the wait. When a majority returns, the node that made it is cold, and every call waits for that node.
+A survivor's pools had about 250 connections, and half a second's wait made them dial 1,900. If handshakes then lengthen the wait, there is no way back until the load falls.
+So what is scarce is *short waits*, and the cure is to bound the calls in flight before the wait has grown, not after.
+
+Two survive, and a third starts after 5 s of outage, having missed 6 s. At 4,500 a second, three returns each, in turn:
+
+| what bounds the calls | last refusal, s | longest wait at a survivor, s |
+|---|---|---|
+| nothing but the usual admission | 6.8+, 6.8+, 5.8 | 4.3, 4.5, 3.9 |
+| the same, but no call waits at a node that is known to be down (`db9bab3`; so do all below) | 2.4, 5.7, 6.8+ | 1.5, 3.8, 4.0 |
+| the old window: for 2.5 s the Go client is refused while 128 calls of any kind are in flight | 1.3, 2.1, 6.8+ | 0.9, 1.6, 4.3 |
+| the Go client may have 64 in flight while handshakes queue | 2.2, 4.4, 3.5 | 2.0, 2.9, 2.6 |
+| that, and copying pauses while they queue | 3.1, 6.8+, 6.6 | 2.2, 3.5, 4.1 |
+| nothing, but the port opens 0.8 s later | 2.8, 4.2, 4.2 | 2.0, 2.8, 2.9 |
+
+A plus is a trial that ended before the refusals did. Each dead node had cost a waiting call up to 0.4 s, which is why the first two rows differ.
+
+Reacting to handshakes comes too late, and a window ends in a cliff: the backlog is let go at once, and the pools dial after all. Admission already knew how to end an overload gently, by an eighth
+each tenth of a second, more slowly under strain, and altogether once nothing is shed. So an outage or a restart now **puts the door into that state** (`Door.EaseIn`), at 64 calls for the Go client and
+192 for the rest. Three restart alone, at 3,800 a second, twice each in turn:
+
+| | last refusal, s | last request that took over 0.5 s began at | such requests, at one recorder |
+|---|---|---|---|
+| the old window | 3.2, 2.3 | 4.6, 4.7 | 3,230, 1,037 |
+| **easing in** | 1.7, 1.7 | 1.8, 1.7 | 105, 154 |
+| easing in only the Go client | 1.7, 1.6 | 1.7, 1.8 | 84, 369 |
+| easing in, but taking every connection | 7.8+, 7.7+ | 7.3, 7.1 | 15,668, 12,720 |
+
+The third row is as good here, but left survivors with waits of 1.7 and 2.5 s where easing in all left 1.3. The last shows that a restarted node must still close the connections that it has no time for.
+That is the one window left. It is the 4 s that a woken node has too, counted from the start of the process: from the opening of the port, as before, it outlasted the promise after a slow start.
+
+Since a later port had helped, a restarted node now gives its copying a head start, until it has caught up or for a second (`da33add`). All this applies only with TLS.
+It replaced the window, two clocks in the node, and a flag on every request.
+
+FINAL
+
+## Wrong guesses
+
+- *The flush of the replayed log is what makes a start slow.* It took 0.3 s at most, with up to 10 s of writes to replay.
+- *Copying should give way to calls.* It was a third of a returning node's work, so we held voters to 3,000 records a second while calls queued. A return that had been clean then refused for 7 s, though that was one run of each.
+  A replica that has not caught up needs two phases for its own slots, so slow copying is dear. The opposite, a head start, was right. That variant was not committed.
+- *Reading ahead should wait until the logs are read.* Loading the groups then fetched single blocks, and took a second in place of 0.3.
+- *Handshakes are most of the cost.* They were 8% of a returning node's profile, and look-ups on the disk 34%. A cheaper one had [been looked for](handshake-storms.md#can-a-handshake-be-made-several-times-cheaper) already, and tickets
+  that survive a restart would not help the audit's clients, which keep none.
+
+One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's restored disks. Cut at the run's end, both its records broke no rule of safety.
