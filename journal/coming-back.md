@@ -78,7 +78,7 @@ That is the one window left. It is the 4 s that a woken node has too, counted fr
 Since a later port had helped, a restarted node now gives its copying a head start, until it has caught up or for a second (`da33add`). All this applies only with TLS.
 It replaced the window, two clocks in the node, and a flag on every request.
 
-FINAL
+
 
 ## Wrong guesses
 

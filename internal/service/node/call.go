@@ -54,8 +54,7 @@ func (c *call) start(t *turn.Turn) {
 	switch n := c.node; {
 	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
 	case c.futile():
-		n.EaseIn()
-		c.finish(c.unavailable())
+		c.turnAway()
 	case !n.door.Admit(c.atDoor(), c.began):
 		c.finish(Result{Outcome: Overloaded})
 	default:
@@ -216,7 +215,7 @@ func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
 		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && c.timer != nil {
 			c.node.pace.End(c.wait, outcome, time.Now())
 			if outcome == replica.Won || outcome == replica.Undecided {
-				c.node.unserved.add(-1)
+				c.node.unserved.served()
 			}
 		}
 	case c.alone():

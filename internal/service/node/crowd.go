@@ -3,6 +3,8 @@ package node
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 // Over HTTP/1 a call that waits holds its connection, so the client's next call opens
@@ -12,7 +14,10 @@ import (
 
 // unserved counts the calls given up for want of a majority, less the answers since that took one.
 // So it stays near zero at a node that has no majority itself, but a neighbour that has.
-type unserved struct{ atomic.Int64 }
+type unserved struct {
+	atomic.Int64
+	servedAt atomic.Int64 // the last such answer, as read from pace.Now
+}
 
 // maxUnserved is how many answers make up for an outage of any length.
 const maxUnserved = 32
@@ -24,12 +29,30 @@ func (u *unserved) add(calls int64) {
 	}
 }
 
+func (u *unserved) served() {
+	u.add(-1)
+	u.servedAt.Store(int64(pace.Now()))
+}
+
+// total reports whether none of the node's groups has lately answered.
+func (u *unserved) total() bool {
+	return pace.Now()-time.Duration(u.servedAt.Load()) > minorityDeadline
+}
+
 // futile reports whether the call would only join a crowd that waits to be refused.
 func (c *call) futile() bool {
 	if c.node.unserved.Load() < maxUnserved/2 || !c.node.door.Busy() {
 		return false
 	}
 	return c.inMinority(c.node.replicas.StatusOf(c.route.Group))
+}
+
+// turnAway ends a futile call. All groups share the door, so it is left alone while any of them decides.
+func (c *call) turnAway() {
+	if c.node.unserved.total() {
+		c.node.EaseIn()
+	}
+	c.finish(c.unavailable())
 }
 
 // EaseIn says that clients are about to crowd in, as after an outage or a restart.

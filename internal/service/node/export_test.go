@@ -5,6 +5,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/node/admission"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 // Waiting returns how many reads wait.
@@ -29,6 +30,20 @@ func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }
 
 // PretendTLS makes the node think that its clients' connections are dear.
 func (n *Node) PretendTLS() { n.cfg.Guard = new(access.Guard) }
+
+// PretendServed makes the node think that one of its groups answers all the time.
+func (n *Node) PretendServed() { n.unserved.servedAt.Store(int64(pace.Now() + time.Hour)) }
+
+// HasRoomFor reports whether the door would let so many more calls in.
+func (n *Node) HasRoomFor(calls int) bool {
+	for range calls {
+		if !n.door.Admit(admission.Call{}, time.Now()) {
+			return false
+		}
+		defer n.door.Release(admission.Call{}, 0)
+	}
+	return true
+}
 
 // FillDoor has the node shed every call, until the function that it returns is called.
 func (n *Node) FillDoor() (empty func()) {

@@ -266,6 +266,41 @@ func (s *standIn) allForwarded(member int) (ids []uint64) {
 	}
 }
 
+func TestGroupsWithoutAMajorityDoNotNarrowTheDoorForThoseWithOne(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	// narrows has the node turn futile calls away, and reports whether that leaves others less room.
+	narrows := func(othersDecide bool) (narrowed bool) {
+		c.start(0)
+		defer c.stop(0)
+		n := c.members[0]
+		if n.PretendTLS(); othersDecide {
+			n.PretendServed()
+		}
+		c.eventually(func() error {
+			var last <-chan node.Result
+			for i := range 100 {
+				last = c.begin(0, read(fmt.Sprint("crowd/", i)))
+			}
+			narrowed = !n.HasRoomFor(300)
+			if len(last) == 0 {
+				<-last
+				return errors.New("no call is turned away yet")
+			}
+			return nil
+		})
+		return narrowed
+	}
+	if narrows(true) {
+		t.Error("the door narrows although other groups decide")
+	}
+	c.eventually(func() error {
+		if !narrows(false) {
+			return errors.New("the door stays wide open through a total outage")
+		}
+		return nil
+	})
+}
+
 func TestOnlyWithTLSDoesANodeEaseInAndThenABacklogFirst(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.standIn(1) // it answers nothing, so calls stay in flight
