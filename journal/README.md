@@ -78,6 +78,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Auditing the promises](auditing.md) | Reading found the two winners that 204 seeds had not | The bugs will be in the hand-written HTTP. |
 | [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Following the docs found faults: of 60,000 waiting reads, 44,000 were refused, and now 1,000 | A documented limit need not be tested. |
 | [Making the folders show the architecture](making-it-readable.md) | Packages split by role, at no cost in allocations; 14 of 24 deliberate bugs had passed the tests | Coverage will show what is untested. |
+| [Tests on slow machines](tests-on-slow-machines.md) | Starving the tests found a panic in the store, and a test that held 27 GB | A story that waits for every event cannot depend on speed. |
 
 ## Operating it
 

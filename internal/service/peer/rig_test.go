@@ -65,7 +65,11 @@ func start(t testing.TB, b *book, id uint32, edits ...func(*peer.Config)) *stati
 		edit(&config)
 	}
 	s.Network = peer.New(config)
-	t.Cleanup(s.Close)
+	t.Cleanup(func() {
+		if s.Close(); t.Failed() {
+			t.Logf("node %d logged:\n%s", id, &s.log)
+		}
+	})
 	return s
 }
 
