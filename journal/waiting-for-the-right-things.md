@@ -30,7 +30,7 @@ Earlier cures had each tried to guess better when not to hedge. This one makes a
 
 | six spells of 300 or 450 ms a flush, on three or five disks | calls over 1.2 s, in each run of 880,000 requests |
 |---|---|
-| before | 16, 21 |
+| before | 16, 21, 16 |
 | with the first two versions of the cure above | 32 and 12, one of them refused |
 | both cures | 4, one of them refused; 2 |
 
@@ -40,7 +40,8 @@ Also thought of: holding both replies in the core, which would have meant search
 which would slow every call whose home is deaf.
 
 The longer deadline for slow disks was 1.9 s, from 200 ms a flush. On a starved machine 3 of 24 short seeds were refused just after 2 s, and we suppose that this was why. It is now 1.85 s,
-and holds only from 350 ms, below which two phases fit into the usual one.
+and holds only from 350 ms, below which two phases fit into the usual one. Then one seed in 29, on such a machine, still had two refusals after 2.09 s, at nodes that were cut off.
+That was not traced. But a node that is cut off flushes no more, so one slow flush would have stood for ever, also for groups that it is not in. The longer deadline is now only for a replica that votes with a majority.
 
 ## A majority that is known to be missing
 

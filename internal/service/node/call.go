@@ -148,12 +148,13 @@ func (c *call) hopeless(now time.Time) bool {
 		return false
 	}
 	status, member := n.replicas.StatusOf(c.route.Group)
+	votes := member && status.Trouble == "" // with a majority, or else its own disk tells nothing of the call
 	if c.inMinority(status, member) && (member || c.triedAll()) {
 		n.unserved.add(1)
-	} else if age < pace.Deadline || age < slowDiskDeadline && n.flushesSlowly() {
+	} else if age < pace.Deadline || age < slowDiskDeadline && votes && n.flushesSlowly() {
 		return false
 	}
-	n.door.TimedOut(member && status.Trouble == "")
+	n.door.TimedOut(votes)
 	return true
 }
 
