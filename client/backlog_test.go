@@ -19,7 +19,7 @@ var (
 )
 
 func simulated(t *testing.T, story func(*testing.T, *simulation)) {
-	synctest.Test(t, func(t *testing.T) { story(t, simulate(t)) })
+	synctest.Test(t, func(t *testing.T) { story(t, simulate(t, 5)) })
 }
 
 func atMost[T int | time.Duration](t *testing.T, what string, got, limit T) {
@@ -158,5 +158,16 @@ func TestANodeThatIsStarvedOfProcessorTimeIsNotTakenForADistantOneOnASlowDisk(t 
 		s.set(behaviour{cost: time.Millisecond, distance: 700 * time.Millisecond, sync: 700 * time.Millisecond}, 0)
 		calls.Wait()
 		atMost(t, "the queue at the node", s.tallies()[0].longestQueue, 1500*time.Millisecond)
+	})
+}
+
+func TestCallsForGroupsWithoutAMajorityDoNotHoldUpTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 7)
+		s.strict = true
+		s.set(down, 0, 1, 2)
+		calls := s.offer(3000, 5*time.Second, 3*time.Second)
+		calls.Wait()
+		atMost(t, "the longest wait in a group that has its majority", calls.longest, 200*time.Millisecond)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -14,7 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-// simulation is a client and five nodes that decide nothing, but take their time over it. It is
+// simulation is a client and some nodes that decide nothing, but take their time over it. It is
 // for the clock of testing/synctest, so what it shows does not depend on the machine's speed.
 type simulation struct {
 	*Client
@@ -23,6 +24,8 @@ type simulation struct {
 	mu    sync.Mutex
 	nodes []*simulatedNode
 	slots int
+	// strict nodes refuse the calls of a group whose majority is down, which takes long where they hold no seat.
+	strict bool
 }
 
 // behaviour is how a simulated node treats its client.
@@ -52,11 +55,11 @@ type tally struct {
 	longestQueue time.Duration
 }
 
-func simulate(t *testing.T) *simulation {
+func simulate(t *testing.T, size int) *simulation {
 	s := new(simulation)
 	var nodes []topology.Node
 	var addresses []string
-	for i := range 5 {
+	for i := range size {
 		addresses = append(addresses, strconv.Itoa(i)+":1")
 		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: addresses[i]})
 		s.nodes = append(s.nodes, &simulatedNode{behaviour: usual})
@@ -111,7 +114,20 @@ func (s *simulation) strays(tallies []tally) (n int) {
 	return n
 }
 
-// load is calls on their way, and what has come of those that have ended.
+// holders returns the nodes of the slot's group.
+func (s *simulation) holders(slot string) (nodes []*simulatedNode) {
+	for _, seat := range s.layout.Groups[s.layout.Locate(slot).Group] {
+		nodes = append(nodes, s.nodes[seat.Node-1])
+	}
+	return nodes
+}
+
+// doomed reports whether the majority of the slot's group is down.
+func (s *simulation) doomed(slot string) bool {
+	return len(slices.DeleteFunc(s.holders(slot), func(n *simulatedNode) bool { return n.down })) < 3
+}
+
+// load is calls on their way, and what has come of those that have ended and were not doomed.
 type load struct {
 	sync.WaitGroup
 	mu       sync.Mutex
@@ -130,6 +146,9 @@ func (s *simulation) offer(rate int, length, timeout time.Duration) *load {
 			ctx, cancel := context.WithTimeout(context.Background(), timeout)
 			defer cancel()
 			_, err := s.Propose(ctx, slot, nil, WithKey("key"))
+			if s.strict && s.doomed(slot) {
+				return
+			}
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			if l.longest = max(l.longest, time.Since(began)); err == nil {
@@ -206,6 +225,10 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 	case n.refusal != stream.Won:
 		reply.Outcome = n.refusal
 		n.refused++
+	case s.strict && s.doomed(call.Slot):
+		if reply.Outcome = stream.Unavailable; !slices.Contains(s.holders(call.Slot), n) {
+			return reply, 1500 * time.Millisecond
+		}
 	case call.Kind == stream.Probe:
 		reply.Outcome, reply.Value = stream.Undecided, n.sync.String()
 	default:
