@@ -171,3 +171,19 @@ func TestCallsForGroupsWithoutAMajorityDoNotHoldUpTheOthers(t *testing.T) {
 		atMost(t, "the longest wait in a group that has its majority", calls.longest, 200*time.Millisecond)
 	})
 }
+
+// There the client cannot ask a replica first, so the calls fill its one window until some have been refused.
+func TestNorDoTheyForLongBehindALoadBalancer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 7)
+		s.strict = true
+		s.set(behaviour{distance: time.Millisecond})
+		s.set(down, 0, 1, 2)
+		s.balanceTo(t, 6)
+		first := s.offer(3000, 5*time.Second, 3*time.Second)
+		later := s.offer(3000, 3*time.Second, 3*time.Second)
+		first.Wait()
+		later.Wait()
+		atMost(t, "the longest wait in a group that has its majority", later.longest, 200*time.Millisecond)
+	})
+}

@@ -85,7 +85,7 @@ func (call *call) advance() bool {
 		if !call.direct(a) {
 			return false
 		}
-		a.prompt = a.prompt && !call.longShot(a.link)
+		a.prompt = a.prompt && !a.link.longShot(a.request.Slot)
 		if a.link.send(a) {
 			call.attempts = append(call.attempts, a)
 			call.inFlight++
@@ -93,17 +93,6 @@ func (call *call) advance() bool {
 		}
 	}
 	return true
-}
-
-// longShot reports whether the call has been refused, and l holds no replica of its slot. Most likely
-// the group has no majority, which l takes over a second to find out. Such attempts
-// are not expected back soon, or they would fill the window that the other groups need.
-func (call *call) longShot(l *link) bool {
-	if !slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.ended && errors.Is(a.err, errRefused) }) {
-		return false
-	}
-	m := call.client.links.layout.Load()
-	return m != nil && !slices.Contains(m.holders[m.Locate(call.request.Slot).Group], l)
 }
 
 // direct gives the attempt a link, and reports whether there is one.

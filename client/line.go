@@ -98,7 +98,9 @@ func (l *link) head(now time.Time) *attempt {
 // refill writes from the line while there is room.
 func (l *link) refill(now time.Time) {
 	for l.window.room() > 0 && l.head(now) != nil {
-		l.write(heap.Pop(&l.line).(*attempt))
+		a := heap.Pop(&l.line).(*attempt)
+		a.prompt = !l.longShot(a.request.Slot)
+		l.write(a)
 	}
 	l.noteRoom()
 }

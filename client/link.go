@@ -84,6 +84,9 @@ func (l *link) deliver(replies []stream.Reply) {
 		if reply.Outcome == stream.Won {
 			l.health.lastWon = max(l.health.lastWon, reply.ID)
 		}
+		if reply.Outcome == stream.Unavailable {
+			l.client.links.noteRefusal(a.request.Slot, now)
+		}
 		err := refusal(reply)
 		if a.prompt {
 			l.window.used--

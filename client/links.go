@@ -36,6 +36,7 @@ type links struct {
 	newsChannel atomic.Pointer[chan struct{}]
 	outages     sync.Map     // by group
 	sittingOut  atomic.Int64 // the calls in them
+	refusal     recollection // in any group
 
 	mu          sync.Mutex
 	byAddress   map[string]*link

@@ -77,15 +77,29 @@ func simulate(t *testing.T, size int) *simulation {
 	return s
 }
 
+// balanceTo replaces the client with one that can reach only a load balancer, which leads to the given node.
+func (s *simulation) balanceTo(t *testing.T, node int) {
+	s.Close()
+	var err error
+	if s.Client, err = New([]string{"balancer:1"}); err != nil {
+		t.Fatal(err)
+	}
+	s.dial = func(ctx context.Context, address string) (connection, string, error) {
+		if address != "balancer:1" {
+			return nil, "", errors.New("no route to host")
+		}
+		return s.accept(ctx, strconv.Itoa(node))
+	}
+}
+
 // set changes the given nodes, by default all.
 func (s *simulation) set(b behaviour, nodes ...int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if nodes == nil {
-		nodes = []int{0, 1, 2, 3, 4}
-	}
-	for _, i := range nodes {
-		n := s.nodes[i]
+	for i, n := range s.nodes {
+		if nodes != nil && !slices.Contains(nodes, i) {
+			continue
+		}
 		if n.behaviour = b; b.down && n.conn != nil {
 			n.conn.Close()
 		}
