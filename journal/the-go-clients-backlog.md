@@ -54,6 +54,10 @@ That left 1.3 s. With nodes also reporting a sync that is still running, it was 
 
 **Found by a simulated test:** a lone call never left a node that shed everything, since it was sent again before it could be handed over.
 
+**Groups without a majority held up the others.** We had tried only five nodes, where all groups fail together. With three of seven killed, a call that its replicas had refused went on to the
+other endpoints, each of which took 1.5 s to refuse it too. Those calls filled the narrow windows, and the median wait went from 3.7 ms to 1.7 s. Such an attempt now takes no place in a window, and the median is 2.4 ms.
+The first mend knew it by the call's own refusals, which a client behind a load balancer has none of. So the client remembers each group's last refusal. That case was only simulated.
+
 ## What it gained
 
 Seconds from the majority's return until the last call that had waited was answered; seven are allowed. The peak times 1.2, disks held to 200 operations a second,
