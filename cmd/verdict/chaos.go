@@ -25,6 +25,7 @@ type chaosOptions struct {
 	cluster        endpoints
 	out, faultLog  string
 	goClient, json bool
+	tls            bool
 }
 
 func newChaosCommand() *cobra.Command {
@@ -66,6 +67,7 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "about how long a seed's faults last")
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
+	flags.BoolVar(&o.tls, "tls", false, "give a local cluster TLS, and use a token")
 	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")
 	o.cluster.addCredentialFlags(cmd)
 	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
@@ -112,6 +114,7 @@ func (o *chaosOptions) target() (cfg chaos.Config, err error) {
 		if o.faultLog != "" {
 			return cfg, usagef("--fault-log needs --endpoints; a run knows the faults of its own cluster")
 		}
+		cfg.TLS = o.tls
 		cfg.Binary, err = os.Executable()
 		return cfg, err
 	}

@@ -155,18 +155,6 @@ func (r *run) awaitMembers(ctx context.Context) {
 	}
 }
 
-// cohorts divides the record among the groups that have had the same holders.
-func (o *outside) cohorts(h *history.History) (cohorts []cohort) {
-	first := make([]int, len(o.held)) // for each group, the first that is like it
-	for group, holders := range o.held {
-		first[group] = slices.IndexFunc(o.held, func(other []int) bool { return slices.Equal(other, holders) })
-	}
-	for group, part := range h.Split(func(slot string) int { return first[o.layout.Locate(slot).Group] }) {
-		cohorts = append(cohorts, cohort{o.held[group], part})
-	}
-	return cohorts
-}
-
 // effects says what each fault did to the proposals on its nodes' groups.
 func (o *outside) effects(cohorts []cohort, awake [][]history.Span) (effects []Effect) {
 	for i, nodes := range concerned(o.log) {

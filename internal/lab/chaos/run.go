@@ -5,7 +5,7 @@
 //   - schedule.go, episodes.go: the faults that a seed stands for
 //   - clients.go, connections.go, witness.go, readback.go: what is asked
 //   - strike.go, watch.go: doing the faults, and seeing what comes of them
-//   - situation.go, chronicle.go: what the cluster owed, and when
+//   - situation.go, chronicle.go, cohorts.go: what the cluster owed, and when
 //   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults
 //   - report.go, timeline.go: the outcome
 package chaos
@@ -35,6 +35,8 @@ type Config struct {
 	Workload *workload.Workload
 	// Binary is the verdict binary that the nodes run.
 	Binary string
+	// TLS has them require TLS and credentials.
+	TLS bool
 	// Endpoints, in place of Binary, names a cluster that is already running, and
 	// whose faults come from elsewhere.
 	Endpoints []string
@@ -102,7 +104,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 	if _, err := os.Stat(dir); err == nil {
 		return nil, fmt.Errorf("%s is left from an earlier run: remove it, or choose another directory", dir)
 	}
-	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes}); err != nil {
+	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes, TLS: r.TLS}); err != nil {
 		return nil, err
 	}
 	defer r.cluster.Close()
@@ -113,7 +115,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 	for _, n := range r.cluster.Nodes {
 		n.Log = filepath.Join(r.Dir, n.Name+".log")
 	}
-	r.Endpoints = r.cluster.Endpoints()
+	r.Endpoints, r.Client = r.cluster.Endpoints(), r.cluster.Client
 	forming, cancel := context.WithTimeout(ctx, fault.RecoveryTime)
 	defer cancel()
 	if err := r.rig.Start(forming); err != nil {
@@ -200,18 +202,13 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	return end, errors.Join(loadErr, err)
 }
 
-// cohort is the record of some groups, and the nodes among which their seats are.
-type cohort struct {
-	holders []int
-	record  *history.History
-}
-
 func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
-	last, _ := r.chronicle.current()
-	cohorts := []cohort{{last.everyNode(), r.history}}
+	cohorts, err := r.cohorts()
+	if err != nil {
+		return nil, err
+	}
 	var effects []Effect
 	if o := r.outside; o != nil {
-		cohorts = o.cohorts(r.history)
 		awake := make([][]history.Span, len(r.Endpoints))
 		for node := range awake {
 			awake[node] = r.chronicle.surely(forever, func(s situation) bool { return s.awake(node) })
