@@ -128,6 +128,16 @@ not forward; and the map no longer named it, so it did not ask its own replica e
 With four additions and removals in 105 s over slow links, the leaving nodes that we looked at had each held over 1,000 stuck calls before. After, no node held 700.
 The first of those runs broke no promise, since the client retried in time: it takes a plain request at the same node in the same second to show it.
 
+### When only some groups are down
+
+No local scene stopped only some of the groups, and a local run judged all nodes as one group, so with three of seven down it thought that nothing was owed.
+Two changes made for five nodes had broken just that case, and the first was found by reading. Each group is now judged by its own five, and `verdict chaos some-groups-down --tls` fails without either mend:
+
+| owed, and not answered in time, of about 265,000 | `3629457` | mended |
+|---|---|---|
+| HTTP: each doomed call narrowed the door for all groups (`780c474`) | 2,415 | 0 |
+| Go client: doomed calls waited 1.5 s at nodes outside their group, and filled the windows (`06b8a0e`) | 60,410 | 0 |
+
 ## Aimed episodes, not scattered faults
 
 The dangerous cases need four or five things in order: two nodes miss some decisions, a third forgets them, the two who
