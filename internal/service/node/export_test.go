@@ -45,6 +45,15 @@ func (n *Node) HasRoomFor(calls int) bool {
 	return true
 }
 
+// Candidates returns the nodes that a read of the slot would ask, in one lap.
+func (n *Node) Candidates(slot string) (ids []uint32) {
+	c := &call{node: n, route: n.Map().Locate(slot)}
+	for id, ok := c.choose(); ok; id, ok = c.choose() {
+		ids = append(ids, id)
+	}
+	return ids
+}
+
 // FillDoor has the node shed every call, until the function that it returns is called.
 func (n *Node) FillDoor() (empty func()) {
 	for range 1 << 14 {

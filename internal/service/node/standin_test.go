@@ -266,6 +266,23 @@ func (s *standIn) allForwarded(member int) (ids []uint64) {
 	}
 }
 
+// Otherwise a call would still be waiting at one dead node after another when the majority is back.
+func TestACallAsksNoNodeThatIsKnownToBeDownUntilItIsBack(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	asks := func(want int) func() error {
+		return func() error {
+			if got := c.members[0].Candidates("slot"); len(got) != want {
+				return fmt.Errorf("a call would ask %v, want %d nodes", got, want)
+			}
+			return nil
+		}
+	}
+	c.start(0)
+	c.eventually(asks(1))
+	c.start(1)
+	c.eventually(asks(2))
+}
+
 func TestGroupsWithoutAMajorityDoNotNarrowTheDoorForThoseWithOne(t *testing.T) {
 	c := newCluster(t, 5, 1)
 	// narrows has the node turn futile calls away, and reports whether that leaves others less room.

@@ -80,6 +80,20 @@ func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	a.get("/readyz").isProblem(503, "not-ready")
 }
 
+func TestARestartedNodeWithTLSGivesItsCatchUpAHeadStartButNotForEver(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	l.start()
+	for _, m := range l.members {
+		m.stop()
+	}
+	began := time.Now()
+	l.members[0].start()                               // alone, so that it cannot catch up
+	if took := time.Since(began); took < time.Second { // however slow the machine, it can only be longer
+		t.Errorf("the node took clients after %v", took)
+	}
+}
+
 func TestANodeKnownByAHostNameListensOnEveryInterface(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
