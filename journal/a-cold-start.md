@@ -7,7 +7,7 @@ Five machines of two cores under that cap ran `verdict chaos --endpoints ... --r
 On the nodes we sampled `/proc/diskstats` and the goroutines each second.
 
 **It was cold reads.** For six seconds after the store had opened, the disk did exactly 200 reads a second, of about 8 KiB. The goroutines that waited for them were looking up slots, for a vote or for a page of a copy,
-with their group locked and their peer's other messages behind them. A reboot empties the system's cache, and Pebble fetches one block at a time and tells the kernel not to read ahead. Neither the scrub nor a compaction was in the samples that we read.
+with their group locked and their peer's other messages behind them. A reboot empties the system's cache, and Pebble fetches one block at a time and tells the kernel not to read ahead. Neither the scrub nor a compaction was in the samples that we read. A compaction was to blame [another time](coming-back.md).
 
 The same disk gives over 100 MiB a second in large reads. So a start now reads the newest 512 MiB of tables, a mebibyte at a time, beside its other work (`store/warm.go`). After a plain restart they are in the cache already.
 

@@ -40,7 +40,7 @@ Four rebooted nodes, at 3,600 a second, with a compaction due, in turn:
 
 The price: a store that has not compacted is larger, so a second start within those 10 s took 1.9 s, where it had taken 1.2.
 
-Not done: reading only the live part of each log would save about 35 operations, and weaken the search for a gap. Loading the groups without touching every table needs a new format.
+Not done: reading only the live part of each log would save about 35 operations by our estimate, and weaken the search for a gap. Loading the groups without touching every table needs a new format.
 
 ## The crowd
 
@@ -63,22 +63,52 @@ A plus is a trial that ended before the refusals did. Each dead node had cost a 
 
 Reacting to handshakes comes too late, and a window ends in a cliff: the backlog is let go at once, and the pools dial after all. Admission already knew how to end an overload gently, by an eighth
 each tenth of a second, more slowly under strain, and altogether once nothing is shed. So an outage or a restart now **puts the door into that state** (`Door.EaseIn`), at 64 calls for the Go client and
-192 for the rest. Three restart alone, at 3,800 a second, twice each in turn:
+192 for the rest. Three restart alone, at 3,800 a second, twice each in turn, as one recorder saw it:
 
-| | last refusal, s | last request that took over 0.5 s began at | such requests, at one recorder |
+| | last refusal, s | last request that took over 0.5 s began at | such requests |
 |---|---|---|---|
-| the old window | 3.2, 2.3 | 4.6, 4.7 | 3,230, 1,037 |
-| **easing in** | 1.7, 1.7 | 1.8, 1.7 | 105, 154 |
-| easing in only the Go client | 1.7, 1.6 | 1.7, 1.8 | 84, 369 |
-| easing in, but taking every connection | 7.8+, 7.7+ | 7.3, 7.1 | 15,668, 12,720 |
+| the old window | 3.2, 2.3 | 3.9, 4.7 | 3,221, 1,037 |
+| **easing in** | 1.6, 1.6 | 1.7, 1.7 | 91, 154 |
+| easing in only the Go client | 1.6, 1.6 | 1.7, 1.8 | 84, 369 |
+| easing in, but taking every connection | 7.8+, 7.6+ | 7.3, 7.1 | 15,668, 12,184 |
 
-The third row is as good here, but left survivors with waits of 1.7 and 2.5 s where easing in all left 1.3. The last shows that a restarted node must still close the connections that it has no time for.
+The third row is as good here, but in two returns it left survivors with waits of 1.7 and 2.5 s, where easing in all left 1.3 in one. The last shows that a restarted node must still close the connections that it has no time for.
 That is the one window left. It is the 4 s that a woken node has too, counted from the start of the process: from the opening of the port, as before, it outlasted the promise after a slow start.
 
 Since a later port had helped, a restarted node now gives its copying a head start, until it has caught up or for a second (`da33add`). All this applies only with TLS.
 It replaced the window, two clocks in the node, and a flag on every request.
 
 
+
+That first version had a flaw, found by reading. On six or more nodes some of a node's groups can lose their majority while others keep it. Each futile call then narrowed the door again, for
+the healthy groups too: 13,162 decisions of a possible 31,000. The door is now left alone while any group decides (`780c474`).
+
+## Where it stands
+
+`6a7f34e` against `780c474`, in turn, each with its own Go client. The later commit also has a [cheaper start](room-to-spare.md), new admission and a new client, so the gain is not this entry's alone.
+Seconds from the return until the last refusal, broken connection or late answer; a late answer counts from 2 s before it came. The limit is 5. Each figure is one return, by the worse recorder.
+
+| | the peak, before | after | 3,600 a second, before | after |
+|---|---|---|---|---|
+| three restart alone, and two must copy 11 s | 2.9 | 1.9 | 3.4 | 2.2, 2.4 |
+| a third returns to two survivors after 8 s | 2.0 | 1.5 | 2.4 | 4.0, 2.5 |
+| the other two rejoin | 0.5 | 1.5 | 1.3 | 1.3, 1.3 |
+| four reboot at 200 operations a second, with 3.8 million slots | **5.4, 5.3** | 3.7, 2.8, 3.1, 2.9 | | |
+| the same with 1.5 million and a compaction due | | 2.6, 4.1 | | 2.5, 3.1 |
+| two wake from a freeze of 12 s (9 s at 3,600) | 4.2 | 4.2 | 5.0 | 4.4, 4.6 |
+| three wake from one of 6 s | **5.3** | 4.0 | **5.1** | 4.8, **5.4** |
+
+With four rebooted and the fifth empty, at 3,600 a second, it was 7.1 s before easing in and `3629457`, and 3.9 s after.
+
+At the peak no request was late. The aim of 3 s is met for restarts on quick disks, and only about half of the time on slow ones. **At 3,600 a second neither run was clean:**
+
+- In one return a survivor whose host throttled it stalled for a fifth of a second. Its pools dialled 2,000 times, and 381 requests took up to 2.8 s.
+- As an outage begins, calls wait for half a second before the node gives up on them, and pools dial for that too. Six refusals then took 2.04 s.
+- When three woke, 103 requests at the other two took up to 2.7 s, and once 478 were shed after the 5 s. The recorders ran out of sockets in that scene, even at the peak, so it is not a fair trial either way.
+
+A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses) swamps the others. Easing in has a price: a store that opens after 3.5 s may still be shedding at 5.
+Twice, at 3,800 and 4,500 a second, killing two nodes a second after the load began set off a collapse that lasted over a minute, in every variant, with the recorders saturated too. The returns within those minutes are
+left out above, and the collapse was not traced. Not tried: keeping more connections in use during an outage, so that the first stall finds some spare.
 
 ## Wrong guesses
 
@@ -89,4 +119,4 @@ It replaced the window, two clocks in the node, and a flag on every request.
 - *Handshakes are most of the cost.* They were 8% of a returning node's profile, and look-ups on the disk 34%. A cheaper one had [been looked for](handshake-storms.md#can-a-handshake-be-made-several-times-cheaper) already, and tickets
   that survive a restart would not help the audit's clients, which keep none.
 
-One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's restored disks. Cut at the run's end, both its records broke no rule of safety.
+One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's restored disks. Cut at the run's end, both its records broke no rule of safety, and the auditor's own check of one agreed.

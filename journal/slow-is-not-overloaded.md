@@ -50,7 +50,7 @@ its first connections are free again. It had 1,500 after 0.7 s, and 3,000 if cal
 | Refuse HTTP calls for 2.5 s while over 256 of any kind are in flight (`f9469cc`) | The backlog filled that by itself. Every refusal came back twice, and nodes shed until 6 to 8 s after their start. |
 | Never shed in the 7 s after an outage (`2dd8996`), since a refusal costs as much as an answer | **Collapse,** four times of four: pings of 2 s, and 576,000 breaches. It lasted until the other two nodes returned. |
 
-Then the variants ran in turn, two or three restarts each, at 2,600 decisions a second (first four rows) and 2,800.
+The rule for the Go client that follows has [since been replaced](coming-back.md). Then the variants ran in turn, two or three restarts each, at 2,600 decisions a second (first four rows) and 2,800.
 
 | variant | restarts with no breach | last refusal, in whole seconds after the start |
 |---|---|---|
