@@ -53,3 +53,10 @@ before that can take another. The second is now a half, for any number of calls.
 A crowd was refused for 1.5 s after *any* time-out, even while a neighbour served all the other calls. The node now counts time-outs against answers that took a majority, and refuses at once only while the time-outs lead.
 
 The test for that found another wait. A suspected neighbour ranked no better than a node that is down, so a call could spend up to 400 ms on each of those first.
+
+## What is left
+
+- **Two slow replicas in a row.** A call gives a replica that still talks seven usual waits, up to half of its time. On a starved machine whose decisions took 70 to 200 ms, `slow-reads` had 3 of 58,633 requests refused.
+  By reading, the two nodes with slow reads came first for those slots, so the call never reached a third. A cap of a third would cure that, but starts rivals sooner on slow disks, and has not been measured.
+- **Two phases at 450 ms a flush** take up to 1.8 s, and a node whose own disk is quick gives up at 1.5.
+- The shorter deadline of a minority was not timed by itself with TLS. Its evidence is the audit's later rounds.
