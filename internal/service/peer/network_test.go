@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
@@ -141,6 +142,8 @@ func TestAOneWayCutIsDownAtBothEndsUntilItHeals(t *testing.T) {
 	one.tell(2, peer.Bulk, "swallowed")
 	one.sees(t, 2, false)
 	two.sees(t, 1, false)
+	// If the other end hung up first, the bulk lane dials once more, and what waits for a dial that fails is lost.
+	eventually(t, "that dial has failed", func() bool { return one.Silence(2) > 3*time.Second })
 
 	c.mute.Store(0)
 	one.sees(t, 2, true)
