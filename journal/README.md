@@ -44,7 +44,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [The crowd after an outage](after-an-outage.md) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
 | [Slow is not overloaded](slow-is-not-overloaded.md) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
-| [At twice capacity](twice-capacity.md) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP no longer collapses | Rival rounds are what an overload wastes. |
+| [At twice capacity](twice-capacity.md) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
 | [The Go client's backlog](the-go-clients-backlog.md) | One line for each node, oldest first, behind a window that is measured in time | A link can tell by itself whether more calls at once are slower. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait, and a crowd polls only while the node has room | To repeat a poll that was shed is harmless. |

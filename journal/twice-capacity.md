@@ -2,7 +2,7 @@
 
 The aim: offered twice what it can serve, a cluster keeps 90% of its capacity and says `429` promptly. Admission had been made
 [patient with slow disks](slow-is-not-overloaded.md), and kept 56 to 86% through the Go client and 9 to 27% over HTTP.
-**The Go client now meets the aim. HTTP is several times better, and still misses it.**
+**The Go client now meets the aim. HTTP still misses it:** its worst run is far better, but its typical run is several times better on one machine and hardly better on another.
 
 Unless a row says otherwise, five nodes shared two cores. Capacity is `verdict bench flat-out` for 3 s, and the overload is
 `no-racers --rate R --timeout 1s` for 6 s straight after. The machines' speed moved by half from minute to minute, so only runs made in turn can be compared.
@@ -65,15 +65,33 @@ On a machine of six cores, in turn, on `87d3ed6` less its rule about hiccups:
 | before | 82, 78, 95, 83% | 4, 22, 10, 27% |
 | after | 123, 107, 118, 113% | 70, 54, 64, 39% |
 
-More than 100% is no error: longer queues make larger batches than 1,024 callers do. [The comparison](../docs/comparison.md#at-twice-capacity) has the latest figures.
+More than 100% has two causes. Longer queues make larger batches than 1,024 callers do; and calls that wait at the end are answered in a seventh second, which can add a sixth.
+
+**That machine flattered the gain over HTTP.** These are all the later runs, on a large machine that was doing other work, with `d0cc3f8` and `6a7f34e` in turn:
+
+| | `d0cc3f8` | `6a7f34e` |
+|---|---|---|
+| HTTP, on a new cluster | 46, 41, 35, 45, 54, 44, 61, 63, 61% | 92, 98, 2, 50, 2, 33, 50, 41, 37% |
+| HTTP, after 15 s of closed loop | 74, 59, 73% | 35, 102, 104% |
+| the same at a fixed 29,000 a second, in thousands | 13.5, 12.7, 13.8, 8.6, 8.0 | 8.0, 10.1, 8.6, 9.9, 4.0 |
+| the same, with every core of the machine busy | 101, 102%, and one that never ended | 53, 68, 93% |
+| and then for 20 s | 68, 112, 133% | |
+| Go client, on a new cluster | 111, 129, 101% | 69, 91, 101% |
+| Go client, after 15 s | 132, 122, 95% | 121, 88, 114% |
+| the same, with every core busy | 134, 164, 136% | 119, 97, 124% |
+
+Capacity is three seconds' luck, and the best shares of the old code came when it was measured low, so that less was offered. The new code has the better worst case and
+the old the better best. We did not find out why one run printed nothing in 70 s; 25 starts in a row straight afterwards each took under two seconds.
 
 What had been won was kept. `verdict chaos slow-disks`, `three-return`, `deaf` and `far-outage`, the last with both clients, were clean before and after. On five two-core machines
 under the audit's load, flushes of 450 ms on five disks and then on three broke no promise at 3,000 and 3,600 decisions a second, nor with a busy loop beside three of the nodes.
-In that last trial the old code left three requests unanswered.
+In that last trial the old code left three requests unanswered. With all five disks held to 20 operations a second for 90 s of the peak, nothing was refused, and the longest wait was 1.2 s.
+A first try at that started the nodes on such disks, where a new store takes 10 s to open, so both builds failed it before they had formed.
 
 **Why HTTP stays under 90%.** A refusal costs a read and a write, about a tenth of a decision, so the most that could be kept is near 90% before anything else.
 And the first second of an overload looks like a burst, or like disks that have just grown slow. By the time that it is known to be neither, more is in flight than can be answered in a second,
 and those callers hang up. Shedding sooner would mend that, but then promise 4 would hang on one hiccup. The promise comes first.
+The rules are fewer by the pings and the estimate of distance, and more by the second line and the neighbours' word. They are no shorter.
 
 Over a real network it is worse. Five one-core nodes were offered twice their capacity from three machines, before and after the change, and the one whose
 figures were read got 3 to 6% either way. That generator was itself a second late, so the trial shows only that thousands of new connections a second
