@@ -29,7 +29,7 @@ type line struct {
 	answered int     // in this period
 	rate     float64 // of answers, a second, over the last few periods
 
-	limit int       // 0 unless in an overload, or easing in, or easing in
+	limit int       // 0 unless in an overload, or easing in
 	shed  time.Time // when the limit last turned a call away
 }
 
