@@ -56,7 +56,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
 | [What a full store costs](a-full-store.md) | A full store seemed half as fast only because a filter took eight minutes to refill after a restart | Pebble's own filters were missing its cache. |
-| [Timing a full store against an empty one](full-against-empty.md) | Two clusters take turns on the same machines, and the one that waits is frozen | That figures taken 40 minutes apart compare. |
+| [Timing a full store against an empty one](full-against-empty.md) | In turns on the same machines, a full store's p99 is 1.07 times an empty one's, not 1.8 | That figures taken 40 minutes apart compare. |
 
 ## The checker
 

@@ -140,6 +140,23 @@ The same read-back then took 87 s, straight after a restart of every node. We ma
 **Three fault rounds, on three commits, broke no promise,** and none was repeated. **The 20 minutes at the peak missed their aim,** at a p99 of 11.5 ms against 6.4 on an empty store. Our mistake was to take the two
 40 minutes apart, on machines that were slowing down. We did not run it again. A minute of each, back to back, gave 18 and 15.
 
+## The third visit
+
+The client and admission had been rewritten, so everything was run again, once, on `3629457` and `d0cc3f8`. Nothing broke. [Taken in turns](full-against-empty.md), a full store's p99 was 1.07 times an empty one's.
+
+| | second visit | third |
+|---|---|---|
+| thousand decisions a second, on 5 machines and on 50 | 69 and 501 | 71 and 601 |
+| the fill | 127 s; 4 nodes lacked records for up to 80 s | 99 s; none lacked any 5 s later |
+| bytes a record, on the median node | 104 | 108 |
+| longest wait on the affected groups, ms: Go client and HTTP | 67 and 124 | 86 and 95 |
+| requests that the plain HTTP load beside the faults missed | 14 | 73 |
+
+The machines were others, and more alike: the slowest five made 64,000 a second, against 51,000. That is enough to explain the better scaling, so we do not credit the code. The four bytes are those of the filter, which is now stored.
+The misses that we saw were refusals by the cut-off zone. They now come at 0.5 s, where they used to race the caller's patience of 1 s, after which it tries another node. We did not check that this accounts for all.
+
+Among 1,000 processes, one run over plain HTTP had a p99 of 201 ms, with other work on the machine. Straight after, in turn, `6a7f34e` gave 8.9 and 7.7, and `3629457` gave 7.5 and 8.6.
+
 ## A thousand processes on one machine
 
 They formed at the first try, and then could not keep up. With one replica a node there is nothing to batch: a decision woke threads some 260 times and cost 5 ms of

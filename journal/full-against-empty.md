@@ -37,3 +37,13 @@ The first row's worst stretches came while the host took a third of the load mac
 
 **Wrong guess:** that a spike of 10 to 25 ms, every 120 s and only in the full store's turns, was Go's periodic collection of a larger heap. A trace showed collections of under 10 ms, at other times, and the spike kept its
 phase through a restart of every node. It belongs to the machines or the rig, and with a cycle of 60 s it always struck the same cluster. That is why the cycle is 58 s.
+
+## Fifty machines
+
+On `3629457` the p99 was **10.76 ms full and 10.06 empty, a ratio of 1.07**, over 5.0 and 1.7 million proposals. The floods before it had brought the store to 68 million slots.
+Every node compacted, in three of its turns on average, and wrote some 365 MiB of tables.
+
+[The plot of the turns](../docs/performance.md#waits) shows what had misled us. Within the half hour the p99 of a turn's median second ranged from 6 ms to 15 in each cluster, and followed the time that the hosts took, with a correlation of about 0.95.
+The empty store's worst turn was 2.6 times its own best. Neither store met the aim of 10 ms over the whole run. The full one's median second had 8.5.
+
+Four more turns on `d0cc3f8` gave 10.4 ms full and 19.7 empty, which is no more a gain than 1.8 was a loss. One of the empty store's turns was slow while the host took the load machine's time. So four turns are too few.

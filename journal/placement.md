@@ -38,6 +38,14 @@ Those are single runs. As 50 processes on one machine, three runs each, the tape
 
 We kept the tape (`d66c316`): it batches better, and any stopped group is an incident for a payments firm.
 
+Repeated on `3629457` and another fifty machines, three runs of each in turn, with 20,480 callers:
+
+| | tape | shuffled |
+|---|---|---|
+| thousand decisions a second | 599, 601, 615 | 377, 374, 357 |
+| frames for each | 0.2 | 1.0 |
+| thousand records a second into a wiped node, just after the load | 241, 244, 314 | 221, 263, 233 |
+
 **Wrong guess:** that shuffling recovers faster. The limit is the one node that takes the records in, not the four that give them.
 
 **What the tape does cost** we had not foreseen. Fifty machines fall into ten sets of five that share all their groups (*islands*), and an island is as fast as its slower machines:
