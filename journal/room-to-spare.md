@@ -48,7 +48,7 @@ Three of five start on 2.5 million records, under load. These are seconds 5 to 1
 |---|---|---|---|---|
 | 4,200 | `6a7f34e` | 59 | 75 + 6 | 323 |
 | | with rolls (`87d3ed6`) | 44 | 69 + 5 | 123 |
-| | and the two changes below | 41 | 65 + 2 | 70 |
+| | and the two changes below, as in `3459e92` | 41 | 65 + 2 | 70 |
 | | | | | |
 | 3,000 | `6a7f34e` | 49, 46 | 69 + 1, 66 + 0 | 30, 20 |
 | | `84ba5b8` | 30, 31 | 55 + 0, 57 + 1 | 18, 30 |
@@ -90,6 +90,8 @@ Five nodes and the load on shared cores, `verdict bench`, three runs in turn:
 | on 2 | 103, 76, 73 | 50, 28, **365** |
 | `flat-out` through the Go client on 12, thousands a second | 81, 85, 77 | 82, 71, 75 |
 | 64 callers on 4 | 13.5, 13.7, 12.4 | 15.2, 12.8, 11.8 |
+
+Five more pairs on 4 cores gave 113, 19, 18, 8.2 and 8.7 ms for `6a7f34e`, and 13, 39, 8.6, 9.0 and 16 for `d0cc3f8`, which shows nothing.
 
 Tried and dropped:
 

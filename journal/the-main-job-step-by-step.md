@@ -1,7 +1,7 @@
 # The main job, step by step
 
 Each step has an entry of its own; this one puts them in a row, and records the attempts on throughput that belong to no other.
-Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 6 to 12 s a run. Every run is
+Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 5 to 12 s a run. Every run is
 shown. Only the rows of one block ran in turn on one machine, and machines differ by a third, so compare within a block.
 
 | commit | what it added | peak p99, HTTP (ms) | peak p99, Go client | flat out, HTTP (thousands a second) | flat out, Go client |
@@ -35,6 +35,15 @@ shown. Only the rows of one block ran in turn on one machine, and machines diffe
 | | | | | | |
 | `1b129bd` | | 12.1, 7.4, 8.5 | | 18, 22, 22 | |
 | `12a4785` | etcd had 11.1, 9.3, 10.2 and 27, 30, 31 | 2.7, 2.5, 2.7 | 2.2, 2.2, 2.1 | 46, 57, 59 | 73, 83, 84 |
+| | | | | | |
+| `1b129bd` | | 8.8, 9.5, 8.2 | | 19, 21, 20 | |
+| `3629457` | a new Go client, shedding by strain, [room to spare](room-to-spare.md); etcd had 10.1, 8.4, 9.5 and 26, 28, 29 | 2.9, 2.6, 2.6 | 2.4, 2.3, 2.4 | 49, 56, 56 | 78, 80, 86 |
+| | | | | | |
+| `1b129bd` | | 7.9, 6.2, 6.9 | | 19, 23, 21 | |
+| `d0cc3f8` | etcd had 9.7, 8.7, 8.3 and 30, 31, 27 | 2.5, 2.4, 2.6 | 2.3, 2.6, 2.2 | 54, 55, 56 | 84, 82, 77 |
+| | | | | | |
+| `6a7f34e` | before those three changes | 3.2, 2.8, 3.0, 2.8, 2.5 | 2.7, 2.5, 2.9, 2.4, 2.2 | 41, 44, 52, 59, 54 | 69, 68, 78, 86, 79 |
+| `d0cc3f8` | no faster and no slower here | 3.1, 3.0, 3.5, 2.5, 2.6 | 2.5, 3.0, 2.7, 2.3, 2.3 | 45, 43, 60, 53, 52 | 73, 56, 86, 81, 76 |
 
 ## What stands between 3 and 4 times etcd
 
