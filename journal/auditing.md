@@ -4,8 +4,8 @@
 
 Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then
 204 chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the outcome;
-this is what each way of looking was worth. There were three audits, each by someone else: one on a single machine, whose tools were not kept, and
-[a second](#the-second-audit) and [a third](#the-third-audit) on separate machines.
+this is what each way of looking was worth. There were four audits, each by someone else: one on a single machine, whose tools were not kept, and
+[a second](#the-second-audit), [a third](#the-third-audit) and [a fourth](#the-fourth-audit) on separate machines.
 
 ## The first audit
 
@@ -172,20 +172,20 @@ began to pass requests on, as it should on a hung disk. From 4 s on it had no id
 
 Our guess is that serving a crowd which it could only refuse took the processor from the opening of the store, and that the 3.5 s in which a restarted node closes
 surplus connections had then run out before its backlog came. If so, a node should hold the crowd off until it votes, and not for a fixed time. Why the store was
-slow in its first 4 s is not known: for two of them the machine was a third idle, and hardly waited for its disk. **This is not mended, and a later clean round would not show that it is.**
+slow in its first 4 s is not known: for two of them the machine was a third idle, and hardly waited for its disk. The cause turned out to be [a compaction](coming-back.md#the-slow-start).
 
 ### The round on 26da93d
 
 It was made because the cutting off of a revoked node had been mended, which has no bearing on deadlines. So its smaller count is no cure.
 4,033 came as two nodes rejoined the three that had restarted 12 s before: about half were refusals at one of the two, mostly `429`, and half were slow calls of the Go client. 642 more of those came after
-the same loss of power as above. In both rounds a few refusals by the same node took just over 2 s, about 1.5 s into the cut into three parts. None of this was traced.
+the same loss of power as above. In both rounds a few refusals by the same node took just over 2 s, about 1.5 s into the cut into three parts. It was [traced later](#what-the-old-logs-still-told).
 
 ### Can it still fail?
 
 With [the cheaper flush](the-cheapest-flush.md), the schedule's harsh loss of power **no longer finds `vote-before-flush`**: one such loss, at 20 operations a second, lost none of 182,253 decisions.
 Three losses at 10 a second did: 160 of 243,389 decisions were lost, 826 answers were a stale "undecided", and slots got second winners.
-The real `12a4785` lost none of 247,280 under those same three, and was late with ten requests while its disks were held. So a round alone
-says little about flushing, and should be followed by that trial.
+The real `12a4785` lost none of 247,280 under those same three, and was late with ten requests while its disks were held. Those three are
+[now part of the round](#losses-of-power-and-a-frozen-majority).
 
 ### Clocks
 
@@ -222,3 +222,74 @@ Thirteen more stories try what had been marked "not audited": changes of members
 | This audit's schedule, clocks, keep-alive and two mended probes, read by someone else | Yes. The timeline took a record of four nodes for a group of three; it no longer does. |
 
 Every change to an existing test, workload or job since `ddfa012` was read for an eased limit, timing or seed, and none was found.
+
+## The fourth audit
+
+A fourth person, who wrote none of the fixes, first traced the last two rounds from their logs, and then ran the round three times. It is the same but for three more
+losses of power, on nearly hung disks, before the machine is replaced. No commit had two rounds.
+
+| commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
+|---|---|---|---|---|---|---|
+| `3459e92` | 2,862,079 | 0 | 0 of 25.7M | 0 | 0 | 49 to 63% |
+| `3629457` | 2,864,853 | 0 | 0 of 25.7M | 0 | 0 | 47 to 57% |
+| `d0cc3f8` | 2,861,988 | 0 | 0 of 25.8M | 0 | 0 | 52 to 65% |
+
+**These machines had as much to spare as those on which the older code passed too.** So three clean rounds do not show by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stands) do, and so
+does the slack: in the last two rounds every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
+
+The last round's programs were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were those of the trials of it below. The probes were run on `d0cc3f8` alone.
+
+### What the old logs still told
+
+The records had not been kept, only each server's log and its processor time by the second.
+
+- **The "two nodes that rejoined" on `26da93d` were a returning majority.** One of the three before them had an old disk, so nothing had been decided for 15 s. The node that shed load was
+  at once taking a backlog, its handshakes, and the copying of three others. It had no idle time for nine seconds, while they had 10 to 35% for most of those.
+- **The 642 late calls were the Go client's own.** One recorder had 21 and the other 621, from the same cluster. See [its backlog](the-go-clients-backlog.md).
+- **The refusals after 2.0 s** began a tenth of a second before their node noticed the cut, while it had no idle time.
+- **Stolen time was no noise.** It was near 0 whenever a server had much idle time, and 13 to 22% when it had none.
+
+### A clean round that hid a breach
+
+Since a verdict says nothing of slack, we also tallied each record by the second. In the first round, one reboot of all five went on refusing for 4.3 s, and each node had copied
+260,000 to 385,000 records where it usually copies a few thousand at most.
+
+**Wrong guess:** that the day's changes to the pace of probes had left cursors stale. The log of the fifth node, which earlier audits had lost with its machine, said otherwise. It had come back *damaged*.
+The schedule restores its disk with `cp`, nothing ever flushed one of those tables, and the loss of power 236 s later emptied it. The node noticed, and started afresh.
+
+So this was four rebooted nodes and an empty one. The four could have vouched for each other at once. But they waited for the fifth since it answered, and copied it while it was being filled from them.
+Repeated at 3,600 decisions a second, that broke promise 4 for 30,000 requests. It was mended in `3629457`. The same accident recurred in the next round, and the four then decided within a second. We left it in the schedule.
+
+### Losses of power, and a frozen majority
+
+| schedule | build | decisions | outcome |
+|---|---|---|---|
+| [power](../audit/round/power) | `cc1e9b4` with `vote-before-flush` | 624,847 | 301 lost, 1,542 stale "undecided", and slots with a second winner |
+| the same | `d0cc3f8` | 646,952 | No promise broken. |
+| the same | `d0cc3f8` with `vote-before-flush` | 558,947 | 288 lost or changed, 1,467 stale "undecided", and slots with a second winner |
+| [frozen](../audit/round/frozen): three of five for 6 s, three times | `d0cc3f8` | 265,186 | No promise broken. The last refusal came 3 s after they woke. |
+
+All six losses on nearly hung disks found the planted bug, and one of the eighteen on quick disks did. The last trial was run because others had seen that fault miss the times, with recorders that ran out of sockets.
+
+### Reading, and what the round cannot see
+
+The log and its replay, the replica's memory, the look-ups and the flusher were read for ways to lose a vote, and so was every change to the store, the host, turns and links since `6a7f34e`. None was found.
+
+- A new waiting read could make two slow reads in a row, and so take 3 s beyond a short wait. Mended in `13db1ce`.
+- Rebooted nodes now wait less for a fifth that is down. That shortens the time in which it can outvote a second rolled-back machine, and [failures.md](../docs/failures.md#cannot-be-detected) now says so.
+- **The round could not have found two breaches that others found** in `3629457`, by reading and then with seven nodes: groups without a majority held up those that had one, in the node and in the Go client.
+  With five nodes every group has the same fate. `verdict chaos some-groups-down` now covers that.
+- One trial by the authors had been judged to change decisions. We checked its record with a script of our own. The 142,318 answers before all five disks were put back for the next trial agree among
+  themselves, and so do the 235,795 after. Every violation spans that moment.
+
+| the change | as strict as before? |
+|---|---|
+| The story of a crowd that a neighbour serves was rewritten | No. It had ceased to check that they were served. It does again (`2eb0a48`). |
+| Two limits in the Go client's new stories were eased | No. Both are restored (`2343da3`); they had never failed. |
+| The client's tests of its window, and the node's of the time after a start, went with those rules | Yes. The new rules have their own. |
+| Two stories of members wait until the disk that they keep has the decisions; two others, until a node listens or answers | Yes. The faults and assertions are the same. |
+| `verdict chaos` judges each group of a larger cluster by its own five | Yes. No earlier scene or seed takes that path. |
+| The one-way cut between two links lasts 3 s before it heals | The old story demanded more than links promise. The assertions are the same; an earlier heal is left to `verdict chaos`. |
+| CI runs fewer clusters at once | The seeds, lengths and rules are the same, and each cluster has more of the machine. |
+
+Listing the promises afresh showed four that [promises.md](../docs/promises.md#the-other-pages) had left out. Three of them now have probes: repair, damaged files that are kept, and two machines rolled back whole.
