@@ -41,9 +41,9 @@ and in 30 s of that the waits over 1 s fell from 46 to 4.
 
 ## What is left
 
-**At that distance a read could still be refused.** On 12a4785, `far-outage` passed once on a quiet machine and refused one request on a busy one. Eight returns in a row at 50 ms, with each
+**At that distance a read can still be refused.** On 12a4785, `far-outage` passed once on a quiet machine and refused one request on a busy one. Eight returns in a row at 50 ms, with each
 retry logged, refused 3 of 2.2 million, and all three went the same way. The restarted node was asked to read a slot whose round had been abandoned in the outage.
 It met a vote, and waited about 750 ms for a decision that nobody was working on. Its own round was then rejected, for a promise made while it was down,
 and it waited as long again. The second try came too late.
 
-A rejected round waits so that its rival can finish, but here there is no rival. That has [since been mended](waiting-for-the-right-things.md#a-round-that-nobody-works-on).
+A rejected round waits so that its rival can finish, but here there is no rival. That has since been [mended in part](waiting-for-the-right-things.md#a-round-that-nobody-works-on).

@@ -15,6 +15,12 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | the same | c23f424, 83f35c7, 2b9fe4e | | no promise broken; nor in the 119 seeds that ran on b02c7ef |
 | the same | 0b48197, 12a4785 | each 9,384 faults, 1.7 million decisions | no promise broken |
 | the same | 26da93d | | no promise broken |
+| the same | 3629457 | stopped after 114 seeds, for a later commit | no promise broken |
+| the same | d0cc3f8 | 9,384 faults, 1.7 million decisions | no promise broken |
+| `rolled-back-machine`, `blackout`, `split`, `long-cut`, `deaf`, `three-return`, `hung-at-start`, `hung-reads`, `slow-reads`, `bad-blocks`, `slow-disks` | 3629457, d0cc3f8 | once on each | no promise broken |
+| `some-groups-down --tls`, over HTTP and through the Go client | d0cc3f8 | once each | no promise broken |
+| `far-outage` | 3629457 | twice | no promise broken |
+| the same | d0cc3f8 | eight times, 7.2 million requests | **one run broken**: [a read was refused](waiting-for-the-right-things.md#what-is-left) |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
 one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a promise
@@ -46,9 +52,12 @@ about time.** A seed does not fix the timing, so a clean run on code that anothe
 | 1002 | 0b48197 | 1,813 | 5,717,639 | none; the machine was held up for 2.9 s |
 | 1001 | 12a4785 | 2,141 | 5,059,138 | none; held up for 2.8 s |
 | 1002 | 12a4785 | 1,886 | 5,767,408 | none; held up for 1.4 s |
+| 1001, 1002 | 3629457 | | | stopped at 25 min for a later commit; no deadline had been missed, and nothing else was judged |
+| 1001 | d0cc3f8 | 2,345 | 5,121,255 | none; 7,269 of 17.2 million requests could not be sent, none of them owed an answer |
+| 1002 | d0cc3f8 | 1,957 | 5,703,216 | none; held up for 0.3 s |
 
-The last four were each the only run of their seed on their commit. They are no proof of the times: the same code missed deadlines in [the audit](auditing.md),
-which has TLS, smaller machines and slow disks, and in `far-outage`, below.
+From 0b48197 on, each was the only run of its seed on its commit. They are no proof of the times: 12a4785 missed deadlines in [the audit](auditing.md),
+which has TLS, smaller machines and slow disks, and both it and d0cc3f8 did in `far-outage`.
 
 Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their deadlines were judged.
 Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
@@ -63,6 +72,7 @@ Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md
 | 2015, 2017, hard | 31288a2 | 5 | one refused in 2017, likewise |
 | 2019, 2021, 2023, hard | a draft of 7948626 | 13, 13, 7 | none |
 | 2026, hard | 0b48197 with three later fixes | 15, to its end | none, in 613 faults and 2.8 million decisions |
+| 2031, 2032 | 6afede9 | 4, to their end | none, in 732 faults and 1.6 million decisions; nor in the short seeds 301 to 330 |
 
 Checking 17 million requests took about 20 s, and reading every decision back from every node four to eight minutes.
 The recorder had used 4.9 GB by then.
@@ -108,7 +118,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A new node exited, as its cluster file did not name it | `verdict node map`, straight after `verdict node add`, had asked a node that had not heard of the change yet. | A node looks for a newer map before it gives one out (66e2ac1). |
 | `503` under a majority, just after a one-way cut over slow links | [A deaf node was not taken for silent](a-node-that-does-not-hear.md), and the wait for it lengthened every timer. | 31288a2, 7948626 |
 | 11 refused at a node that was catching up, seed 1001 | For over a second no echo came back between it and one other node. **Why is not established**; eight returns of wiped nodes with three million records did not show it again. | None of its own. Such a link is now passed over like a deaf node's. |
-| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer. **It is not cured.** |
+| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](waiting-for-the-right-things.md#a-round-that-nobody-works-on). **It is not cured.** |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
 logged showed the cause at the first try.

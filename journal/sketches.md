@@ -89,6 +89,7 @@ when its cursors fell out of those logs, 10 to 20 s later. After its restart it 
 
 So the case sits on a cliff. Below 70,000 missed in all, sketches mend it at once. Above, a group is scanned until what it still lacks fits a sketch, and the cost depends on how fast the machine floods that day.
 The node voted after 0.3 s and no call waited over 47 ms, so we left it.
+On d0cc3f8 the case gave 4.1 million, and the pause alone 1.2 million.
 
 ## What it costs
 

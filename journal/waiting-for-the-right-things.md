@@ -18,8 +18,8 @@ The first version made slow disks worse: 91 retries in a minute where there had 
 **Wrong guess:** that the Accept had been put aside for a read of the disk, and so gone unnoticed. That can happen and was mended, and there were still 85. The reply was one to an *earlier* read
 of the slot, which had ended since. Now "I have a vote" counts as news only at a replica that has none, and there were 4.
 
-What is left is a replica whose *own* vote is the abandoned one. It cannot tell how old that is, and waits once. The slowest such read took 1,245 ms, which included a detour to another replica.
-Keeping the time of recent votes would cure it, at a cost to every decision, and was not built.
+What is left is a replica whose *own* vote is the abandoned one. It cannot tell how old that is, and waits once. In twelve returns such reads took up to about 1.25 s, and none was refused.
+Keeping the time of recent votes should cure it, at a cost to every decision. We took the margin for enough and did not build that, which [was wrong](#what-is-left).
 
 ## A rival that undoes a round
 
@@ -56,6 +56,9 @@ The test for that found another wait. A suspected neighbour ranked no better tha
 
 ## What is left
 
+- **`far-outage` can still break promise 4.** Of eight runs on d0cc3f8, one refused one read: 1 of 7.2 million requests. It came to the restarted node of a bare majority at 50 ms, for a slot that this node
+  had been asked to propose just as it was killed, 40 s before. So its own vote was probably the abandoned one, but that build logged no retries. By reading, the call also asks a second replica after 750 ms,
+  and if the two then reject each other, each takes the other for a rival at work and waits in full.
 - **Two slow replicas in a row.** A call gives a replica that still talks seven usual waits, up to half of its time. On a starved machine whose decisions took 70 to 200 ms, `slow-reads` had 3 of 58,633 requests refused.
   By reading, the two nodes with slow reads came first for those slots, so the call never reached a third. A cap of a third would cure that, but starts rivals sooner on slow disks, and has not been measured.
 - **Two phases at 450 ms a flush** take up to 1.8 s, and a node whose own disk is quick gives up at 1.5.
