@@ -59,6 +59,7 @@ The test for that found another wait. A suspected neighbour ranked no better tha
 - **`far-outage` can still break promise 4.** Of eight runs on d0cc3f8, one refused one read: 1 of 7.2 million requests. It came to the restarted node of a bare majority at 50 ms, for a slot that this node
   had been asked to propose just as it was killed, 40 s before. So its own vote was probably the abandoned one, but that build logged no retries. By reading, the call also asks a second replica after 750 ms,
   and if the two then reject each other, each takes the other for a rival at work and waits in full.
+  Untried: a vote for a ballot of this seat's own earlier boot is known to be abandoned, at no cost. That would not cover a vote for another seat's ballot.
 - **Two slow replicas in a row.** A call gives a replica that still talks seven usual waits, up to half of its time. On a starved machine whose decisions took 70 to 200 ms, `slow-reads` had 3 of 58,633 requests refused.
   By reading, the two nodes with slow reads came first for those slots, so the call never reached a third. A cap of a third would cure that, but starts rivals sooner on slow disks, and has not been measured.
 - **Two phases at 450 ms a flush** take up to 1.8 s, and a node whose own disk is quick gives up at 1.5.
