@@ -225,19 +225,20 @@ Every change to an existing test, workload or job since `ddfa012` was read for a
 
 ## The fourth audit
 
-A fourth person, who wrote none of the fixes, first traced the last two rounds from their logs, and then ran the round three times. It is the same but for three more
-losses of power, on nearly hung disks, before the machine is replaced. No commit had two rounds.
+A fourth person, who wrote none of the fixes, first traced the last two rounds from their logs, and then ran the round four times. It is the same but for three more
+losses of power, on nearly hung disks, before the machine is replaced.
 
 | commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
 |---|---|---|---|---|---|---|
 | `3459e92` | 2,862,079 | 0 | 0 of 25.7M | 0 | 0 | 49 to 63% |
 | `3629457` | 2,864,853 | 0 | 0 of 25.7M | 0 | 0 | 47 to 57% |
 | `d0cc3f8` | 2,861,988 | 0 | 0 of 25.8M | 0 | 0 | 52 to 65% |
+| the same, [slowed](#the-round-that-stopped) | 1,671,084 | 0 | **6,980,555** of 12.3M | 501,309 | 8,200 | 59 to 67% |
 
 **These machines had as much to spare as those on which the older code passed too.** So three clean rounds do not show by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stands) do, and so
-does the slack: in the last two rounds every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
+does the slack: in the second and third every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
 
-The last round's programs were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were those of the trials of it below. The probes were run on `d0cc3f8` alone.
+The programs of the last two were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were those of the trials of it below. The probes were run on `d0cc3f8` alone.
 
 ### What the old logs still told
 
@@ -258,7 +259,22 @@ Since a verdict says nothing of slack, we also tallied each record by the second
 The schedule restores its disk with `cp`, nothing ever flushed one of those tables, and the loss of power 236 s later emptied it. The node noticed, and started afresh.
 
 So this was four rebooted nodes and an empty one. The four could have vouched for each other at once. But they waited for the fifth since it answered, and copied it while it was being filled from them.
-Repeated at 3,600 decisions a second, that broke promise 4 for 30,000 requests. It was mended in `3629457`. The same accident recurred in the next round, and the four then decided within a second. We left it in the schedule.
+Repeated at 3,600 decisions a second, that broke promise 4 for 30,000 requests. It was mended in `3629457`. The same accident recurred in the next two rounds, and the four then decided within about a second. We left it in the schedule.
+
+### The round that stopped
+
+To stand in for slower machines, a last round had a real-time thread take 2 ms in every 10 on each core of the servers. By a slip, one server had two such threads for four minutes.
+No rule was broken in its first 608 s, with 5.3 million answers owed. The slowest return there stopped refusing within 2 s, and the Go client's backlog was gone within 4.
+
+Then all five lost power, and the accident above befell **both** disks that the schedule had restored, one of them 440 s before. Three rebooted nodes cannot vouch for each other, so they refused, and named `verdict node vouch`.
+Nobody ran it, and they went on refusing until the round ended. The timeline knew of no lost disk, so all of that counts as owed. The replacement could not be decided either, and its node never ran, which is the
+whole of the next column. The recorders ran out of ports on the destroyed machine. We do not know why the second table had outlived compaction in this round alone.
+
+Afterwards we vouched for the three, and a proposal was decided within a second. The decisions were not read back.
+
+**Wrong guess:** that a table which was never flushed is the schedule's slip, and harmless since it is noticed. We had seen it three times, and let it pass. But a node that opens a directory, catches up and votes
+has promised all that is in it, whoever wrote the files. These machines keep unflushed data for minutes, and Linux as a rule for 30 s, so the window is short in practice. With three such disks it could lose decisions.
+`Open` should flush every file that it finds, unless the mark shows the store to be current. **That is not built,** and the round was not repeated.
 
 ### Losses of power, and a frozen majority
 
