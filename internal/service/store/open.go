@@ -95,10 +95,11 @@ func start(dir *directory, marked *mark.File) (*Store, error) {
 	}
 	go s.warm()
 	finding, err := s.inspect(marked)
+	if err == nil && found.live && finding.standing == replica.Behind {
+		dir.copyLogsAside(found.lastDamaged + 1)
+		err = dir.adopt()
+	}
 	if err == nil {
-		if found.live && finding.standing == replica.Behind {
-			dir.copyLogsAside(found.lastDamaged + 1)
-		}
 		err = s.beginLineage(marked, finding)
 	}
 	if err != nil {
