@@ -270,7 +270,8 @@ Then all five lost power, and the accident above befell **both** disks that the 
 Nobody ran it, and they went on refusing until the round ended. The timeline knew of no lost disk, so all of that counts as owed. The replacement could not be decided either, and its node never ran, which is the
 whole of the next column. The recorders ran out of ports on the destroyed machine. We do not know why the second table had outlived compaction in this round alone.
 
-Afterwards we vouched for the three, and a proposal was decided within a second. The decisions were not read back.
+Afterwards we vouched for the three, and a proposal was decided within a second. An export then held every one of the 1,671,084 decisions that a client had been told, unchanged.
+Against a record cut at the stop it had shown 18 mismatches; against the whole record, with the calls that ended later, none. They were not read back from every node.
 
 **Wrong guess:** that a table which was never flushed is the schedule's slip, and harmless since it is noticed. We had seen it three times, and let it pass. But a node that opens a directory, catches up and votes
 has promised all that is in it, whoever wrote the files. These machines keep unflushed data for minutes, and Linux as a rule for 30 s, so the window is short in practice. With three such disks it could lose decisions.
