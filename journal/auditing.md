@@ -278,7 +278,7 @@ has promised all that is in it, whoever wrote the files. These machines keep unf
 `Open` should flush every file that it finds, unless the mark shows the store to be current. The round was not repeated.
 
 Part of that was built afterwards, in `96955f4`, by another hand: `Open` flushes a store that the mark shows to be old (`TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened`).
-One machine ran a cluster of each build, restored a directory in each with `cp`, let it catch up, and lost power. The old build's table came back damaged, and the new build's store whole.
+One machine ran a cluster of each build, restored a directory in each with `cp`, let it catch up, and lost power. The old build's table came back damaged, and the new build's store whole. On that commit `old-disk` and seeds 1 to 205 were clean.
 A store with no mark is left out, since every reboot looks like that, and a sync for each file has not been timed against the five seconds on a slow disk. That is the next step, and then the whole audit.
 
 ### Losses of power, and a frozen majority
