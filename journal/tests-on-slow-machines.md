@@ -22,7 +22,7 @@ So we looked for the others under far worse conditions.
 | The long test of damaged stores, killed at 27 GB | A test keeps its subtests' clean-ups, and each held a store with a filter of 8 MiB. | 0.4 GB |
 | `TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands`, 4 times in 1,040 | It wiped two disks of three, and supposed that the third had the decisions. The two had made them alone. | It and its neighbour wait for the third. |
 | `TestClientsThatAskAtOnceEachGetTheirOwnAnswer`, with 503s | The race detector's searches ran beside it. | It asks again, and the searches run apart. |
-| 4 of 24 seeds of `verdict chaos` | Thirteen clusters began at once. Three seeds had refusals after 2.0 to 2.1 s. | Eight at once, with the same seeds. A node's longest wait is 1.85 s, down from 1.9. |
+| 4 of 24 seeds of `verdict chaos` | Thirteen clusters began at once. Three seeds had refusals after 2.0 to 2.1 s. | Still thirteen: to run eight at once hid the failure, and was undone. The passes under stolen time below were with eight. A node's longest wait is 1.85 s, down from 1.9. |
 | Seed 17, with two refusals after 2.09 s at nodes that were cut off | **The system**, we suppose: after one slow flush even a node outside the group waited 1.85 s. | Only a replica that votes with a majority waits so long. |
 | `TestAOneWayCutIsDownAtBothEndsUntilItHeals`, 2 times in 1,400 | It healed the cut while a dial was pending, and what waits for a dial that fails may be lost. | The cut lasts 3 s: 0 in 1,400. Earlier heals are left to the seeds of `verdict chaos`. |
 | The script `accept-loss`, on the slow disk | It asked a restarted node that did not listen yet. | It waits for that. |

@@ -96,3 +96,10 @@ The rules are fewer by the pings and the estimate of distance, and more by the s
 Over a real network it is worse. Five one-core nodes were offered twice their capacity from three machines, before and after the change, and the one whose
 figures were read got 3 to 6% either way. That generator was itself a second late, so the trial shows only that thousands of new connections a second
 cost both ends more than the calls do.
+
+## Two tests were loosened
+
+The old door kept 100 ms of queueing once it shed, and this one keeps 300. Two limits in `admission_test.go` rose with it, from about 200 ms to 450 and 600.
+Against the old limits `TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt` and `TestASlowClusterShedsNoClosedLoopButIsPromptOnceItSheds` fail, with waits of 338 and 337 ms.
+So calls that are let in during an overload wait longer than they did. A lower `maxWait` would shed sooner after an outage too, and has not been measured against promise 4.
+Two other limits had been loosened without need, and are restored.

@@ -4,15 +4,17 @@
 out=$(mktemp -d)
 go build -o "$out/verdict" ./cmd/verdict
 
-for workload in long-cut old-disk split rolled-back-machine hung-at-start; do
-	echo "$out/verdict chaos $workload --out $out/$workload"
-done | .ci/together 2 &
-scripted=$!
+scripted=()
+for workload in old-disk rolled-back-machine split long-cut hung-at-start; do
+	"$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
+	scripted+=($!)
+done
 
-# Up to 24 seeds. With the two above, each cluster of a large machine has four cores.
-cores=$(($(nproc) < 32 ? $(nproc) : 32))
+# Three rounds of as many seeds as the machine has room for, up to 24 in all.
+parallel=$(($(nproc) < 32 ? $(nproc) / 4 : 8))
 status=0
-"$out/verdict" chaos --runs $((3 * (cores / 4))) --parallel $(((cores + 2) / 5)) --duration 15s --out "$out" || status=1
+"$out/verdict" chaos --runs $((3 * parallel)) --parallel $parallel --duration 15s --out "$out" || status=1
 
-wait "$scripted" || status=1
+for run in "${scripted[@]}"; do wait "$run" || status=1; done
+cat "$out"/*.txt
 ((status == 0)) && rm -rf "$out"

@@ -260,7 +260,7 @@ func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
 	q.disk = 400 * time.Millisecond
 	q.offer(1, time.Second)
 	q.offer(10, 4*time.Second)
-	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > q.disk+2*maxWait {
+	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > 2*(q.disk+100*time.Millisecond) {
 		t.Errorf("at twice capacity: %+v", got)
 	}
 }
@@ -302,7 +302,7 @@ func TestQueueingIsToldApartFromDistance(t *testing.T) {
 	if q.offer(19, 2*time.Second); q.door.Queueing() != 0 {
 		t.Errorf("below capacity, calls are said to queue for %v", q.door.Queueing())
 	}
-	if q.offer(40, 2*time.Second); q.door.Queueing() < SlightStrain {
+	if q.offer(40, 2*time.Second); q.door.Queueing() < 50*time.Millisecond {
 		t.Errorf("at twice capacity, calls are said to queue for %v", q.door.Queueing())
 	}
 	if q.offer(10, 2*time.Second); q.door.Queueing() != 0 {
