@@ -9,26 +9,33 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
 	"github.com/verdict-project/verdict/check/internal/table"
 	"github.com/verdict-project/verdict/check/internal/toy"
+	"github.com/verdict-project/verdict/check/merge"
 )
 
 // A certificate has slack, so some changes to it leave a proof. What the verifier
 // accepts must then still mean what a proof means: its boxes hold every state of every run.
 // That is checked here from the definition of a box, with nothing of the verifier's.
 func TestACertificateThatHoldsWithABitChangedStillCoversEveryRun(t *testing.T) {
+	// One worker always writes the same file, so there it is no matter of luck what the flips hit.
+	if accepted, exposed := flipBits(t, certifyWith(t, merge.Options{Options: check.Options{Workers: 1}}), 400); accepted == 0 || exposed == 0 {
+		t.Errorf("%d were accepted, and %d of the others were seen to leave out a state: this test needs both", accepted, exposed)
+	}
+	// Several write another one each time.
+	flipBits(t, certify(t, 0), 400)
+}
+
+// flipBits fails if a changed file is accepted but leaves out a state. It counts those that are
+// accepted, and a few of those that are rejected and do leave one out.
+func flipBits(t *testing.T, file []byte, flips int) (accepted, exposed int) {
 	graph, err := local.New(toy.Ballots(false), func(err error) { t.Error(err) })
 	if err != nil {
 		t.Fatal(err)
 	}
-	if accepted, exposed := flipBits(t, graph, certify(t, 0), 400); accepted == 0 || exposed == 0 {
-		t.Errorf("%d were accepted, and %d of the others were seen to leave out a state: this test needs both", accepted, exposed)
-	}
-}
-
-func flipBits(t *testing.T, graph *local.Graph, file []byte, flips int) (accepted, exposed int) {
 	magic, zipped, _ := bytes.Cut(file, []byte("\n"))
 	unzipped, _ := gzip.NewReader(bytes.NewReader(zipped))
 	body, err := io.ReadAll(unzipped)

@@ -20,8 +20,14 @@ import (
 
 func certify(t testing.TB, without merge.Reductions) []byte {
 	t.Helper()
+	return certifyWith(t, merge.Options{Without: without})
+}
+
+func certifyWith(t testing.TB, opts merge.Options) []byte {
+	t.Helper()
 	var file bytes.Buffer
-	report, err := merge.Search(t.Context(), toy.Ballots(false), merge.Options{Without: without, Certificate: &file})
+	opts.Certificate = &file
+	report, err := merge.Search(t.Context(), toy.Ballots(false), opts)
 	if err != nil || report.Outcome != check.Safe {
 		t.Fatal(report, err)
 	}
