@@ -11,7 +11,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/admin"
 	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -39,16 +38,18 @@ cluster and move to it with 'verdict export' and 'verdict import'.`
 func newMemberCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes+aboutGroupSize,
-			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Add: args[0]} }),
+			func(args []string) topology.ChangeRequest { return topology.ChangeRequest{Add: args[0]} }),
 		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
-			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0]} }),
+			func(args []string) topology.ChangeRequest { return topology.ChangeRequest{Remove: args[0]} }),
 		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
-			func(args []string) httpapi.MemberChange { return httpapi.MemberChange{Remove: args[0], Add: args[1]} }),
+			func(args []string) topology.ChangeRequest {
+				return topology.ChangeRequest{Remove: args[0], Add: args[1]}
+			}),
 		newMapCommand(),
 	}
 }
 
-func newChangeCommand(use, short, more string, parse func(args []string) httpapi.MemberChange) *cobra.Command {
+func newChangeCommand(use, short, more string, parse func(args []string) topology.ChangeRequest) *cobra.Command {
 	var nodes endpoints
 	var detach bool
 	cmd := &cobra.Command{
@@ -62,7 +63,7 @@ func newChangeCommand(use, short, more string, parse func(args []string) httpapi
 			if slices.Contains(args, "") {
 				return usagef("an argument is empty")
 			}
-			if _, err := topology.ParseNode(change.Add); change.Add != "" && err != nil {
+			if _, err := change.Parse(); err != nil {
 				return usagef("%v", err)
 			}
 			cluster, err := nodes.admin()
@@ -81,7 +82,7 @@ func newChangeCommand(use, short, more string, parse func(args []string) httpapi
 const changePoll = 100 * time.Millisecond
 
 // changeMembers repeats the request until the change is done.
-func changeMembers(cmd *cobra.Command, cluster *admin.Client, change httpapi.MemberChange, detach bool) error {
+func changeMembers(cmd *cobra.Command, cluster *admin.Client, change topology.ChangeRequest, detach bool) error {
 	view := changeView{meter: newMeter(cmd)}
 	for {
 		progress, err := cluster.ChangeMembers(cmd.Context(), change)
@@ -128,7 +129,7 @@ func waitingFor(p node.Progress) (hint string) {
 	return hint
 }
 
-func (v *changeView) finish(p node.Progress, change httpapi.MemberChange) {
+func (v *changeView) finish(p node.Progress, change topology.ChangeRequest) {
 	v.clear()
 	out := v.cmd.OutOrStdout()
 	if !p.Done {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/process"
 	"github.com/verdict-project/verdict/internal/service/server"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
@@ -43,17 +44,17 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.clusterFile == "" || o.cfg.Node.Name == "" || o.cfg.Node.Dir == "" {
 		return usagef("--cluster, --node and --data are all required")
 	}
-	log, err := openLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
+	log, err := process.OpenLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
 	if err != nil {
-		return err
+		return exit(exitUsage, err)
 	}
-	defer log.close()
-	defer runtime.KeepAlive(tuneRuntime())
+	defer log.Close()
+	defer runtime.KeepAlive(process.TuneRuntime())
 	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
 		return err
 	}
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
-	go shrinkAtRest(cmd.Context())
+	go process.ShrinkAtRest(cmd.Context())
 	return server.Run(cmd.Context(), o.cfg)
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/overview"
-	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -62,7 +61,7 @@ func (c *Client) Import(ctx context.Context, batch []byte) (archive.Imported, er
 }
 
 // ChangeMembers begins a change if it has not begun, and says how far it has come.
-func (c *Client) ChangeMembers(ctx context.Context, change httpapi.MemberChange) (node.Progress, error) {
+func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (node.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode
 	return decode[node.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
 }
@@ -76,7 +75,7 @@ func (c *Client) NameOf(ctx context.Context, address string) (string, error) {
 // Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and
 // returns how many of its replicas were waiting for that.
 func (c *Client) Overrule(ctx context.Context, address, name, verb string) (int, error) {
-	done, err := decode[httpapi.Overruled](c.call(ctx, http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, nil))
+	done, err := decode[host.Overruled](c.call(ctx, http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, nil))
 	return done.Replicas, err
 }
 

@@ -61,7 +61,7 @@ func (n *Node) receive(t *turn.Turn, from uint32, message []byte) error {
 		return n.receiveVersion(t, from, &r)
 	case turn.TagMap:
 		return n.receiveMap(&r)
-	case turn.TagInquiry, turn.TagFinding:
+	case turn.TagInquiry, turn.TagResponse:
 		return n.inquiries.Receive(from, tag, &r)
 	}
 	return wire.ErrMalformed

@@ -74,7 +74,7 @@ type Node struct {
 	pace         *pace.Pace
 	forwards     forwards
 	watches      *watches
-	suspected    sync.Map // the ids of nodes that have let a call down; see health.go
+	suspected    sync.Map // the ids of nodes that have let a call down; see suspect.go
 
 	inquiries *inquiry.Desk
 	records   *records.Reader
@@ -133,8 +133,8 @@ func newNode(cfg Config) (*Node, error) {
 	n.door = admission.NewDoor(n.strain)
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
-	n.inquiries.Inform(topicSeating, n.informSeating)
-	n.inquiries.Inform(topicCopies, n.informCopies)
+	n.inquiries.Handle(topicSeating, n.answerSeating)
+	n.inquiries.Handle(topicCopies, n.answerCopies)
 
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})

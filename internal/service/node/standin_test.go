@@ -397,7 +397,7 @@ func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0, 1, 2, 3, 4)
 	nonsense := [][]byte{{}}
-	for tag := range turn.TagFinding + 2 {
+	for tag := range turn.TagResponse + 2 {
 		for size := range 40 {
 			nonsense = append(nonsense, append([]byte{tag}, make([]byte, size)...), append([]byte{tag}, bytes.Repeat([]byte{0xff}, size)...))
 		}

@@ -35,7 +35,7 @@ func (n *Node) report() report {
 	return rep
 }
 
-func (n *Node) informSeating([]byte) ([]byte, error) {
+func (n *Node) answerSeating([]byte) ([]byte, error) {
 	rep := n.report()
 	return wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, uint64(rep.version)), uint64(rep.seated)), rep.records), nil
 }
@@ -44,7 +44,7 @@ func (n *Node) informSeating([]byte) ([]byte, error) {
 func (n *Node) survey(ctx context.Context, nodes ...uint32) map[uint32]report {
 	n.announce(nodes...) // a report by another version of the map is of no use
 	reports := map[uint32]report{}
-	for id, answer := range n.inquiries.InquireAll(ctx, nodes, topicSeating) {
+	for id, answer := range n.inquiries.AskAll(ctx, nodes, topicSeating) {
 		r := wire.NewReader(answer)
 		if rep := (report{r.Uint32(), int(r.Uint32()), r.Uint()}); r.Finish() == nil {
 			reports[id] = rep
@@ -58,8 +58,8 @@ func (n *Node) answering(ctx context.Context, nodes []uint32) []uint32 {
 	return slices.Collect(maps.Keys(n.survey(ctx, nodes...)))
 }
 
-// informCopies tells the version of the map, and the groups of which this node has a full copy.
-func (n *Node) informCopies([]byte) ([]byte, error) {
+// answerCopies tells the version of the map, and the groups of which this node has a full copy.
+func (n *Node) answerCopies([]byte) ([]byte, error) {
 	layout := n.Map()
 	b := wire.AppendUint(nil, uint64(layout.Version))
 	for _, s := range n.replicas.Status().Replicas {
@@ -74,7 +74,7 @@ func (n *Node) informCopies([]byte) ([]byte, error) {
 func (n *Node) fullCopies(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32 {
 	n.announce(nodes...)
 	full := map[uint32][]uint32{}
-	for id, answer := range n.inquiries.InquireAll(ctx, nodes, topicCopies) {
+	for id, answer := range n.inquiries.AskAll(ctx, nodes, topicCopies) {
 		r := wire.NewReader(answer)
 		version, groups := r.Uint32(), []uint32(nil)
 		for r.Len() > 0 {

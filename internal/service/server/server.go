@@ -5,7 +5,8 @@
 //
 //	port        accepts connections, does TLS, and sorts them among
 //	  httpslots   PUT and GET of a slot,
-//	  httpapi     the other routes and the Go client's stream, and
+//	  streamapi   the Go client's stream,
+//	  httpapi     the other routes, and
 //	  grpcapi     gRPC, each of which turns bytes into requests for
 //	gate        which checks rights and limits, and asks the node
 //	reply       words the answer
@@ -33,6 +34,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/server/httpapi"
 	"github.com/verdict-project/verdict/internal/service/server/httpslots"
 	"github.com/verdict-project/verdict/internal/service/server/port"
+	"github.com/verdict-project/verdict/internal/service/server/streamapi"
 )
 
 // Server serves one node's clients.
@@ -51,7 +53,8 @@ type Server struct {
 func (s Server) Serve(ctx context.Context, listener net.Listener) {
 	g := gate.New(ctx, s.Node, s.Guard, s.Registry)
 	service := &grpcapi.Service{Node: s.Node, Gate: g}
-	api := &httpapi.API{Node: s.Node, Gate: g, RPC: service, Metrics: s.Registry, Log: s.Log, Stopping: ctx}
+	streams := &streamapi.Service{Node: s.Node, Gate: g, Stopping: ctx}
+	api := &httpapi.API{Node: s.Node, Gate: g, RPC: service, Stream: streams, Metrics: s.Registry, Log: s.Log}
 	clients, web, rpc := s.newPort(ctx, listener, g), api.NewServer(), grpcapi.NewServer(ctx, service)
 	s.registerGauges(clients)
 

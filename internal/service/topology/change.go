@@ -17,6 +17,20 @@ type Change struct {
 	Remove string // a node's name, or empty
 }
 
+// ChangeRequest is a Change as an operator writes it, and as it is sent to a node.
+type ChangeRequest struct {
+	Add    string `json:"add,omitempty"`    // NAME=HOST:PORT[@ZONE]
+	Remove string `json:"remove,omitempty"` // NAME
+}
+
+// Parse returns the change that is asked for.
+func (r ChangeRequest) Parse() (change Change, err error) {
+	if change.Remove = r.Remove; r.Add != "" {
+		change.Add, err = ParseNode(r.Add)
+	}
+	return change, err
+}
+
 // ErrMistaken marks a Change that cannot be made, however long one waits.
 var ErrMistaken = errors.New("cannot change the members")
 

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
@@ -39,15 +37,6 @@ type group struct {
 	yielded     []func(*turn.Turn) // see yield.go
 
 	copying copying
-}
-
-// ask is a request that the replica has not answered yet.
-type ask struct {
-	slot     string
-	proposes bool
-	asker    turn.Asker
-	since    time.Time
-	wait     pace.Wait // zero if the answer was known
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
@@ -122,35 +111,6 @@ func (g *group) endFlush() {
 		g.newEpoch = false
 		g.solicitAgain()
 	}
-}
-
-// ask hands a request to the replica. The group must be entered, and the slot in memory.
-func (g *group) ask(req *Request, from turn.Asker) {
-	g.lastRequest++
-	id := g.lastRequest
-	a := ask{slot: req.Slot, proposes: req.Propose, asker: from, since: time.Now()}
-	if req.Propose {
-		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
-		g.replica.Propose(id, req.Slot, req.Proposal)
-	} else {
-		g.replica.Read(id, req.Slot)
-	}
-	if g.replica.Open(req.Slot) {
-		s := g.openSlot(req.Slot)
-		s.asks = append(s.asks, id)
-		a.wait = g.node.Pace.Wait(req.Propose, a.since)
-	}
-	g.asks[id] = a
-}
-
-func (g *group) answer(t *turn.Turn, answer replica.Answer) {
-	a := g.asks[answer.Request]
-	delete(g.asks, answer.Request)
-	if a.wait != (pace.Wait{}) {
-		g.node.Pace.End(a.wait, answer.Outcome, time.Now())
-	}
-	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
-	g.disarm(a.slot)
 }
 
 // close refuses all that waits, and every later event.

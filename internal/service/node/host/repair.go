@@ -32,8 +32,6 @@ const (
 	// scanSpeedUp is how many times more a scan of a whole group may fetch, on a node
 	// with room for it. Unlike writes it has an end, and until then copies are missing.
 	scanSpeedUp = 20
-	// reportInterval is how often the progress of catching up is logged.
-	reportInterval = 2 * time.Second
 )
 
 // repair drives the copying of all groups (copying.go), and keeps it from
@@ -129,37 +127,4 @@ func (r *repair) mayFetch(urgent bool) bool {
 		return urgent || r.waste.Load() < floodBurst
 	}
 	return urgent || r.waste.Load() < wasteBurst
-}
-
-// reporter logs how catching up is going, until it is done.
-type reporter struct {
-	host    *host
-	last    time.Time
-	waiting bool
-}
-
-func (r *reporter) update(now time.Time) {
-	if now.Sub(r.last) < reportInterval {
-		return
-	}
-	first, log := r.last.IsZero(), r.host.node.Log
-	r.last = now
-	groups, waiting := r.host.all(), []*group(nil)
-	for _, g := range groups {
-		if g.enter() {
-			if !g.replica.Voting() && !g.replica.Retired() {
-				waiting = append(waiting, g)
-			}
-			g.mu.Unlock()
-		}
-	}
-	copied := r.host.repair.copied.Load()
-	if len(waiting) > 0 && !first {
-		s, _ := waiting[0].status()
-		log.Warn("catching up", "voting", len(groups)-len(waiting), "replicas", len(groups),
-			"records_copied", copied, "group", s.Group, "because", s.Trouble)
-	} else if len(waiting) == 0 && r.waiting {
-		log.Info("every replica votes", "replicas", len(groups), "records_copied", copied)
-	}
-	r.waiting = len(waiting) > 0
 }

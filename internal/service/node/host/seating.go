@@ -144,11 +144,3 @@ func (h *host) stopReplica(g *group) {
 	defer g.mu.Unlock()
 	g.stopFetching()
 }
-
-// standsBy reports whether a replica is only making ready for a seat that another
-// still holds, on a node that has work already. Such a node stays ready, or the
-// removal of one node would take all its heirs out of a load balancer at once.
-func (n *Node) standsBy(s ReplicaStatus) bool {
-	layout := n.Map()
-	return s.Heir && len(layout.GroupsOf(n.ID)) > len(layout.Arrivals()[n.ID])
-}

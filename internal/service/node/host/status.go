@@ -1,9 +1,7 @@
 package host
 
 import (
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -86,47 +84,6 @@ func (rs *Replicas) SyncTime() time.Duration {
 		return h.store.SyncTime()
 	}
 	return 0
-}
-
-// hungDisk is longer than any flush whose votes a caller still waits for.
-const hungDisk = 2 * time.Second
-
-// Opened reports whether the store is open. Until then the node runs no replica.
-func (rs *Replicas) Opened() bool { return rs.host.Load() != nil }
-
-// CaughtUp reports whether every replica has copied what it missed. Until then a
-// replica that votes needs two phases even for the slots whose home it is.
-func (rs *Replicas) CaughtUp() bool {
-	return !slices.ContainsFunc(rs.host.Load().all(), (*group).catchingUp)
-}
-
-func (g *group) catchingUp() bool {
-	if !g.enter() {
-		return false
-	}
-	defer g.mu.Unlock()
-	return g.replica.CatchingUp()
-}
-
-// Ready returns nil if every replica of the node votes and reaches a majority,
-// and otherwise says what is wrong.
-func (rs *Replicas) Ready() error {
-	h := rs.host.Load()
-	if h == nil {
-		return errors.New("the store is not open")
-	}
-	if _, member := rs.node.Map().Node(rs.node.ID); !member {
-		return errors.New("this node has been removed from the cluster; stop it for good")
-	}
-	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
-		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
-	}
-	for _, s := range rs.Status().Replicas {
-		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
-			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
-		}
-	}
-	return nil
 }
 
 func (g *group) status() (ReplicaStatus, bool) {

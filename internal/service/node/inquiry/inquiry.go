@@ -22,17 +22,17 @@ const (
 	patience = 1500 * time.Millisecond
 	// maxInquiries bounds those that a node works on at once.
 	maxInquiries = 256
-	// maxAsked is how many nodes InquireAll asks at once. It is below the number of
+	// maxAsked is how many nodes AskAll asks at once. It is below the number of
 	// links that a node keeps to strangers, so none closes before its answer.
 	maxAsked = 128
-	// maxUrgentFinding is the size from which an answer would delay the votes behind it.
-	maxUrgentFinding = 32 << 10
+	// maxUrgentResponse is the size from which an answer would delay the votes behind it.
+	maxUrgentResponse = 32 << 10
 )
 
 var errSilent = errors.New("it does not answer")
 
-// An Informant answers the inquiries of one topic.
-type Informant func(question []byte) ([]byte, error)
+// A Handler answers the inquiries of one topic.
+type Handler func(question []byte) ([]byte, error)
 
 // Desk asks one node's questions, and answers those of the others.
 type Desk struct {
@@ -40,9 +40,9 @@ type Desk struct {
 	outbox *turn.Outbox
 	up     func(node uint32) bool
 
-	informants sync.Map // topic -> Informant
-	waiting    sync.Map // id -> chan finding
-	serving    atomic.Int64
+	handlers sync.Map // topic -> Handler
+	waiting  sync.Map // id -> chan response
+	serving  atomic.Int64
 }
 
 // NewDesk returns the desk of a node. It stops waiting for one whose link is not up.
@@ -50,22 +50,22 @@ func NewDesk(self uint32, outbox *turn.Outbox, up func(node uint32) bool) *Desk 
 	return &Desk{self: self, outbox: outbox, up: up}
 }
 
-// finding is the answer to an inquiry.
-type finding struct {
+// response is the answer to an inquiry.
+type response struct {
 	body []byte
 	err  error
 }
 
-// Inform has f answer this node's inquiries about a topic.
-func (d *Desk) Inform(topic string, f Informant) { d.informants.Store(topic, f) }
+// Handle has f answer this node's inquiries about a topic.
+func (d *Desk) Handle(topic string, f Handler) { d.handlers.Store(topic, f) }
 
-// Inquire puts a question to a node, which may be this one.
-func (d *Desk) Inquire(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
+// Ask puts a question to a node, which may be this one.
+func (d *Desk) Ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
 	if to == d.self {
-		return d.inform(topic, question)
+		return d.answer(topic, question)
 	}
-	id, found := rand.Uint64(), make(chan finding, 1)
-	d.waiting.Store(id, found)
+	id, arrived := rand.Uint64(), make(chan response, 1)
+	d.waiting.Store(id, arrived)
 	defer d.waiting.Delete(id)
 
 	t := d.outbox.Begin()
@@ -77,7 +77,7 @@ func (d *Desk) Inquire(ctx context.Context, to uint32, topic string, question []
 	defer cancel()
 	for {
 		select {
-		case f := <-found:
+		case f := <-arrived:
 			return f.body, f.err
 		case <-ctx.Done():
 			return nil, errSilent
@@ -89,15 +89,15 @@ func (d *Desk) Inquire(ctx context.Context, to uint32, topic string, question []
 	}
 }
 
-// InquireAll asks many nodes about a topic, and returns the answers that came.
-func (d *Desk) InquireAll(ctx context.Context, nodes []uint32, topic string) map[uint32][]byte {
+// AskAll asks many nodes about a topic, and returns the answers that came.
+func (d *Desk) AskAll(ctx context.Context, nodes []uint32, topic string) map[uint32][]byte {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answers, places := map[uint32][]byte{}, make(chan struct{}, maxAsked)
 	for _, id := range nodes {
 		places <- struct{}{}
 		asking.Go(func() {
-			answer, err := d.Inquire(ctx, id, topic, nil)
+			answer, err := d.Ask(ctx, id, topic, nil)
 			<-places
 			if err == nil {
 				mu.Lock()
@@ -110,12 +110,12 @@ func (d *Desk) InquireAll(ctx context.Context, nodes []uint32, topic string) map
 	return answers
 }
 
-func (d *Desk) inform(topic string, question []byte) ([]byte, error) {
-	f, known := d.informants.Load(topic)
+func (d *Desk) answer(topic string, question []byte) ([]byte, error) {
+	f, known := d.handlers.Load(topic)
 	if !known {
 		return nil, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
 	}
-	return f.(Informant)(question)
+	return f.(Handler)(question)
 }
 
 // Receive acts on a question or on its answer. Both are an id and two
@@ -125,7 +125,7 @@ func (d *Desk) Receive(from uint32, tag byte, r *wire.Reader) error {
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	if tag == turn.TagFinding {
+	if tag == turn.TagResponse {
 		d.deliver(id, text, body)
 	} else if d.serving.Add(1) > maxInquiries {
 		d.serving.Add(-1) // as if it were lost
@@ -138,26 +138,26 @@ func (d *Desk) Receive(from uint32, tag byte, r *wire.Reader) error {
 func (d *Desk) serve(from uint32, id uint64, topic string, question []byte) {
 	defer d.serving.Add(-1)
 	var failure string
-	body, err := d.inform(topic, question)
+	body, err := d.answer(topic, question)
 	if err != nil {
 		failure = err.Error()
 	}
 	lane := peer.Urgent
-	if len(body) > maxUrgentFinding {
+	if len(body) > maxUrgentResponse {
 		lane = peer.Bulk
 	}
 	t := d.outbox.Begin()
 	defer t.End()
-	b := wire.AppendString(wire.AppendWord([]byte{turn.TagFinding}, id), failure)
+	b := wire.AppendString(wire.AppendWord([]byte{turn.TagResponse}, id), failure)
 	t.Send(from, lane, wire.AppendString(b, string(body)))
 }
 
 func (d *Desk) deliver(id uint64, failure string, body []byte) {
-	f := finding{body: body}
+	f := response{body: body}
 	if failure != "" {
-		f = finding{err: errors.New(failure)}
+		f = response{err: errors.New(failure)}
 	}
-	if found, ok := d.waiting.LoadAndDelete(id); ok {
-		found.(chan finding) <- f
+	if arrived, ok := d.waiting.LoadAndDelete(id); ok {
+		arrived.(chan response) <- f
 	}
 }

@@ -30,7 +30,7 @@ type excerpt struct {
 	more    bool
 }
 
-func (rd *Reader) informExcerpt(question []byte) ([]byte, error) {
+func (rd *Reader) answerExcerpt(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
 	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
 	if err := r.Finish(); err != nil {

@@ -38,7 +38,7 @@ func (rd *Reader) Inspect(ctx context.Context, slot string) []Holding {
 }
 
 func (rd *Reader) recordAt(ctx context.Context, holder uint32, slot string) (host.State, paxos.Record, error) {
-	answer, err := rd.node.Inquiries.Inquire(ctx, holder, topicRecord, []byte(slot))
+	answer, err := rd.node.Inquiries.Ask(ctx, holder, topicRecord, []byte(slot))
 	if err != nil {
 		return "", paxos.Record{}, err
 	}
@@ -47,7 +47,7 @@ func (rd *Reader) recordAt(ctx context.Context, holder uint32, slot string) (hos
 	return state, record, r.Finish()
 }
 
-func (rd *Reader) informRecord(question []byte) ([]byte, error) {
+func (rd *Reader) answerRecord(question []byte) ([]byte, error) {
 	slot := string(question)
 	record, state, err := rd.node.Replicas.Record(rd.node.Map().Locate(slot).Group, slot)
 	if err != nil {

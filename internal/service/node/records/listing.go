@@ -96,7 +96,7 @@ type reply struct {
 }
 
 func (rd *Reader) excerptAt(ctx context.Context, holder uint32, r Range) reply {
-	answer, err := rd.node.Inquiries.Inquire(ctx, holder, topicExcerpt, r.encode())
+	answer, err := rd.node.Inquiries.Ask(ctx, holder, topicExcerpt, r.encode())
 	e, malformed := decodeExcerpt(answer)
 	return reply{e, holder, cmp.Or(err, malformed)}
 }

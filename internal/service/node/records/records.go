@@ -28,8 +28,8 @@ type Reader struct{ node Node }
 // NewReader returns a node's Reader, and has the node answer those of the others.
 func NewReader(node Node) *Reader {
 	rd := &Reader{node}
-	node.Inquiries.Inform(topicRecord, rd.informRecord)
-	node.Inquiries.Inform(topicExcerpt, rd.informExcerpt)
+	node.Inquiries.Handle(topicRecord, rd.answerRecord)
+	node.Inquiries.Handle(topicExcerpt, rd.answerExcerpt)
 	return rd
 }
 

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server/reply"
 )
 
 // When a node sheds depends on its speed, so the node tests that on a
@@ -18,7 +17,7 @@ func TestAShedRequestIsToldWhenToComeBack(t *testing.T) {
 	shed := node.Result{Outcome: node.Overloaded}
 	p := new(Gate).refusal(node.Request{}, shed)
 	got := httptest.NewRecorder()
-	reply.To(shed, p).ServeHTTP(got, nil)
+	p.ServeHTTP(got, nil)
 	if got.Code != http.StatusTooManyRequests || got.Header().Get("Retry-After") != "1" {
 		t.Errorf("HTTP says %d with %v", got.Code, got.Header())
 	}

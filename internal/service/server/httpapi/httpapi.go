@@ -1,10 +1,12 @@
 // Package httpapi serves, through net/http, every route of api/openapi.yaml: status and
-// metrics, an operator's commands, export and import, batches, and the start of the Go
-// client's stream. Begin with the table of routes in this file.
+// metrics (observe.go), an operator's commands (members.go, overrule.go), export and import
+// (archive.go), and batches. Begin with the table of routes in this file, which also
+// passes slots to package httpslots and the Go client to package streamapi.
+//
+// conn.go and lines.go lie beneath net/http, and mend how it reads and refuses requests.
 package httpapi
 
 import (
-	"context"
 	"encoding/json"
 	"log/slog"
 	"maps"
@@ -25,6 +27,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/server/httpslots"
 	"github.com/verdict-project/verdict/internal/service/server/port"
 	"github.com/verdict-project/verdict/internal/service/server/reply"
+	"github.com/verdict-project/verdict/internal/service/server/streamapi"
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
@@ -33,10 +36,9 @@ type API struct {
 	Node    *node.Node
 	Gate    *gate.Gate
 	RPC     *grpcapi.Service
+	Stream  *streamapi.Service
 	Metrics prometheus.Gatherer
 	Log     *slog.Logger
-	// Stopping ends when the node begins to stop.
-	Stopping context.Context
 
 	latestChange atomic.Value // of members, and who asked for it
 }
@@ -106,6 +108,8 @@ func (a *API) NewServer() *http.Server {
 func (a *API) serveSlot(w http.ResponseWriter, r *http.Request) {
 	httpslots.Serve(a.Gate, callerOf(r), w, r)
 }
+
+func (a *API) serveStream(w http.ResponseWriter, r *http.Request) { a.Stream.Serve(callerOf(r), w, r) }
 
 // router serves the routes, and answers anything else with a problem.
 func (a *API) router() http.Handler {

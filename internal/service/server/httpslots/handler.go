@@ -2,7 +2,8 @@
 //
 // [ServePlain] is the fast path. It reads the socket itself (plain.go, parse.go), and
 // takes only the plain requests that nearly all are. [Serve] takes the rest from
-// net/http. Both read a slot's name by target.go, and a fuzz test compares them.
+// net/http. Both read a slot's name by target.go and answer by answer.go, and a fuzz
+// test compares them.
 package httpslots
 
 import (
@@ -40,7 +41,7 @@ func Serve(g *gate.Gate, from gate.Caller, w http.ResponseWriter, r *http.Reques
 		g.Reject(req, p).ServeHTTP(w, r)
 		return
 	}
-	reply.To(ask(r.Context(), g, from, req)).ServeHTTP(w, r)
+	toHTTP(ask(r.Context(), g, from, req)).ServeHTTP(w, r)
 }
 
 // halfCloseGrace is how long a read goes on waiting after the end of its client's input.

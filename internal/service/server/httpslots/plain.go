@@ -155,7 +155,7 @@ func (c *plainConn) submit(sending context.Context, req plainRequest) {
 
 // answer must not block, for other requests wait for the goroutine that calls it.
 func (c *plainConn) answer(result node.Result, p *reply.Problem) {
-	c.out = reply.To(result, p).Append(c.out[:0])
+	c.out = toHTTP(result, p).Append(c.out[:0])
 	if rest, finished := port.TryWrite(c.conn, c.out); !finished {
 		go c.finishAnswer(rest)
 		return

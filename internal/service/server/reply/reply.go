@@ -12,8 +12,6 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
-
-	"github.com/verdict-project/verdict/internal/service/node"
 )
 
 // HTTP is an HTTP answer about a slot, or any problem. It is the same whether
@@ -26,26 +24,11 @@ type HTTP struct {
 
 type field struct{ name, value string }
 
-var (
-	// A value is any bytes, and a browser must not take it for a page.
-	valueHeader = []field{{"Content-Type", "application/octet-stream"}}
+// A value is any bytes, and a browser must not take it for a page.
+var valueHeader = []field{{"Content-Type", "application/octet-stream"}}
 
-	errUndecided = Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
-)
-
-// To words how a request about a slot has ended.
-func To(result node.Result, p *Problem) HTTP {
-	switch {
-	case p != nil:
-		return p.HTTP
-	case result.Outcome == node.Undecided:
-		return errUndecided.HTTP
-	case result.Outcome == node.Won:
-		return HTTP{http.StatusCreated, valueHeader, result.Value}
-	default:
-		return HTTP{http.StatusOK, valueHeader, result.Value}
-	}
-}
+// Value returns the answer whose body is a slot's decided value.
+func Value(status int, value string) HTTP { return HTTP{status, valueHeader, value} }
 
 // ServeHTTP answers with r.
 func (r HTTP) ServeHTTP(w http.ResponseWriter, _ *http.Request) {

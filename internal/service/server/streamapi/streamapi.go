@@ -1,4 +1,6 @@
-package httpapi
+// Package streamapi is the node's end of the Go client's stream, whose format is in
+// package stream. It turns calls into requests for the gate, and results into replies.
+package streamapi
 
 import (
 	"context"
@@ -13,21 +15,28 @@ import (
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// serveStream serves a Go client until it hangs up or the server stops. A stop
-// cuts it off at once: the client then takes its calls to other nodes, which is
-// quicker than any grace.
-func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
+// Service answers the calls of Go clients.
+type Service struct {
+	Node *node.Node
+	Gate *gate.Gate
+	// Stopping ends when the node begins to stop.
+	Stopping context.Context
+}
+
+// Serve takes r's connection over, and serves it until the client hangs up or the node
+// stops. A stop cuts it off at once: the client then takes its calls to other nodes,
+// which is quicker than any grace.
+func (s *Service) Serve(from gate.Caller, w http.ResponseWriter, r *http.Request) {
 	if !stream.Requested(r) {
 		reply.BadRequest.Because("this is the Go client's stream, in the format %s; use a client of this release, or /v1/batch", stream.Protocol).ServeHTTP(w, r)
 		return
 	}
-	conn, err := stream.Accept(w, a.Node.Map().Cluster.String())
+	conn, err := stream.Accept(w, s.Node.Map().Cluster.String())
 	if err != nil {
 		return // the client has gone
 	}
 	defer conn.Close()
-	defer context.AfterFunc(a.Stopping, conn.Close)()
-	from := callerOf(r)
+	defer context.AfterFunc(s.Stopping, conn.Close)()
 	for deadline := time.Now(); ; {
 		if time.Until(deadline) < port.IdleTimeout/2 {
 			deadline = time.Now().Add(port.IdleTimeout)
@@ -38,21 +47,21 @@ func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return
 		}
-		if _, lapsed := a.Gate.Identify(from); lapsed != nil {
+		if _, lapsed := s.Gate.Identify(from); lapsed != nil {
 			return // the client dials again, perhaps with a newer credential
 		}
-		burst := a.Gate.Burst()
+		burst := s.Gate.Burst()
 		for i := range calls {
-			a.serveCall(conn, burst, from, &calls[i])
+			s.serveCall(conn, burst, from, &calls[i])
 		}
 		burst.End()
 	}
 }
 
-func (a *API) serveCall(conn *stream.NodeEnd, burst gate.Burst, from gate.Caller, call *stream.Call) {
+func (s *Service) serveCall(conn *stream.NodeEnd, burst gate.Burst, from gate.Caller, call *stream.Call) {
 	id := call.ID
 	if call.Kind == stream.GetMap {
-		m := a.Node.Map()
+		m := s.Node.Map()
 		conn.Send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
 		return
 	}
@@ -65,7 +74,7 @@ func (a *API) serveCall(conn *stream.NodeEnd, burst gate.Burst, from gate.Caller
 	}
 	answer := func(result node.Result, p *reply.Problem) {
 		out := toReply(result, p)
-		out.ID, out.MapVersion = id, a.Node.Map().Version
+		out.ID, out.MapVersion = id, s.Node.Map().Version
 		conn.Send(out)
 	}
 	if call.Kind == stream.Probe {

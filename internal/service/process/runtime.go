@@ -1,4 +1,6 @@
-package main
+// Package process sets up what a node shares with its whole process: Go's runtime
+// (runtime.go), and a log that cannot hold it up (log.go).
+package process
 
 import (
 	"context"
@@ -27,13 +29,13 @@ const (
 	fewGoroutines = 16
 )
 
-// tuneRuntime sets Go's runtime up for a node, unless the environment does.
+// TuneRuntime sets Go's runtime up for a node, unless the environment does.
 // journal/runtime-settings.md has the measurements.
 //
 // The caller keeps the ballast alive. It counts as live heap, but is never
 // touched and so takes no memory. That holds only before the first collection,
 // which reading a large cluster file brings on: Go then clears what it reuses.
-func tuneRuntime() (ballast []byte) {
+func TuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)
 	}
@@ -43,10 +45,10 @@ func tuneRuntime() (ballast []byte) {
 	return ballast
 }
 
-// shrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
+// ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
 // With so much room for garbage, a quiet node would otherwise keep all that its
 // start and its last busy spell had left, and that grows with the cluster.
-func shrinkAtRest(ctx context.Context) {
+func ShrinkAtRest(ctx context.Context) {
 	var before, shrunk usage
 	for ticks := time.Tick(restPeriod); ; {
 		select {

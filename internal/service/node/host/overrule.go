@@ -1,12 +1,13 @@
 package host
 
 import (
-	"errors"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 )
+
+// Overruled is what an operator is told after Vouch or AcceptLoss.
+type Overruled struct {
+	Replicas int `json:"replicas"` // how many were waiting for it
+}
 
 // Vouch takes an operator's word that this node's disk is current, where
 // nothing else shows it. It returns the number of replicas that were in doubt.
@@ -52,40 +53,4 @@ func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
 		}
 	}
 	return count
-}
-
-// Record returns what the group's replica holds for a slot, and the replica's state.
-func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state State, err error) {
-	g := rs.group(group)
-	if g == nil {
-		return record, "", ErrNoReplica
-	}
-	look := func() {
-		record, _ = g.replica.Record(slot)
-		state = g.state()
-	}
-	if g.host.records.behind() || !g.withRecords(look, slot) {
-		err = errors.New("it cannot read its disk")
-	}
-	return record, state, err
-}
-
-// Scan is [store.Group.Scan] on the disk of a replica that has caught up. The
-// witness is taken first, so the records include all that it speaks for.
-func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Witness, error) {
-	g := rs.group(group)
-	if !g.enter() {
-		return replica.Witness{}, ErrNoReplica
-	}
-	saved, _ := g.disk.Saved()
-	witness, ok := g.replica.Witness(saved)
-	g.mu.Unlock()
-	if !ok {
-		return witness, errors.New("its replica has not caught up")
-	}
-	err := g.disk.Scan(prefix, after, visit)
-	if rs.group(group) != g {
-		return witness, ErrNoReplica // and its records may have been discarded meanwhile
-	}
-	return witness, err
 }

@@ -1,4 +1,4 @@
-package main
+package process
 
 import (
 	"bufio"
@@ -10,11 +10,11 @@ import (
 
 func TestALogThatCannotBeWrittenHoldsNobodyUpAndSaysWhatItDropped(t *testing.T) {
 	written, hung := io.Pipe()
-	log, err := openLog(hung, "text", slog.LevelInfo)
+	log, err := OpenLog(hung, "text", slog.LevelInfo)
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer log.close()
+	defer log.Close()
 	for range 2 * maxUnwrittenLines {
 		log.Info("peer is down")
 	}

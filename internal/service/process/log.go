@@ -1,7 +1,8 @@
-package main
+package process
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"sync/atomic"
@@ -15,17 +16,18 @@ const (
 	lastLinesPatience = time.Second
 )
 
-// nodeLog is a log that never makes its caller wait. A node's log often goes to the
+// Log is a log that never makes its caller wait. A node's log often goes to the
 // very disk that has hung, and lines are written on the paths that keep links alive.
-type nodeLog struct {
+type Log struct {
 	*slog.Logger
 	lines   chan []byte // nil for the end
 	dropped atomic.Int64
 	ended   chan struct{}
 }
 
-func openLog(w io.Writer, format string, level slog.Level) (*nodeLog, error) {
-	l := &nodeLog{lines: make(chan []byte, maxUnwrittenLines), ended: make(chan struct{})}
+// OpenLog returns a log that goes to w, in the format "text" or "json".
+func OpenLog(w io.Writer, format string, level slog.Level) (*Log, error) {
+	l := &Log{lines: make(chan []byte, maxUnwrittenLines), ended: make(chan struct{})}
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
@@ -33,14 +35,14 @@ func openLog(w io.Writer, format string, level slog.Level) (*nodeLog, error) {
 	case "json":
 		l.Logger = slog.New(slog.NewJSONHandler(l, options))
 	default:
-		return nil, usagef("--log-format is text or json, not %q", format)
+		return nil, fmt.Errorf("--log-format is text or json, not %q", format)
 	}
 	go l.copyTo(w)
 	return l, nil
 }
 
 // Write takes one line.
-func (l *nodeLog) Write(line []byte) (int, error) {
+func (l *Log) Write(line []byte) (int, error) {
 	select {
 	case l.lines <- bytes.Clone(line):
 	default:
@@ -49,7 +51,7 @@ func (l *nodeLog) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-func (l *nodeLog) copyTo(w io.Writer) {
+func (l *Log) copyTo(w io.Writer) {
 	defer close(l.ended)
 	for line := <-l.lines; line != nil; line = <-l.lines {
 		w.Write(line)
@@ -59,8 +61,8 @@ func (l *nodeLog) copyTo(w io.Writer) {
 	}
 }
 
-// close waits a little for the lines so far to be written.
-func (l *nodeLog) close() {
+// Close waits a little for the lines so far to be written.
+func (l *Log) Close() {
 	go func() { l.lines <- nil }()
 	select {
 	case <-l.ended:
