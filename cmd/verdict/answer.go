@@ -4,10 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"io"
-	"os"
 	"unicode/utf8"
-
-	"golang.org/x/term"
 )
 
 // answer is what propose and read print with --json. A decided value is in
@@ -46,9 +43,4 @@ func (a answer) print(w io.Writer, asJSON bool) error {
 	encoder := json.NewEncoder(w)
 	encoder.SetEscapeHTML(false)
 	return encoder.Encode(a)
-}
-
-func isTerminal(stream any) bool {
-	file, ok := stream.(*os.File)
-	return ok && term.IsTerminal(int(file.Fd()))
 }

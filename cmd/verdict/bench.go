@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -10,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/lab/bench"
@@ -99,9 +97,10 @@ func (b *benchCommand) run(name string) error {
 	if b.endpoints.flag != "" {
 		run = b.runRemote
 	}
-	finish := b.showProgress()
+	meter := newMeter(b.Command)
+	b.config.Progress = func(p load.Progress) { showLoad(meter, w, p) }
 	report, err := run(b.Context())
-	finish()
+	meter.clear()
 	if report == nil {
 		return err
 	}
@@ -110,13 +109,7 @@ func (b *benchCommand) run(name string) error {
 
 // conclude prints the report, and chooses the exit code.
 func (b *benchCommand) conclude(report *load.Report, err error) error {
-	if b.json {
-		encoder := json.NewEncoder(b.OutOrStdout())
-		encoder.SetIndent("", "  ")
-		err = errors.Join(err, encoder.Encode(report))
-	} else {
-		fmt.Fprint(b.OutOrStdout(), report)
-	}
+	err = errors.Join(err, printReport(b.OutOrStdout(), b.json, report, report.String()))
 	switch back := report.ReadBack; {
 	case report.Wrong.Count > 0:
 		return exit(exitNo, errors.Join(fmt.Errorf("%d wrong answers", report.Wrong.Count), err))
@@ -163,36 +156,18 @@ func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
 	return bench.Run(ctx, layout, cluster.Addresses, b.config)
 }
 
-// showProgress draws a bar on a terminal, and elsewhere prints an occasional line.
-func (b *benchCommand) showProgress() (finish func()) {
-	w := b.config.Workload
-	describe := func(p load.Progress) string {
-		return fmt.Sprintf("%s: %d requests, %d decided, %d missed, %d wrong", w.Name, p.Requests, p.Decisions, p.Missed, p.Wrong)
-	}
-	if !isTerminal(b.ErrOrStderr()) {
-		var last time.Duration
-		b.config.Progress = func(p load.Progress) {
-			if p.Elapsed-last >= 10*time.Second {
-				last = p.Elapsed
-				b.PrintErrf("%s after %.0f s\n", describe(p), p.Elapsed.Seconds())
-			}
-		}
-		return func() {}
-	}
+// showLoad shows how far a workload has come: by its time, or by its slots if those will end it first.
+func showLoad(m *meter, w *workload.Workload, p load.Progress) {
 	const steps = 1000
-	bar := progressbar.NewOptions(steps, progressbar.OptionSetWriter(b.ErrOrStderr()), progressbar.OptionSetWidth(20), progressbar.OptionClearOnFinish())
-	b.config.Progress = func(p load.Progress) {
-		done := p.Elapsed.Seconds() / w.Duration().Seconds()
-		if slots := p.Decisions; w.Slots > 0 {
-			if w.Revisits() {
-				slots = p.Requests
-			}
-			done = max(done, float64(slots)/float64(w.Slots))
+	done := p.Elapsed.Seconds() / w.Duration().Seconds()
+	if slots := p.Decisions; w.Slots > 0 {
+		if w.Revisits() {
+			slots = p.Requests
 		}
-		bar.Describe(describe(p))
-		bar.Set(min(int(done*steps), steps-1))
+		done = max(done, float64(slots)/float64(w.Slots))
 	}
-	return func() { bar.Finish() }
+	m.set(min(int64(done*steps), steps-1), steps, fmt.Sprintf("%s: %d requests, %d decided, %d missed, %d wrong after %.0f s",
+		w.Name, p.Requests, p.Decisions, p.Missed, p.Wrong, p.Elapsed.Seconds()))
 }
 
 // wrapList joins names into indented lines that fit a terminal.

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -192,14 +191,10 @@ func runChaos(ctx context.Context, cfg chaos.Config) (*chaos.Report, error) {
 	return report, nil
 }
 
-func (o *chaosOptions) print(cmd *cobra.Command, report *chaos.Report, oneOfMany bool) (err error) {
-	switch out := cmd.OutOrStdout(); {
-	case o.json:
-		err = json.NewEncoder(out).Encode(report)
-	case oneOfMany && report.Kept():
-		_, err = fmt.Fprintf(out, "%s: %s\n", report.Name, report.Verdict())
-	default:
-		_, err = fmt.Fprintf(out, "\n%s", report)
+func (o *chaosOptions) print(cmd *cobra.Command, report *chaos.Report, oneOfMany bool) error {
+	text := "\n" + report.String()
+	if oneOfMany && report.Kept() {
+		text = report.Name + ": " + report.Verdict() + "\n"
 	}
-	return err
+	return printAs(cmd.OutOrStdout(), o.json, report, text)
 }

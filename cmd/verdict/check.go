@@ -133,3 +133,12 @@ func (c *checker) explain(out *checkOutput, result ladder.Result) error {
 	}
 	return out.violation(result, shrunk, c.trace)
 }
+
+// openScenario returns the system that a trace or a certificate names.
+func openScenario(name string) (*check.System, error) {
+	scenario, err := model.Parse(name)
+	if err != nil {
+		return nil, err
+	}
+	return scenario.System(), nil
+}

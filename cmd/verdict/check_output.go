@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -39,8 +38,11 @@ func (o *checkOutput) searched(r check.Report) {
 		fmt.Fprint(o.stderr, "\r\x1b[K")
 	}
 	if !o.json {
-		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs),
-			map[bool]string{true: "states", false: "runs"}[r.Runs == 0], r.Elapsed.Round(time.Millisecond))
+		unit := "states"
+		if r.Runs > 0 {
+			unit = "runs"
+		}
+		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs), unit, r.Elapsed.Round(time.Millisecond))
 	}
 }
 
@@ -65,14 +67,9 @@ func (o *checkOutput) conclude(r ladder.Result) error {
 }
 
 func (o *checkOutput) print(r ladder.Result, tracePath, text string) error {
-	if !o.json {
-		_, err := fmt.Fprint(o.stdout, "\n", text)
-		return err
-	}
-	encoder := json.NewEncoder(o.stdout)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(struct {
+	report := struct {
 		ladder.Result
 		Trace string `json:"trace,omitempty"`
-	}{r, tracePath})
+	}{r, tracePath}
+	return printReport(o.stdout, o.json, report, "\n"+text)
 }

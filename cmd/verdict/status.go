@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"io"
 	"time"
 
@@ -90,12 +89,4 @@ func (o *statusOptions) print(out io.Writer, view overview.Overview) error {
 		return err
 	}
 	return exit(exitNo, nil)
-}
-
-func printAs(out io.Writer, asJSON bool, subject any, text string) error {
-	if asJSON {
-		return json.NewEncoder(out).Encode(subject)
-	}
-	_, err := io.WriteString(out, text)
-	return err
 }

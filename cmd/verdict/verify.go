@@ -8,9 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/certificate"
-	"github.com/verdict-project/verdict/internal/model"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -49,12 +47,4 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 	}
 	cmd.Flags().Float64Var(&memoryGiB, "memory", defaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
 	return cmd
-}
-
-func openScenario(name string) (*check.System, error) {
-	scenario, err := model.Parse(name)
-	if err != nil {
-		return nil, err
-	}
-	return scenario.System(), nil
 }
