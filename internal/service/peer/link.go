@@ -26,6 +26,7 @@ type link struct {
 	mu       sync.Mutex
 	conn     *conn
 	dialling bool
+	resets   int // a dial from before the latest one is no longer waited for
 	closed   bool
 	queue    frame
 	spare    frame // the buffer that the next queue will use
@@ -130,15 +131,17 @@ func (l *link) dial() {
 		return
 	}
 	l.dialling = true
+	resets := l.resets
 	l.network.running.Go(func() {
 		c, err := l.network.dial(l.remote, l.lane)
 		if err == nil {
 			l.adopt(c)
 		}
 		l.mu.Lock()
-		l.dialling = false
-		if err != nil && l.conn == nil {
-			l.fail(err)
+		if l.resets == resets {
+			if l.dialling = false; err != nil && l.conn == nil {
+				l.fail(err)
+			}
 		}
 		l.mu.Unlock()
 		if err == nil {
@@ -232,9 +235,12 @@ func (l *link) noteBreak() {
 	}
 }
 
+// reset is fail, and gives up a dial as well: it could fail after the node is back, and take a new queue with it.
 func (l *link) reset(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.dialling = false
+	l.resets++
 	l.fail(cause)
 }
 

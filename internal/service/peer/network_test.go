@@ -127,31 +127,57 @@ func TestAStrangerIsPresumedUpUntilItFails(t *testing.T) {
 
 func TestAOneWayCutIsDownAtBothEndsUntilItHeals(t *testing.T) {
 	t.Parallel()
-	var b book
-	var c cable
-	one, two := start(t, &b, 1), start(t, &b, 2)
-	c.inFrontOf(t, &b, 1)
-	c.inFrontOf(t, &b, 2)
-	one.Keep([]uint32{2})
-	two.Keep([]uint32{1})
-	one.sees(t, 2, true)
-	one.tell(2, peer.Bulk, "before")
-	two.expect(t, message{1, peer.Bulk, "before"})
+	for name, lasts := range map[string]time.Duration{"as soon as it is noticed": 0, "after dials have failed": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var b book
+			var c cable
+			one, two := start(t, &b, 1), start(t, &b, 2)
+			c.inFrontOf(t, &b, 1)
+			c.inFrontOf(t, &b, 2)
+			one.Keep([]uint32{2})
+			two.Keep([]uint32{1})
+			one.sees(t, 2, true)
+			one.tell(2, peer.Bulk, "before")
+			two.expect(t, message{1, peer.Bulk, "before"})
 
-	c.mute.Store(1)
-	one.tell(2, peer.Bulk, "swallowed")
-	one.sees(t, 2, false)
-	two.sees(t, 1, false)
-	// If the other end hung up first, the bulk lane dials once more, and what waits for a dial that fails is lost.
-	eventually(t, "that dial has failed", func() bool { return one.Silence(2) > 3*time.Second })
+			c.mute.Store(1)
+			one.tell(2, peer.Bulk, "swallowed")
+			one.sees(t, 2, false)
+			two.sees(t, 1, false)
+			eventually(t, "the cut has lasted", func() bool { return one.Silence(2) >= lasts })
 
-	c.mute.Store(0)
-	one.sees(t, 2, true)
-	two.sees(t, 1, true)
-	for _, lane := range []peer.Lane{peer.Urgent, peer.Bulk} {
-		one.tell(2, lane, "after")
-		two.expect(t, message{1, lane, "after"})
+			c.mute.Store(0)
+			one.sees(t, 2, true)
+			two.sees(t, 1, true)
+			for _, lane := range []peer.Lane{peer.Urgent, peer.Bulk} {
+				one.tell(2, lane, "after")
+				two.expect(t, message{1, lane, "after"})
+			}
+		})
 	}
+}
+
+func TestAPageForANodeThatIsBackDoesNotWaitForADialFromBefore(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := neighbours(t, &b)
+	silent := listen(t)
+	b.Store(uint32(2), silent.Addr().String())
+	one.tell(2, peer.Bulk, "lost")
+	unanswered, err := silent.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unanswered.Close()
+	b.Store(uint32(2), two.address)
+	two.Close()
+	one.sees(t, 2, false)
+
+	two = start(t, &b, 2)
+	one.sees(t, 2, true)
+	one.tell(2, peer.Bulk, "page")
+	two.expect(t, message{1, peer.Bulk, "page"})
 }
 
 func TestLinksOnDemandAreCappedButNeighboursStay(t *testing.T) {

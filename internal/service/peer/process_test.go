@@ -74,7 +74,16 @@ func spawn(t testing.TB, b *book, one *station, count int) (ids []uint32, proces
 		if err := cmd.Start(); err != nil {
 			t.Fatal(err)
 		}
-		t.Cleanup(func() { cmd.Process.Kill(); cmd.Wait() })
+		t.Cleanup(func() {
+			if !t.Failed() {
+				cmd.Process.Kill()
+			}
+			cmd.Process.Signal(syscall.SIGQUIT) // it then prints what it was doing
+			cmd.Process.Signal(syscall.SIGCONT)
+			if err := cmd.Wait(); t.Failed() {
+				t.Logf("node %d ended with: %v", id, err)
+			}
+		})
 		lines := bufio.NewScanner(out)
 		lines.Scan()
 		b.Store(id, lines.Text())
