@@ -78,7 +78,6 @@ func (d *etcdDriver) run(cmd *cobra.Command, name string) (*load.Report, error) 
 	}
 	cfg := load.Config{Workload: w, Start: time.Unix(d.startAt, 0)}
 	if len(d.endpoints) > 0 {
-		cfg.Inject = func(workload.Fault) error { return nil }
 		return etcd.Run(ctx, d.endpoints, cfg)
 	}
 	self, err := os.Executable()

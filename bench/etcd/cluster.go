@@ -42,7 +42,8 @@ func Serve(endpoints []string, self, dir string) error {
 	return nil
 }
 
-// Run drives the members at the given endpoints.
+// Run drives the members at the given endpoints. Without cfg.Inject someone else does the
+// faults. No leader is then looked for: at the time of a fault it has just been struck.
 func Run(ctx context.Context, endpoints []string, cfg load.Config) (*load.Report, error) {
 	var members []*member
 	for _, endpoint := range endpoints {
@@ -53,7 +54,11 @@ func Run(ctx context.Context, endpoints []string, cfg load.Config) (*load.Report
 		defer m.conn.Close()
 		members, cfg.Targets = append(members, m), append(cfg.Targets, m)
 	}
-	cfg.Leader = func(ctx context.Context) (int, error) { return leader(ctx, members) }
+	if cfg.Inject == nil {
+		cfg.Inject = func(workload.Fault) error { return nil }
+	} else {
+		cfg.Leader = func(ctx context.Context) (int, error) { return leader(ctx, members) }
+	}
 	return load.Run(ctx, cfg)
 }
 

@@ -1,10 +1,16 @@
 package etcd_test
 
 import (
+	"cmp"
+	"context"
+	"net"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
 
 	"github.com/verdict-project/verdict/bench/etcd"
 	"github.com/verdict-project/verdict/internal/lab/load"
@@ -33,5 +39,29 @@ func TestEtcdDoesVerdictsJobWhileItsLeaderDies(t *testing.T) {
 	}
 	if report.Wrong.Count+report.Missed.Count > 0 || report.Retries == 0 || report.ReadBack.Unchanged != report.Decisions {
 		t.Fatal(report)
+	}
+}
+
+// leaderless is a member that reads, but never knows of a leader.
+type leaderless struct{ pb.UnimplementedKVServer }
+
+func (*leaderless) Range(context.Context, *pb.RangeRequest) (*pb.RangeResponse, error) {
+	return new(pb.RangeResponse), nil
+}
+
+func TestARunGoesOnThoughSomeoneElseHasStruckTheLeader(t *testing.T) {
+	w, err := workload.Parse([]byte(`{"faults": [{"do": "kill", "nodes": "leader"}], "phases": [{"seconds": 0.1, "rate": 0}]}`))
+	listener, listenErr := net.Listen("tcp", "127.0.0.1:0")
+	if err := cmp.Or(err, listenErr); err != nil {
+		t.Fatal(err)
+	}
+	member := grpc.NewServer()
+	pb.RegisterKVServer(member, new(leaderless))
+	go member.Serve(listener)
+	defer member.Stop()
+
+	report, err := etcd.Run(t.Context(), []string{listener.Addr().String()}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})
+	if err != nil || len(report.Faults) != 1 {
+		t.Fatal(report, err)
 	}
 }

@@ -4,6 +4,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -91,15 +92,21 @@ func failure(err error) load.Answer {
 	return load.Answer{Outcome: load.Silent, Err: err}
 }
 
-// leader returns the index of the member that says it leads.
+// leader returns the index of the member that says it leads. It waits out an election.
 func leader(ctx context.Context, members []*member) (int, error) {
-	for i, m := range members {
-		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
-		s, err := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{})
-		cancel()
-		if err == nil && s.Leader == s.Header.MemberId {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if i := slices.IndexFunc(members, func(m *member) bool { return m.leads(ctx) }); i >= 0 {
 			return i, nil
 		}
 	}
 	return 0, errors.New("no member says that it leads")
+}
+
+func (m *member) leads(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond) // it may be frozen
+	defer cancel()
+	s, err := pb.NewMaintenanceClient(m.conn).Status(ctx, &pb.StatusRequest{})
+	return err == nil && s.Leader == s.Header.MemberId
 }
