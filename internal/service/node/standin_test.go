@@ -21,6 +21,7 @@ type standIn struct {
 	*peer.Network
 	t     testing.TB
 	heard chan []byte
+	pings uint64
 }
 
 func (c *cluster) standIn(id uint32) *standIn {
@@ -87,11 +88,28 @@ func (s *standIn) forwarded(slot string) (id uint64, err error) {
 // settle returns once the member has handled all that s has told it.
 func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 	c.eventually(func() error {
-		if s.tell(member, append(messages, wire.AppendWord([]byte{turn.TagPing}, 1))...); s.hears(turn.TagPong) == nil {
-			return errUnheard
-		}
-		return nil
+		_, err := s.ping(member, messages...)
+		return err
 	})
+}
+
+// ping sends messages and a ping, and returns what s hears before the pong. Pings are
+// numbered, or a pong that came too late for one would be taken for that of the next.
+func (s *standIn) ping(member int, messages ...[]byte) (before [][]byte, err error) {
+	s.pings++
+	s.tell(member, append(messages, wire.AppendWord([]byte{turn.TagPing}, s.pings))...)
+	pong := wire.AppendWord([]byte{turn.TagPong}, s.pings)
+	for patience := time.After(time.Second); ; {
+		select {
+		case m := <-s.heard:
+			if bytes.Equal(m, pong) {
+				return before, nil
+			}
+			before = append(before, m)
+		case <-patience:
+			return before, errUnheard
+		}
+	}
 }
 
 func reply(id uint64, outcome replica.Outcome, value string) []byte {
@@ -251,19 +269,13 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 
 // allForwarded returns the ids of the requests that the member has passed on to s so far.
 func (s *standIn) allForwarded(member int) (ids []uint64) {
-	s.tell(member, wire.AppendWord([]byte{turn.TagPing}, 1))
-	for patience := time.After(time.Second); ; {
-		select {
-		case m := <-s.heard:
-			if m[0] == turn.TagForward {
-				ids = append(ids, new(wire.NewReader(m[1:])).Word())
-			} else if m[0] == turn.TagPong {
-				return ids
-			}
-		case <-patience:
-			return ids
+	heard, _ := s.ping(member)
+	for _, m := range heard {
+		if m[0] == turn.TagForward {
+			ids = append(ids, new(wire.NewReader(m[1:])).Word())
 		}
 	}
+	return ids
 }
 
 // Otherwise a call would still be waiting at one dead node after another when the majority is back.
