@@ -98,7 +98,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 		Heir: g.heir(),
 	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		s.Trouble = reach.explain(header.Epoch.Size())
+		s.Trouble = reach.explain(header.Epoch.Size(), g.awaitsFounder())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	}

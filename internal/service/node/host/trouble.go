@@ -56,15 +56,30 @@ func (g *group) census() census {
 	return reach
 }
 
+// awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
+// life in which the group formed. It has lost nothing, and joins as soon as it hears of that.
+func (g *group) awaitsFounder() bool {
+	header := g.replica.Header()
+	for seat, life := range header.Epoch[:header.Epoch.Size()] {
+		s := &g.copying.seats[seat]
+		if life == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(life.Holder) {
+			return true
+		}
+	}
+	return false
+}
+
 // explain says why a group of the given size has no majority of voters, and
 // names the command to run where only an operator can end the wait.
-func (c census) explain(size int) string {
+func (c census) explain(size int, justFormed bool) string {
 	majority := paxos.Majority(size)
 	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
 	switch {
 	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0:
 		return text + "; a new group forms once all its nodes have started"
+	case justFormed:
+		return text + "; the group has just formed, and the others are joining it"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
 			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
