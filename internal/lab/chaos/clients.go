@@ -2,7 +2,9 @@ package chaos
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -47,6 +49,22 @@ func newClients(endpoints []string, as access.Client, origin time.Time) (c *clie
 	}
 	c.goClient, err = client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
 	return c, err
+}
+
+// checkRights fails if the cluster denies the credential a proposal. Every answer
+// of the run would be such a denial, and the report would blame the cluster.
+func checkRights(ctx context.Context, endpoints []string, as access.Client) error {
+	c, err := client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, history.Patience)
+	defer cancel()
+	if _, err := c.Propose(ctx, rand.Text(), nil); errors.Is(err, client.ErrDenied) {
+		return fmt.Errorf("%w; a run needs a credential from: verdict certs --client NAME --propose ''", err)
+	}
+	return nil // any other failure is for the run to record
 }
 
 // dropIdle closes unused connections before a node does, which a request that

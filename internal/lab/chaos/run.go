@@ -85,6 +85,9 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		if len(r.Workload.Faults) > 0 {
 			return nil, errors.New("faults can be done only to a cluster that the run starts itself")
 		}
+		if err := checkRights(ctx, r.Endpoints, r.Client); err != nil {
+			return nil, err
+		}
 		return r.observe(ctx)
 	}
 	data := filepath.Join(r.Dir, "nodes")
