@@ -66,6 +66,8 @@ func main() {
 	assignExitCodes(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	code, message := explain(cmd, err)
-	fmt.Fprint(os.Stderr, message)
+	if message != "" { // even an empty write would wait behind a line of the log that is blocked
+		fmt.Fprint(os.Stderr, message)
+	}
 	os.Exit(code)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 	"runtime"
 
@@ -55,7 +56,12 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	}
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
 	go process.ShrinkAtRest(cmd.Context())
-	return server.Run(cmd.Context(), o.cfg)
+	if err := server.Run(cmd.Context(), o.cfg); err != nil {
+		// By way of the log, or a node whose standard error is blocked would never exit.
+		fmt.Fprintf(log, "%s: %v\n", cmd.CommandPath(), err)
+		return exit(exitError, nil)
+	}
+	return nil
 }
 
 func (o *serveOptions) addFlags(cmd *cobra.Command) {
