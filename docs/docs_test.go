@@ -2,8 +2,10 @@
 package docs
 
 import (
+	"os"
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -61,6 +63,45 @@ func TestEveryTestAndSourceFileThatIsNamedExists(t *testing.T) {
 			t.Errorf("%s names %s, and there is no such file", name, code)
 		}
 	}
+}
+
+var (
+	goFile   = regexp.MustCompile("`([\\w/]+\\.go)`")
+	function = regexp.MustCompile("`(?:(\\w+)\\.)?(\\w+)\\(\\)`")
+)
+
+func TestEachFunctionOnAProposalsWayIsInAFileThatItsRowNames(t *testing.T) {
+	found := 0
+	for row := range strings.Lines(read(t, "architecture.md")) {
+		var source string
+		for _, file := range goFile.FindAllStringSubmatch(row, -1) {
+			paths, _ := filepath.Glob("../internal/*/" + file[1]) // only a bad pattern is an error
+			source += read(t, paths...)
+		}
+		for _, name := range function.FindAllStringSubmatch(row, -1) {
+			declaration := `\nfunc ` + name[2] + `\(`
+			if receiver := name[1]; receiver != "" {
+				declaration = `\nfunc \(\w+ \*?` + receiver + `\) ` + name[2] + `\(`
+			}
+			if found++; !regexp.MustCompile(declaration).MatchString(source) {
+				t.Errorf("architecture.md names %s, and the files of its row have no such function", name[0])
+			}
+		}
+	}
+	if found == 0 {
+		t.Error("architecture.md names no function")
+	}
+}
+
+func read(t *testing.T, paths ...string) (text string) {
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text += string(content)
+	}
+	return text
 }
 
 var (

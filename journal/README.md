@@ -1,13 +1,16 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. Figures are those of
-their day, and the current ones are in [docs/](../docs). Paths are today's: before `bddecb3`, the packages of `internal/core` and
-`internal/service` lay directly in `internal/`.
+One entry for each design decision: the problem, the options with their numbers, the choice, and the wrong guesses. If
+you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [one flush](one-flush.md) and
+[the audit](auditing.md).
 
-The entries use the words of [docs/concepts.md](../docs/concepts.md). "The peak" is the planned load: 3,000 new decisions a second, with rivals and reads.
-If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [one flush](one-flush.md) and [the audit](auditing.md).
+An entry tells how things stood on its day, and says at the top if a later one has replaced it. [docs/](../docs) has the
+present design and figures. To go from a file to its reasons, use the tables in
+[the architecture](../docs/architecture.md#answering-in-time). Paths are today's, and before `bddecb3` the packages of
+`internal/core` and `internal/service` lay directly in `internal/`. The entries use the words of
+[docs/concepts.md](../docs/concepts.md), and [a few more](#words).
 
-## The protocol and the disk
+## The protocol
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
@@ -15,12 +18,20 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may start a new life and vote before the others have stored it. **This could give two winners.** |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
 | [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
+| [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |
+
+## The disk
+
+| entry | what came of it | a guess that was wrong |
+|---|---|---|
 | [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | none recorded about the design |
-| [Copying what was missed](store-change-log.md) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
+| [Copying what was missed](store-change-log.md) (*partly superseded*) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
 | [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
 | [A disk that hangs](a-disk-that-hangs.md) | Nothing waits for a read of the disk but its own request: hung reads broke promise 4 for 2,566 requests, and now for none | A disk that is only short of operations hangs no reads. |
 | [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
+| [Making the store cheap](store-speed.md) (*partly superseded*) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
+| [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 
 ## Speed
 
@@ -28,26 +39,34 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [The main job, step by step](the-main-job-step-by-step.md) | Every step from the baseline, in one table | Asking only a majority gives 15% more. |
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
-| [Hiding a failing node](hiding-a-failing-node.md) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
-| [A node that talks but does not hear](a-node-that-does-not-hear.md) | Deafness counts as silence, and a failure no longer lengthens the timers: no refusal over slow links, where there were 17 | The slow calls are duels. |
-| [Waiting only for what can still come](waiting-for-the-right-things.md) | No wait for a round that nobody works on, and a hedge no longer undoes a vote: on slow disks 2 to 4 calls over 1.2 s, where there were 16 to 21 | The needless rivals came from reads of the disk. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving plain HTTP](serving-http.md) | A fast path saves 6 to 8% of a node's time | HTTP is a large part of the wait. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
-| [Packets on small machines](packets-on-small-machines.md) | Merging packets once a node sends too many took the p99 on one core from 72 ms to about 25 | The flush is what is expensive there. |
-| [Making the store cheap](store-speed.md) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
-| [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
+| [Packets on small machines](packets-on-small-machines.md) (*partly superseded*) | Merging packets once a node sends too many took the p99 on one core from 72 ms to about 25 | The flush is what is expensive there. |
 | [Two cores at the peak](two-cores-at-the-peak.md) | A tenth less work under mixed traffic; the rest is packets, and fewer of them cost waiting | A third of the messages is a third of the packets. |
 | [Room to spare](room-to-spare.md) | The filter is stored, which takes a quarter off a node after a start; packets merge as cores run short. The ceiling did not move | The collector runs all the time. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
-| [Shedding load](shedding-load.md) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
-| [The crowd after an outage](after-an-outage.md) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
-| [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
-| [Slow is not overloaded](slow-is-not-overloaded.md) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
+
+## Answering in time while a node fails
+
+| entry | what came of it | a guess that was wrong |
+|---|---|---|
+| [Hiding a failing node](hiding-a-failing-node.md) (*partly superseded*) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
+| [A node that talks but does not hear](a-node-that-does-not-hear.md) | A node that sends but does not receive is passed over like a dead one: no refusal over slow links, where there were 17 | The slow calls are duels. |
+| [Waiting only for what can still come](waiting-for-the-right-things.md) | Abandoned rounds are finished sooner, and a second round no longer undoes the first: on slow disks 2 to 4 calls over 1.2 s, down from 16 to 21 | The needless rivals came from reads of the disk. |
+
+## Overload, and the return from an outage
+
+| entry | what came of it | a guess that was wrong |
+|---|---|---|
+| [Shedding load](shedding-load.md) (*superseded*) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
+| [Slow is not overloaded](slow-is-not-overloaded.md) (*partly superseded*) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
 | [At twice capacity](twice-capacity.md) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
-| [The Go client's backlog](the-go-clients-backlog.md) | One line for each node, oldest first, behind a window that is measured in time | A link can tell by itself whether more calls at once are slower. |
+| [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, and each node gets only as many as it answers in 80 ms | A link can tell by itself whether more calls at once are slower. |
+| [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
+| [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
-| [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait, and a crowd polls only while the node has room | To repeat a poll that was shed is harmless. |
+| [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size
 
@@ -55,7 +74,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
-| [What a full store costs](a-full-store.md) | A full store seemed half as fast only because a filter took eight minutes to refill after a restart | Pebble's own filters were missing its cache. |
+| [What a full store costs](a-full-store.md) (*partly superseded*) | A full store seemed half as fast only because a filter took eight minutes to refill after a restart | Pebble's own filters were missing its cache. |
 | [Timing a full store against an empty one](full-against-empty.md) | In turns on the same machines, a full store's p99 is 1.07 times an empty one's, not 1.8 | That figures taken 40 minutes apart compare. |
 
 ## The checker
@@ -70,7 +89,7 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
 
-## Other ways to break it
+## Testing and reviewing it
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
@@ -86,4 +105,22 @@ If you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [o
 |---|---|---|
 | [Who may decide](who-may-decide.md) | All six ways to propose pass one check of rights; TLS adds 6 to 9% to the p99 | TLS handshakes will slow the first second of a run. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
-| [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |
+
+## Words
+
+| word | means |
+|---|---|
+| the peak | The planned load: 3,000 new slots a second, with rivals and reads. |
+| flat out, a flood | Callers propose as fast as they are answered. |
+| in turn | The builds that are compared ran alternately on the same machines, whose speed drifts. |
+| a call | A request, while a node or the Go client works on it. |
+| rivals | Proposals for the same slot. A *rival round* is a second round of Paxos, which undoes the first. In a *duel* that repeats. |
+| to hedge | To send a late call to a second replica as well. The Go client's one trial hedge is a *scout*. |
+| to shed | To refuse a call as overloaded, with `429`. |
+| the door | Admission: the part of a node that admits or sheds calls. A *line* is the calls of one kind that are in flight or queued. |
+| strain | How long a flush spends computing, apart from its sync. It shows that a node's processor is behind. |
+| a crowd | The thousands of requests and connections that pile up during an outage. *Pools* are the clients' pools of connections. |
+| owed | Due an answer under promise 4. A *breach* is such a request that got none in time. |
+| the scrub | A node's background check of all that it stores. |
+| an island | Five machines of a large cluster that share all their groups. |
+| steal | Processor time that a virtual machine's host took from it. |

@@ -26,3 +26,7 @@ In the last run the disk was done after 7 s, and then read next to nothing. Befo
 The second row is a cost of sketches that we had feared: loading them takes about a thousand small reads. Reading ahead hides it.
 
 **Not measured:** a store well beyond 512 MiB, whose oldest tables stay cold, and a disk that is short of bytes rather than of operations. Reads of old slots there cost what the disk charges.
+
+## Wrong guesses
+
+- *The scrub, a compaction or repair is to blame.* Those were three of our four suspects. The samples showed the fourth.

@@ -1,5 +1,7 @@
 # What a full store costs
 
+> **Superseded in part.** The filter is [now stored](room-to-spare.md#the-filter-is-stored), and needs no quick scrub after a restart. [A later entry](full-against-empty.md) times a full store against an empty one.
+
 On [fifty machines](fifty-machines.md) a full store had decided 272,000 slots a second, against 640,000 when empty. Its worst node took 126 bytes a record, and
 after the fill some nodes lacked records for 150 s. We looked into all three on one tenth of that cluster: five machines of two cores with 20 groups (`verdict init --groups 20`),
 filled with 5 million slots. Runs are single, and the machines slowed by a third within the half hour, so only neighbouring figures compare.

@@ -47,3 +47,8 @@ It met a vote, and waited about 750 ms for a decision that nobody was working on
 and it waited as long again. The second try came too late.
 
 A rejected round waits so that its rival can finish, but here there is no rival. That has since been [mended in part](waiting-for-the-right-things.md#a-round-that-nobody-works-on).
+
+## Wrong guesses
+
+- *The slow calls are duels with the deaf node's ballots.* They were waits that the failure itself had lengthened.
+- *The refusal in `far-outage` is a duel.* It was a restarted node's own vote, struck out. Both times a line of logging showed it.

@@ -1,5 +1,7 @@
 # The crowd after an outage
 
+> **Superseded in part.** A node without a majority still refuses at once, and handshakes still take turns. Their order [has changed](handshake-storms.md), and so have [the time that a call waits](waiting-for-the-right-things.md#a-majority-that-is-known-to-be-missing) and [admission after an outage](coming-back.md).
+
 ## The problem
 
 The [audit](auditing.md) offered the peak to five two-core machines, with TLS, from clients that open a connection whenever

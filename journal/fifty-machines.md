@@ -157,6 +157,19 @@ The misses that we saw were refusals by the cut-off zone. They now come at 0.5 s
 
 Among 1,000 processes, one run over plain HTTP had a p99 of 201 ms, with other work on the machine. Straight after, in turn, `6a7f34e` gave 8.9 and 7.7, and `3629457` gave 7.5 and 8.6.
 
+## Every round of faults
+
+The waits are of proposals on the affected groups.
+
+| commit | judged | longest wait: Go client, ms | HTTP |
+|---|---|---|---|
+| `b02c7ef` | **14 late requests and two exits.** Two requests took 2.5 s with no fault in force, probably in the network. Those of the rest that we examined were errors of the clocks in our log | 22 | 513 |
+| `83f35c7`, the restarts only | no promise broken | 32 | 115 |
+| `0b48197` | no promise broken | 35 | 413, as bare echoes stalled too |
+| `d301909` | no promise broken | 44 | 662, likewise |
+| `12a4785` | no promise broken | 67 | 124 |
+| `d0cc3f8` | no promise broken | 86 | 95 |
+
 ## A thousand processes on one machine
 
 They formed at the first try, and then could not keep up. With one replica a node there is nothing to batch: a decision woke threads some 260 times and cost 5 ms of

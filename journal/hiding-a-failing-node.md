@@ -1,5 +1,7 @@
 # Hiding a failing node from the Go client's callers
 
+> **Superseded in part.** The way that the client finds a failing node stands. What it does in an [overload](#overload) has [been replaced](the-go-clients-backlog.md).
+
 Four replicas of five can decide a slot without the fifth, so only the client stands between a failure and its callers.
 The first client (f97ba65) gave each node a second, and then shunned it for five. That hid a killed node, whose port
 refuses. But a node that is frozen, or cut off from its peers, made p99 a whole second; and since the client found out
@@ -69,8 +71,6 @@ the first was taken on a cold connection, and the estimate moved by 3% a sample.
 and in three more runs the longest wait was 8.7 ms.
 
 ## Overload
-
-The window, the order of the queue and the ration of retries in this section [have been replaced](the-go-clients-backlog.md).
 
 **Wrong guess:** that with no storm of hedges, and nodes that shed load, overload was dealt with. At twice the rate
 that a cluster could serve, and with a timeout of 1 s, useful answers fell to between a fifth and a third of its best.

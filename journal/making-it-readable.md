@@ -63,7 +63,7 @@ Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-i
 | a silent node is waited for as long as a slow one | time; `verdict bench peak-pause` is where it should show |
 | the cache of recent writes is never filled | time |
 | the host ignores a replica's read error | nothing, as the store reports the same failure itself |
-| a replica is stopped during a flush, not between two | **perhaps an answer**, if its seat comes straight back; only reading guards it |
+| a replica is stopped during a flush, not between two | **perhaps an answer**, if its seat comes straight back; it has [since got a test](a-disk-that-hangs.md#two-things-found-on-the-way) |
 
 ## A test that failed once
 

@@ -99,3 +99,10 @@ one run of 30 s for each fault. There was no miss and no wrong answer.
 
 At that point Verdict missed three targets: the p99 over HTTP (0.51 of etcd's, where the aim was 0.4), and both throughputs (0.94 times etcd's over HTTP and 1.43 through
 the Go client, where the aims were 1.5 and 4).
+
+## Wrong guesses
+
+- *To try the next node after 250 ms is kind to both systems.* It buried etcd, and flattered Verdict sixfold.
+- *One connection to each member holds etcd back.* Eight were slower.
+- *`time.Sleep` is a millisecond late.* Not at the peak, where the process is seldom idle.
+- *Ballast will steady the generator.* It changed nothing that we could measure.

@@ -1,5 +1,7 @@
 # Packets on small machines
 
+> **Superseded in part.** The budget of writes has since come to shrink [while calls queue](fifty-machines.md#ten-times-the-machines-gave-less-than-three-times-the-decisions) and [as cores run short](room-to-spare.md#writes-grow-dear-as-cores-run-short). Plain HTTP has [since held the peak](../docs/comparison.md#on-five-one-core-machines) on better machines of this size.
+
 ## The problem
 
 On loopback the peak was comfortable. On five one-core virtual machines, with the load on a sixth, every build collapsed:

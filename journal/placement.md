@@ -70,3 +70,4 @@ that falls as the cluster grows. To keep the tape would move replicas between ol
 **Wrong guess:** that moving single seats from busier to idler nodes always ends within one replica of even. With zones
 it does not. In 26 of 300 random changes it ended two apart where a fresh placement is exactly even, since the last
 step would take a chain of moves. We left that, and the test allows it: the chain would copy several replicas to shift one.
+An audit [did not accept that](auditing.md#tests-that-their-own-authors-had-eased), and the planner now follows such chains.

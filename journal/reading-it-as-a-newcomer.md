@@ -50,7 +50,8 @@ missed the news may learn it later for that, half a minute on average in the lar
 | each polls every second | 42,877, 49,252, 44,187 |
 | they take turns | 1,003, 1,239 |
 
-That was five nodes in one process, on a machine with four times more runnable threads than cores.
+That was five nodes in one process, on a machine with four times more runnable threads than cores. The lot has
+[since been replaced](waiting-reads.md) by one poll for each slot.
 
 ## Groups of three do not grow
 
@@ -65,6 +66,8 @@ ever, and name the way round: export and import.
 - The status page met a new visitor with a red "this node gives no overview", and went on asking, and being counted as denied, every second.
 - [deploy.md](../docs/deploy.md) built one binary for Linux and then ran it on the reader's own machine. Mended, it was run word for word against five
   emulated Debian 12 machines. So were the rolling upgrade, a reboot, and a reset of all five without a sync, after which they returned unaided.
+  It was run again on `cc1e9b4`, on five virtual machines with Debian 12. The files were copied there by other means than `ssh`, and systemd ran in a
+  namespace. It brought all five back after a `kill -9`.
 
 ## Wrong guesses
 

@@ -32,3 +32,7 @@ quarter of the screen. Healthy cells are pale, so a single failure stands out.
   three seconds in that test. It now asks for a rate under 100 a second.
 - With a majority down, `verdict export` ended with "connection refused" from the last endpoint that it tried, and threw
   away the live node's account of which group had stopped. The commands now prefer a node's own words.
+
+## Wrong guesses
+
+- *A replica that is stuck catching up copies nothing.* It copies the promises of refused proposals, so the alert never fired.

@@ -1,7 +1,9 @@
 # Shedding load
 
+> **Superseded.** This is the first design of admission. [The second](slow-is-not-overloaded.md) told a queue from slow disks by pings, and [the present one](twice-capacity.md) keeps only Little's law. The Go client's window was [replaced too](the-go-clients-backlog.md). [The comparison](../docs/comparison.md#at-twice-capacity) has today's figures.
+
 The aim: at twice what it can serve, a cluster says 429 early, keeps 90% of its best throughput and bounded memory, and recovers within 2 s.
-**All but the 90% is met.** The figures here are of their time; [later ones](../docs/comparison.md#at-twice-capacity) differ. This is the first design. [The second](slow-is-not-overloaded.md) told a queue from slow disks by pings; [the present one](twice-capacity.md) keeps only Little's law.
+**All but the 90% is met.**
 
 ## How it was measured
 
@@ -91,3 +93,8 @@ receiving. At six times capacity refusing is nearly all that a node does. Only c
 `go test -tags long ./test -run TenThousand -v`: 10,000 clients connect to one node and propose at once, propose again, and reconnect at once
 after the node is killed. In nine such rushes all were answered rightly in 0.2-2.6 s; between none and 5,843 were first told 429, and waited a second.
 A node keeps up to 4,096 descriptors back for its store and peers, and answers connections beyond that with 429.
+
+## Wrong guesses
+
+- *The shortest wait ever seen is a fair baseline.* Links that grew slower then passed for overload, for as long as they stayed slow.
+- *One time-out cutting the bound is why the long fault runs had refusals.* The cause lay in a change of members.

@@ -1,5 +1,7 @@
 # Slow is not overloaded
 
+> **Superseded in part.** The rule against rival rounds stands, and so does the closing of connections after a restart. Admission by pings gave way to [admission by strain](twice-capacity.md), the refusal of the Go client after a start to [letting calls in gradually](coming-back.md), and the client's window to [a new one](the-go-clients-backlog.md).
+
 The aim: never say 429 or 503 to load that could be served within 2 s. The [audit](auditing.md) had found two ways to miss it. With all five
 disks at 450 ms a flush, 50,156 requests were refused or late. With three of five nodes restarted alone, 51,078 were.
 

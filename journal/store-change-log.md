@@ -1,7 +1,8 @@
 # Copying what was missed
 
+> **Superseded in part.** This is the first design. Its log and cursors remain, and [sketches](sketches.md) have replaced the jump between equal digests.
+
 A replica that was away for ten seconds must not read all that its peers store, and one that missed nothing should read nothing.
-This is the first design. Its log and cursors remain, and [sketches](sketches.md) have since replaced the jump between equal digests.
 
 Each group keeps a digest, the sum of its records' SHA-256 hashes, and a log of which slot each write touched and the digest after it.
 A cursor is a place in that log together with the digest there. It is honoured only where the log agrees, so it needs no tie to a disk or

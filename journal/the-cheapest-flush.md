@@ -55,7 +55,7 @@ Five two-core machines with TLS, all held to 20 operations a second throughout, 
 
 **The log alone was not enough.** In the middle rows any flush of 400 to 700 ms set off rival rounds, from which the cluster took ten seconds or more to recover.
 We cannot say why large tables did worse in their one run. Two earlier runs, of about 2,600 a second, are left out because our script restarted the nodes out of step. The last two rows also have the
-[new timers](after-an-outage.md), and logs that had grown before the disks slowed, so they do not show what each change is worth.
+[new timers](slow-is-not-overloaded.md), and logs that had grown before the disks slowed, so they do not show what each change is worth.
 
 In those two rows, 86% of the five nodes' 1,991 flushes took 100 to 200 ms, 12% took 300 to 400 (while a table was written), 2% took up to 700, and four
 took a second or a little more. A log that must grow on such a disk costs a flush of 600 ms for each 4 MiB, as in the first 20 s of a new store.

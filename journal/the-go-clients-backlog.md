@@ -72,7 +72,7 @@ and the two clients in turn against the same nodes (about `8c7597c`). One run ea
 | three run, one of them on an old disk, and two rejoin after 13 s | 4.3 | 3.8 |
 
 Little of that was the client's any more. Those nodes held it to some 16 calls each for 2.5 s after an outage, and the backlog then went in about a second.
-Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to 3.0 s. The rule has since been [replaced](slow-is-not-overloaded.md).
+Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to 3.0 s. The rule has since been [replaced](coming-back.md).
 
 **At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two of them and [their new admission](twice-capacity.md), in thousands a second:
 

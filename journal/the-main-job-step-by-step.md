@@ -69,3 +69,8 @@ Tried, after the store had been halved:
 - **Staging one batch while the last one syncs** was not built. The guess had been that the one flusher was the limit; the idle time says it is not.
 
 What is left is a store that appends records in order and keeps only a hash of each name in an index. That replaces Pebble's part, and its recovery with it.
+
+## Wrong guesses
+
+- *Asking only a majority will give 15% more.* It gave nothing, and a slow disk then showed in the p99.
+- *The one flusher is the limit.* The processors are.

@@ -57,3 +57,7 @@ p99 in ms, as the median and range of three alternating runs:
 The median wait rises by about 0.1 ms. We expected the handshakes of the growing HTTP pool to fill the first second's
 tail, but that second's p99 was 2.9-3.1 ms, much like the others. Connections are kept here; a caller that opens one for each
 request pays for a handshake each time. That, client certificates, throughput and one-core machines were not measured.
+
+## Wrong guesses
+
+- *Handshakes will fill the first second's tail.* That second was like the others.
