@@ -45,8 +45,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer peers.Close()
 
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry := newRegistry()
 	cfg.Node.PeerListener, cfg.Node.Metrics = peers, registry
 	var back time.Time
 	if cfg.ranBefore() {
@@ -61,13 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 		defer stop()
 		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
 	}
-	patient, cancel := context.WithDeadline(ctx, began.Add(port.Grace))
-	defer cancel()
-	n.AwaitUse(patient)
-	if !back.IsZero() && cfg.TLSDir != "" { // a crowd is waiting, and each of it needs a handshake
-		n.AwaitCatchUp(patient)
-		n.EaseIn()
-	}
+	prepareForClients(ctx, n, began, !back.IsZero() && cfg.TLSDir != "")
 	clients, err := listen(clientAddress)
 	if err != nil {
 		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
@@ -82,6 +75,24 @@ func Run(ctx context.Context, cfg Config) error {
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())
+}
+
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// prepareForClients returns when the port for clients should open. A rush is to be expected
+// of a node that restarts with TLS: its clients are waiting, and each needs a handshake.
+func prepareForClients(ctx context.Context, n *node.Node, began time.Time, rush bool) {
+	ctx, cancel := context.WithDeadline(ctx, began.Add(port.Grace))
+	defer cancel()
+	n.AwaitUse(ctx)
+	if rush {
+		n.AwaitCatchUp(ctx)
+		n.EaseIn()
+	}
 }
 
 // ranBefore reports whether the data directory holds anything. A node on a
