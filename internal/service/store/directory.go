@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"net/url"
 	"regexp"
@@ -141,22 +140,6 @@ func (d *directory) copyLogsAside(n int) {
 	}
 	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
 		"to", d.damaged(n), "error", errors.Join(err, files.SyncDir(d.fs, d.damaged(n))))
-}
-
-// adopt makes a restored database durable. Whoever copied it here may have flushed nothing, and
-// catching up fetches only what it lacks, so the node's votes are about to rest on these files.
-func (d *directory) adopt() error {
-	names, err := d.fs.List(d.live())
-	for _, name := range names {
-		f, failure := d.fs.Open(d.fs.PathJoin(d.live(), name))
-		if failure == nil {
-			failure = errors.Join(f.Sync(), f.Close())
-		}
-		if !errors.Is(failure, fs.ErrNotExist) { // Pebble removes what it has no use for
-			err = errors.Join(err, failure)
-		}
-	}
-	return errors.Join(err, files.SyncDir(d.fs, d.live()), files.SyncDir(d.fs, d.path))
 }
 
 // note leaves an empty file in the database at path, for the next Open.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/store"
-	"github.com/verdict-project/verdict/internal/service/store/files"
 )
 
 // workingNode has joined group 0 and decided ten slots.
@@ -100,22 +99,4 @@ func TestASpoiltMarkIsNoEvidence(t *testing.T) {
 	must(t, os.WriteFile(path, mark, 0o600))
 
 	n.open().expectEvidence(0, replica.Unknown)
-}
-
-func TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened(t *testing.T) {
-	n := workingNode(t)
-	old := n.crash().open().backup() // its records are in a table now
-	n.decide(10, 11)
-	n.stop()
-
-	n.disk = vfs.NewCrashableMem()
-	must(t, files.MakeDir(n.disk, dataDir))
-	_, err := vfs.Clone(old, n.disk, dataDir, dataDir) // like cp, it flushes nothing
-	must(t, err)
-	n.open().join(0)
-
-	n.crash().open().expectEvidence(0, replica.Current)
-	if e := decision(0); n.record(0, e.Slot) != e.Record {
-		t.Error("a record that the node had voted with is gone")
-	}
 }

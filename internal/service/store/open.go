@@ -70,7 +70,7 @@ func Open(opts Options) (*Store, error) {
 	return s, nil
 }
 
-// start opens the database, judges it, and begins a new lineage in it.
+// start opens the database, judges it, makes it durable, and begins a new lineage in it.
 func start(dir *directory, marked *mark.File) (*Store, error) {
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
@@ -97,7 +97,9 @@ func start(dir *directory, marked *mark.File) (*Store, error) {
 	finding, err := s.inspect(marked)
 	if err == nil && found.live && finding.standing == replica.Behind {
 		dir.copyLogsAside(found.lastDamaged + 1)
-		err = dir.adopt()
+	}
+	if err == nil {
+		err = s.adopt(!found.live)
 	}
 	if err == nil {
 		err = s.beginLineage(marked, finding)

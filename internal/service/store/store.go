@@ -9,6 +9,7 @@
 //     shows that no commit is missing from the middle (position.go), a mark outside the
 //     data directory that none is missing from the end (evidence.go), and checksums cover
 //     the rest (scrub.go). After any failure it stops touching the disk (package files).
+//     Nor does it take what it finds to be on the disk already (adopt.go).
 package store
 
 import (

@@ -9,6 +9,7 @@ package wal
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -34,18 +35,26 @@ type Log struct {
 }
 
 // Begin starts the log of a new lineage in dir. It overwrites the commits that are
-// there, so they must all be in the tables.
+// there, so they must all be in the tables, and dir must have been synced.
 func Begin(disk vfs.FS, dir string, lineage uint64) (*Log, error) {
 	l := &Log{fs: disk, dir: dir, lineage: lineage, current: 1}
+	created := slices.ContainsFunc(names[:], func(name string) bool {
+		_, err := disk.Stat(disk.PathJoin(dir, name))
+		return err != nil
+	})
 	if err := l.rewind(); err != nil {
 		return nil, err
 	}
-	// Both files exist after this, so a later turn has no directory to sync.
-	if err := l.turn(); err != nil {
+	// Both files are synced. If they were restored in place, a loss of power could
+	// otherwise bring back later commits of another lineage, which read as damage.
+	err := errors.Join(l.file.SyncData(), l.turn())
+	if err != nil {
 		return nil, err
 	}
-	// The file is synced to show that it can be, before the node says that it is ready.
-	if err := errors.Join(l.file.SyncData(), files.SyncDir(disk, dir)); err != nil {
+	if err = l.file.SyncData(); err == nil && created {
+		err = files.SyncDir(disk, dir) // so that a later turn need not
+	}
+	if err != nil {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
