@@ -6,15 +6,31 @@ import (
 	"io/fs"
 	"regexp"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/service/store/files"
 )
 
 // A node that votes has promised all that is in its directory, whoever put it there, and cp,
 // rsync and tar flush nothing. So whatever the evidence, Open flushes what it finds.
+//
+// But to flush a clean file costs the disk an operation too, and a large store has hundreds. So commits
+// carry an inventory of the files that are known to be flushed, by their [files.Identity], and Open
+// passes over those. An inventory that is old, or was copied from elsewhere, only spares fewer.
+// journal/flushing-what-was-found.md has the measurements.
+
+// inventory is the files and directories that the store rests on, all of them flushed.
+type inventory struct {
+	// Guarded by store.writing.
+	tables map[string]files.Identity // by path
+	others []files.Identity
+
+	outdated atomic.Bool // the stored one is
+}
 
 // flushesAtOnce lets the kernel merge them into a few requests to the device.
 const flushesAtOnce = 64
@@ -26,24 +42,38 @@ var seenTo = regexp.MustCompile(`\.(sst|log)$|^(MANIFEST-|OPTIONS-|marker\.manif
 // adopt makes the database durable, and the way to it. If it was just built, only the way is left.
 func (s *Store) adopt(built bool) error {
 	var tables, others []string
+	var known map[files.Identity]bool
 	err := s.use(func() (err error) {
-		tables, others, err = s.lastingFiles()
+		if known, err = s.loadInventory(); err == nil {
+			tables, others, err = s.lastingFiles()
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
+
 	var flushes errgroup.Group
 	flushes.SetLimit(flushesAtOnce)
-	paths := slices.Concat(tables, others)
-	for _, path := range paths {
-		if !built {
-			flushes.Go(func() error { return s.flushFound(path) })
+	take := func(path string, flushed bool, flush func(string) error) files.Identity {
+		id := files.Identify(s.dir.fs, path)
+		if !flushed && (id == files.Unidentified || !known[id]) {
+			flushes.Go(func() error { return flush(path) })
 		}
+		return id
 	}
-	for _, path := range files.Holders(paths) {
-		flushes.Go(func() error { return s.dir.flushHolder(path) })
+	inv := &s.inventory
+	inv.tables = map[string]files.Identity{}
+	for _, path := range tables {
+		inv.tables[path] = take(path, built, s.flushFound)
 	}
+	for _, path := range others {
+		inv.others = append(inv.others, take(path, built, s.flushFound))
+	}
+	for _, path := range files.Holders(slices.Concat(tables, others)) {
+		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushHolder)) // Pebble has flushed its own
+	}
+	inv.outdated.Store(true)
 	return errors.Join(flushes.Wait(), s.fuse.Err())
 }
 
@@ -86,4 +116,38 @@ func (d *directory) flushHolder(path string) error {
 		}
 	}
 	return err
+}
+
+func (s *Store) loadInventory() (map[files.Identity]bool, error) {
+	known := map[files.Identity]bool{}
+	return known, s.get(inventoryKey, func(b []byte) error {
+		r := wire.NewReader(b)
+		for r.Len() > 0 {
+			known[files.Identity(r.Word())] = true
+		}
+		return r.Finish()
+	})
+}
+
+// stageInventory stores the inventory if the tables have changed. One that adopt
+// did not see is Pebble's work, which lists no table before it has flushed it.
+func (st *stager) stageInventory() {
+	s, inv := st.store, &st.store.inventory
+	if !inv.outdated.Swap(false) {
+		return
+	}
+	paths, _ := s.tables() // to list fewer is safe
+	tables, b := make(map[string]files.Identity, len(paths)), st.value[:0]
+	for _, path := range paths {
+		id, seen := inv.tables[path]
+		if !seen {
+			id = files.Identify(s.dir.fs, path)
+		}
+		tables[path], b = id, wire.AppendWord(b, uint64(id))
+	}
+	for _, id := range inv.others {
+		b = wire.AppendWord(b, uint64(id))
+	}
+	inv.tables = tables
+	set(st.batch, inventoryKey, b)
 }

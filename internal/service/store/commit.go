@@ -60,6 +60,7 @@ func (s *Store) write(fill func(*stager)) error {
 		st.store, st.batch = s, s.db.NewBatch()
 		defer st.batch.Close()
 		fill(st)
+		st.stageInventory()
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
 		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
 		s.hurry.Store(st.batch.Len() > hurryBytes)

@@ -47,8 +47,10 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	opts.Experimental.CompactionScheduler = s.compactions
 	opts.EventListener.FlushEnd = func(pebble.FlushInfo) {
 		s.tablesGrew.Store(true)
+		s.inventory.outdated.Store(true)
 		s.compactions.deepen(1)
 	}
+	opts.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.inventory.outdated.Store(true) }
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
 		s.fuse.Blow(classify(err))

@@ -12,6 +12,7 @@ const FormatVersion = 4
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
+	flushedSpace  = 'f' //              -> the identities of files that are flushed
 	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
 	journalSpace  = 'j' // place        -> for each group, its id and changes
 	logSpace      = 'l' // group, seq   -> the changes up to seq
@@ -26,8 +27,9 @@ const (
 const groupKeyLen = 1 + 4
 
 var (
-	positionKey = []byte{positionSpace}
-	tallyKey    = []byte{tallySpace}
+	inventoryKey = []byte{flushedSpace}
+	positionKey  = []byte{positionSpace}
+	tallyKey     = []byte{tallySpace}
 )
 
 func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }

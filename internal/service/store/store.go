@@ -68,6 +68,7 @@ type Store struct {
 	filter     *slotFilter
 
 	compactions *compactions
+	inventory   inventory
 
 	// doubts is fixed once Open has returned.
 	doubts doubts

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package files
+
+import "io/fs"
+
+func identityOf(fs.FileInfo) Identity { return Unidentified }
