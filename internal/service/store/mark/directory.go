@@ -55,13 +55,13 @@ func checkPrivate(dir string) error {
 	return nil
 }
 
+// checkApart fails if the way to the mark leads through the data directory, under whatever name.
 func checkApart(dataDir, markDir string) error {
-	markDir, err := filepath.Abs(markDir)
-	if err != nil {
-		return err
-	}
-	if rel, err := filepath.Rel(dataDir, markDir); err == nil && filepath.IsLocal(rel) {
-		return fmt.Errorf("the mark directory %s is inside the data directory, and would be restored with it: choose one outside", markDir)
+	data, _ := os.Stat(dataDir)
+	for _, dir := range files.Holders([]string{filepath.Join(markDir, "mark")}) {
+		if info, _ := os.Stat(dir); dir == dataDir || os.SameFile(info, data) {
+			return fmt.Errorf("the mark directory %s is inside the data directory, and would be restored with it: choose one outside", markDir)
+		}
 	}
 	return nil
 }

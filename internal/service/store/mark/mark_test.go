@@ -3,6 +3,7 @@ package mark
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -33,6 +34,24 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 	file, err := Open(opts)
 	must(t, err)
 	must(t, file.Close())
+}
+
+func TestAMarkInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
+	data, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	must(t, os.Symlink(data, link))
+	for _, opts := range []Options{
+		{DataDir: link, Dir: filepath.Join(data, "marks")},
+		{DataDir: data, Dir: filepath.Join(link, "marks")},
+		{DataDir: data, Dir: link},
+	} {
+		file, err := Open(opts)
+		if err == nil {
+			must(t, file.Close())
+		}
+		if err == nil || !strings.Contains(err.Error(), "inside the data directory") {
+			t.Errorf("data in %s and the mark in %s: got %v", opts.DataDir, opts.Dir, err)
+		}
+	}
 }
 
 func TestAMarkCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
