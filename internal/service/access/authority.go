@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/service/durable"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -189,5 +190,5 @@ func (a *Authority) write(name string, content []byte, mode fs.FileMode) error {
 	if err := errors.Join(err, draft.Chmod(mode), draft.Sync(), draft.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), a.path(name))
+	return durable.Rename(draft.Name(), a.path(name))
 }

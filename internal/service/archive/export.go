@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/verdict-project/verdict/internal/service/durable"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -102,5 +103,5 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 	if err = errors.Join(err, file.Sync()); err != nil {
 		return at, err
 	}
-	return at, os.Rename(partial, path)
+	return at, durable.Rename(partial, path)
 }
