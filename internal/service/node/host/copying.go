@@ -175,7 +175,7 @@ func (g *group) beginFetch(now time.Time) {
 		return
 	}
 	seat, found := g.bestSource()
-	if found && c.seats[seat].asked.IsZero() && g.mayFetch() && repair.beginFetch(g.replica.Voting()) {
+	if found && c.seats[seat].asked.IsZero() && repair.mayFetch(g.replica.CatchingUp()) && repair.beginFetch(g.replica.Voting()) {
 		c.fetching, c.brought = &c.seats[seat], 0
 		g.pull(seat, now)
 	}
@@ -209,7 +209,7 @@ func (g *group) bestSource() (best paxos.Seat, found bool) {
 func (g *group) pull(seat paxos.Seat, now time.Time) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if c.fetching == s && !g.mayFetch() {
+	if c.fetching == s && !g.host.repair.mayFetch(urgent) {
 		if !urgent {
 			g.stopFetching() // the cursor keeps the place
 		}
@@ -217,10 +217,6 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 	}
 	s.asked = now
 	g.replica.Pull(seat, c.fetching != s)
-}
-
-func (g *group) mayFetch() bool {
-	return g.host.repair.mayFetch(g.replica.CatchingUp())
 }
 
 func (g *group) giveUp(s *source) {

@@ -34,6 +34,7 @@ type group struct {
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
 	open        map[string]*openSlot
+	rivals      rivals
 	yielded     []func(*turn.Turn) // see yield.go
 
 	copying copying
@@ -42,7 +43,7 @@ type group struct {
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 	return &group{
 		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch,
-		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{},
+		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
 	}
 }
 

@@ -3,7 +3,7 @@
 //
 // Start with [Replicas], the front door. A request goes through ask.go to its group
 // (group.go), whose writes the one flusher makes durable (flusher.go). Messages come and
-// go through message.go, and retry.go has the timers. In the background, replicas copy what
+// go through message.go, and retry.go and rival.go have the timers. In the background, replicas copy what
 // they have missed (copying.go, repair.go, salvage.go) and follow the map (seating.go).
 //
 // There is no central loop. Whichever goroutine has an event, be it a client's, a

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
@@ -11,34 +12,20 @@ import (
 // A replica has no clock. It names the slots that it would like to try again, and
 // these timers call it back for as long as somebody waits.
 
-const (
-	// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
-	looksPerRetry = 4
-	// maxHastyTries get past an abandoned vote and an abandoned promise. Any more would be
-	// a duel with a proposer that cannot reach this replica.
-	maxHastyTries = 2
-)
+// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
+const looksPerRetry = 4
 
 // openSlot is the retry timer of a slot that the replica has open.
 type openSlot struct {
 	timer *time.Timer
 	wait  pace.Wait // begun when the timer was last armed
 	tries int
-	rival rival
 	asks  []replica.RequestID
 	pin   *pin // so that no reply and no timeout has to wait for the disk
+
+	hasty       bool         // the timer was cut short; see rival.go
+	rejectedFor paxos.Ballot // the highest that a rejection has named
 }
-
-// rival is what a slot has shown, while open, of other replicas' rounds. A read that meets a
-// vote, or a round that is rejected, waits for that other round to finish. But a proposer
-// asks every seat, so a round that shows only in replies is one that was abandoned.
-type rival uint8
-
-const (
-	noRival   rival = iota
-	abandoned       // replies tell of it
-	atWork          // it has asked this replica too
-)
 
 func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
@@ -55,38 +42,15 @@ func (g *group) arm(slot string) {
 		return
 	}
 	s := g.openSlot(slot)
-	s.wait = g.node.Pace.Wait(false, time.Now())
+	s.wait, s.hasty = g.node.Pace.Wait(false, time.Now()), false
 	delay := g.node.Pace.Retry(s.tries)
-	if s.timer == nil {
-		s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
-	} else {
+	if s.timer != nil {
 		s.timer.Reset(delay)
-	}
-}
-
-// noteRival cuts short the wait for a round that nobody works on. Its proposer
-// first gets another round trip in which to be heard.
-func (g *group) noteRival(m *replica.Message) {
-	s := g.open[m.Slot]
-	if s == nil {
 		return
 	}
-	switch m.Kind {
-	case replica.Prepare, replica.Accept:
-		if s.rival == abandoned {
-			g.arm(m.Slot)
-		}
-		s.rival = atWork
-	case replica.HasVote:
-		if own, _ := g.replica.Record(m.Slot); own.HasVote() {
-			return // it did ask, before the slot was opened
-		}
-		fallthrough
-	case replica.Reject:
-		if s.rival == noRival && s.tries < maxHastyTries {
-			s.rival = abandoned
-			s.timer.Reset(s.wait.AsLongAgain(time.Now()))
-		}
+	s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
+	if !g.proposes(slot) && g.hasVote(slot) { // such a read asks nobody, so no reply will tell of the vote
+		g.hastenIfAbandoned(slot, s)
 	}
 }
 
@@ -112,9 +76,7 @@ func (g *group) timeout(slot string, s *openSlot) {
 		return // the timer fired just as the slot was closed
 	}
 	g.expire(slot, s)
-	if now := time.Now(); s.rival == abandoned {
-		s.rival = noRival
-	} else if g.replica.Open(slot) && g.node.Pace.Excused(s.wait, now) {
+	if now := time.Now(); !s.hasty && g.replica.Open(slot) && g.node.Pace.Excused(s.wait, now) {
 		s.timer.Reset(max(g.node.Pace.Retry(s.tries), s.wait.AsLongAgain(now)) / looksPerRetry)
 		return
 	}

@@ -15,8 +15,8 @@ import (
 const (
 	// maxHoldUp ends the wait of proposals that all wait for one of them to go first.
 	maxHoldUp = time.Second
-	// FlushesPerRound is two phases, each of which may just have missed a flush.
-	FlushesPerRound = 4
+	// flushesPerRound is two phases, each of which may just have missed a flush.
+	flushesPerRound = 4
 	// hungFlush is a flush so long that a round can end in time only without that disk.
 	hungFlush = Deadline / 2
 )
@@ -71,7 +71,7 @@ func (p *Pace) HeldUp(w Wait, now time.Time) bool {
 		return false
 	}
 	age, flush := now.Sub(w.since), p.flush()
-	return begun > 0 && age < maxHoldUp || flush < hungFlush && age < FlushesPerRound*flush
+	return begun > 0 && age < maxHoldUp || flush < hungFlush && age < flushesPerRound*flush
 }
 
 // Excused reports whether a wait is held up, or no longer than others have just been.
