@@ -13,21 +13,12 @@ import (
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
-const (
-	// minorityDeadline replaces pace.Deadline where no majority is known to vote. That is when every
-	// client connects at once, and a request may have spent a second in the port already.
-	minorityDeadline = 500 * time.Millisecond
-	// slowDiskDeadline replaces it while flushes do end, but are too slow for two phases by then.
-	// The answer is most likely on its way, and worth nearly all of the time that is promised.
-	slowDiskDeadline     = 1850 * time.Millisecond
-	slowFlush, hungFlush = 350 * time.Millisecond, time.Second
-)
-
 // call takes one request to the replicas of its slot until one answers.
 //
 // All nodes try the replicas in the slot's order, so rivals meet at the first
 // healthy one and share a round. A replica that refuses is passed over at once,
 // a silent one after a few usual waits and a slow one after many; it may still answer.
+// See choose.go for whom it asks, hedge.go for how long it waits, and deadline.go for when it gives up.
 type call struct {
 	node   *Node
 	req    host.Request
@@ -99,8 +90,8 @@ func (c *call) setTimer(now time.Time) {
 
 // nextLook returns how soon a deadline may have come, or another replica could be asked.
 func (c *call) nextLook(now time.Time) (delay time.Duration) {
-	for _, deadline := range [...]time.Duration{pace.Deadline, slowDiskDeadline} {
-		if delay = deadline - now.Sub(c.began); delay > 0 {
+	for _, due := range [...]time.Duration{lastChance, pace.Deadline, slowDiskDeadline} {
+		if delay = due - now.Sub(c.began); delay > 0 {
 			break
 		}
 	}
@@ -139,72 +130,6 @@ func (c *call) expired() {
 		n.suspect(t, target)
 	}
 	c.advance(t)
-}
-
-// hopeless reports whether the call has had its time, and if so tells the door.
-func (c *call) hopeless(now time.Time) bool {
-	n, age := c.node, now.Sub(c.began)
-	if age < minorityDeadline {
-		return false
-	}
-	status, member := n.replicas.StatusOf(c.route.Group)
-	votes := member && status.Trouble == "" // with a majority, or else its own disk tells nothing of the call
-	if c.inMinority(status, member) && (member || c.triedAll()) {
-		n.unserved.add(1)
-	} else if age < pace.Deadline || age < slowDiskDeadline && votes && n.flushesSlowly() {
-		return false
-	}
-	n.door.TimedOut(votes)
-	return true
-}
-
-// inMinority reports whether the node should know of a majority, and does not. That leaves
-// out an heir, which may not have heard from the others yet, and a node outside the group.
-func (c *call) inMinority(own host.ReplicaStatus, member bool) bool {
-	if !member {
-		return !c.node.replicas.Opened()
-	}
-	return !own.Heir && own.Voters < paxos.Majority(c.route.Size)
-}
-
-func (c *call) triedAll() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.lapped
-}
-
-func (n *Node) flushesSlowly() bool {
-	took := n.replicas.FlushTime()
-	return slowFlush < took && took < hungFlush
-}
-
-// passOver reports whether it is time to ask another replica, and otherwise sets the timer again.
-func (c *call) passOver(now time.Time) bool {
-	c.expiries++
-	if c.target == 0 {
-		c.tried, c.lapped = 0, true // all were tried; some may have recovered since
-		return true
-	}
-	if !c.alone() && c.letDown(now) {
-		c.wait.LetDown = true
-		return true
-	}
-	c.setTimer(now)
-	return false
-}
-
-// letDown reports whether the replica asked last will probably not answer. A silent node
-// may be dead. One that talks is most likely just busy, like all the others, and a
-// rival round would only add to their load.
-func (c *call) letDown(now time.Time) bool {
-	n, waited := c.node, now.Sub(c.asked)
-	switch remote := c.target != n.id; {
-	case remote && n.peers.BrokeWithin(c.target, waited):
-		return true
-	case remote && n.peers.Silence(c.target) >= n.pace.Limit():
-		return !n.pace.HeldUp(c.wait, now)
-	}
-	return waited >= n.pace.Forbearance() && !n.pace.Excused(c.wait, now)
 }
 
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}

@@ -44,7 +44,7 @@ func (c *call) futile() bool {
 	if c.node.unserved.Load() < maxUnserved/2 || !c.node.door.Busy() {
 		return false
 	}
-	return c.inMinority(c.node.replicas.StatusOf(c.route.Group))
+	return c.outlook().inMinority()
 }
 
 // turnAway ends a futile call. All groups share the door, so it is left alone while any of them decides.

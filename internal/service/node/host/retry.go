@@ -88,10 +88,10 @@ func (g *group) timeout(slot string, s *openSlot) {
 
 // solicitAgain follows a change of epoch, which strikes a seat's promises and votes
 // from the rounds under way. A bare majority needs them, and would wait for the timers.
-// Reads are left to theirs, or they would start rounds of their own.
+// A read that waits for a rival is left to it, or it would start a round of its own.
 func (g *group) solicitAgain() {
-	for slot := range g.open {
-		if g.proposes(slot) {
+	for slot, s := range g.open {
+		if g.proposes(slot) || !g.rivalAtWork(slot, s) {
 			g.replica.Timeout(slot)
 		}
 	}

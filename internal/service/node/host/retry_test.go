@@ -51,6 +51,29 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	}
 }
 
+func TestAReadAsksAgainInANewEpochUnlessItWaitsForARival(t *testing.T) {
+	for _, rival := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			if r.read(); rival {
+				r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
+			}
+			r.event(func(*turn.Turn) {
+				header := r.replica.Header()
+				other := (header.Seat + 1) % 3
+				header.Epoch[other].Count++
+				r.replica.Receive(&replica.Message{Kind: replica.NoVote, Seat: other, Epoch: header.Epoch})
+				r.beginFlush()
+				r.endFlush()
+				asks := slices.ContainsFunc(r.replica.Effects().Messages, func(m replica.Message) bool { return m.Kind == replica.Query })
+				if asks == rival {
+					t.Errorf("a rival is at work: %t; the read asks again: %t", rival, asks)
+				}
+			})
+		})
+	}
+}
+
 // distantReplica votes, on a simulated clock, where a decision usually takes three round trips.
 type distantReplica struct{ *group }
 
@@ -132,6 +155,61 @@ func TestAReadDoesNotWaitForRoundsThatWereAbandoned(t *testing.T) {
 		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 5}})
 		if r.roundAfter(1) != 6 {
 			t.Fatal("the rejected round waits for a rival that was never heard")
+		}
+	})
+}
+
+func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
+	accept := replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}}
+	for vote, cast := range map[string]func(distantReplica){
+		"from before a restart": func(r distantReplica) {
+			r.hear(accept)
+			r.event(func(*turn.Turn) { clear(r.rivals.rounds) })
+		},
+		"from before an outage": func(r distantReplica) {
+			r.hear(accept)
+			time.Sleep(5 * time.Second)
+		},
+		"for a node that has just died": func(r distantReplica) {
+			r.hear(accept)
+			r.event(func(*turn.Turn) { r.node.Up = func(uint32) bool { return false } })
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDistantReplica(t)
+			cast(r)
+			if r.read(); r.roundAfter(1) != 2 {
+				t.Errorf("the read waits for a vote %s to be followed up", vote)
+			}
+		})
+	}
+}
+
+// Two replicas try to finish the same slot, and a third has promised more than either to a node that is gone.
+func TestARoundDoesNotWaitForARivalThatIsAsStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.event(func(*turn.Turn) { r.ask(&Request{Slot: "slot", Propose: true}, nobody{}) })
+		own := paxos.Ballot{Round: 1, Seat: r.replica.Header().Seat, Boot: 1}
+		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 2}})
+		time.Sleep(roundTrip)
+		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 5}})
+		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 2}})
+		if r.roundAfter(1) != 6 {
+			t.Error("each of the two waits for the other")
+		}
+	})
+}
+
+func TestRoundsThatAreOverAreForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.rivals.hear(&replica.Message{Slot: "never decided"}, time.Now())
+		time.Sleep(2 * pace.Deadline)
+		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
+		r.hear(replica.Message{Kind: replica.Decided})
+		if len(r.rivals.rounds) > 0 {
+			t.Errorf("the replica still keeps %v", r.rivals.rounds)
 		}
 	})
 }
