@@ -23,10 +23,13 @@ const (
 	writeOverhead = 256
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
+	// After a longFlush the next waits for the secondPhase of the rounds whose promises have just
+	// left. Their votes would miss it by a round trip, and so take a whole flush more.
+	longFlush, secondPhase = 250 * time.Millisecond, 10 * time.Millisecond
 )
 
 // flusher is the node's one flush stream. A flush takes whatever all replicas
-// have waiting, be it one write or many thousands, and never waits to fill.
+// have waiting, be it one write or many thousands, and on a sound disk never waits to fill.
 type flusher struct {
 	host    *host
 	wakeUp  chan struct{}
@@ -111,9 +114,13 @@ func (f *flusher) stalled() bool {
 
 func (f *flusher) run(ctx context.Context) {
 	for {
+		began := time.Now()
 		if err := f.flush(ctx); err != nil {
 			f.host.fail(err)
 			return
+		}
+		if time.Since(began) > longFlush {
+			sleep(ctx, secondPhase)
 		}
 		select {
 		case <-ctx.Done():

@@ -18,8 +18,8 @@ import (
 )
 
 // votingReplica is a lone replica that votes, and knows that it holds nothing for "slot".
-func votingReplica(t *testing.T) *group {
-	g := loneReplica(t, vfs.Default)
+func votingReplica(t *testing.T, fs vfs.FS) *group {
+	g := loneReplica(t, fs)
 	g.node.Pace = pace.New(func() time.Duration { return 0 })
 	header := g.replica.Header()
 	header.Joined, header.Standing = true, replica.Current
@@ -29,7 +29,7 @@ func votingReplica(t *testing.T) *group {
 }
 
 func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
-	g := votingReplica(t)
+	g := votingReplica(t, vfs.Default)
 	header := g.replica.Header()
 	preparesAfterFlush := func() bool {
 		g.replica.Effects()
@@ -79,8 +79,10 @@ type distantReplica struct{ *group }
 
 const roundTrip = 100 * time.Millisecond
 
-func newDistantReplica(t *testing.T) distantReplica {
-	g := votingReplica(t)
+func newDistantReplica(t *testing.T) distantReplica { return distantReplicaOn(t, vfs.Default) }
+
+func distantReplicaOn(t *testing.T, fs vfs.FS) distantReplica {
+	g := votingReplica(t, fs)
 	for range 20 {
 		g.node.Pace.End(g.node.Pace.Wait(true, time.Now().Add(-3*roundTrip)), replica.Won, time.Now())
 	}
