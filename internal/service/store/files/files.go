@@ -5,6 +5,8 @@
 //	ZeroedLogs      makes the sync of a log cheap
 //	YieldingTables  keeps compactions from hogging a single core
 //	Kept            deletes nothing until the database is known to be whole
+//
+// It also has what Open needs to make a copied database durable: [Identify] and [Holders].
 package files
 
 import (
