@@ -30,6 +30,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
 | [A disk that hangs](a-disk-that-hangs.md) | Nothing waits for a read of the disk but its own request: hung reads broke promise 4 for 2,566 requests, and now for none | A disk that is only short of operations hangs no reads. |
 | [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
+| [Flushing what a start finds](flushing-what-was-found.md) | A copied directory is on the disk before the node votes, and a list of the files already flushed keeps a reboot as fast as it was | Flushes side by side would be cheap enough. |
 | [Making the store cheap](store-speed.md) (*partly superseded*) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 

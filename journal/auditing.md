@@ -275,11 +275,11 @@ Against a record cut at the stop it had shown 18 mismatches; against the whole r
 
 **Wrong guess:** that a table which was never flushed is the schedule's slip, and harmless since it is noticed. We had seen it three times, and let it pass. But a node that opens a directory, catches up and votes
 has promised all that is in it, whoever wrote the files. These machines keep unflushed data for minutes, and Linux as a rule for 30 s, so the window is short in practice. With three such disks it could lose decisions.
-`Open` should flush every file that it finds, unless the mark shows the store to be current. The round was not repeated.
+We asked that `Open` flush every file that it finds. The round was not repeated.
 
-Part of that was built afterwards, in `96955f4`, by another hand: `Open` flushes a store that the mark shows to be old (`TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened`).
+Part of that was built afterwards, in `96955f4`, by another hand: `Open` then flushed a store that the mark showed to be old (`TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened`).
 One machine ran a cluster of each build, restored a directory in each with `cp`, let it catch up, and lost power. The old build's table came back damaged, and the new build's store whole. On that commit `old-disk` and seeds 1 to 205 were clean.
-A store with no mark is left out, since every reboot looks like that, and a sync for each file has not been timed against the five seconds on a slow disk. That is the next step, and then the whole audit.
+A store with no mark was left out, since every reboot looks like that. Since `ab4190e` [every store is flushed](flushing-what-was-found.md), whatever its mark says.
 
 ### Losses of power, and a frozen majority
 
