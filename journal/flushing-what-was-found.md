@@ -31,7 +31,8 @@ The kernel merges flushes that wait together (300 became 10), but a cgroup has c
 5. **The same, but for files that the node knows it has flushed** (`ab4190e`, kept). It knows them by inode, time of
    change and size, which a copy cannot keep, and compares those only for equality. The list is a key that the next
    commit carries whenever the tables have changed, so it costs the disk no operation. Whatever is wrong with the list,
-   short of a collision in 64 bits, only makes a start flush more.
+   short of a collision in 64 bits, only makes a start flush more. A file system that makes up both
+   inodes and times, as some do through FUSE, could fool it.
 
 Seconds for `Open`, with no mark and about 375 tables, the builds in turn. The tables were made small to have so many.
 Only writes were capped, and the system's cache was warm. Medians of three, or one run where marked.
@@ -75,13 +76,15 @@ committed, and took the image of the device while it was still mounted:
 
 ## A second reading of the store
 
-We then read the whole package for other ways to lose or misreport a record, and found two things beside it.
+We then read the whole package for other ways to lose or misreport a record, and found three things.
 
 - A mark directory was refused inside the data directory only by its spelling. Through a symbolic link it passed, and a
   restored copy would then bring its own mark and be taken for current (`db8840a`).
+- Salvage learnt a log's lineage from its first eight bytes. If those had rotted it read none of the log, where other
+  rot costs one commit. It now takes the lineages that the tables name, too.
 - An export and a credential were synced and renamed, but the new name was not synced (`22df374`). No test shows that one.
 
-We found nothing in the stored filter, the cache of writes, the pause of compactions or the log. That is by reading.
+We found nothing in the stored filter, the cache of writes or the pause of compactions. That is by reading.
 
 ## Wrong guesses
 

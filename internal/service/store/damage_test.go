@@ -189,6 +189,22 @@ func TestRotInTheMiddleOfALogIsNoticedWithoutAMarkAndCostsOneCommit(t *testing.T
 	}
 }
 
+func TestRotInTheFirstWordOfALogCostsOneCommitToo(t *testing.T) {
+	n := workingNode(t).crash().open()
+	for i := 10; i < 20; i++ {
+		n.decide(i, i+1)
+	}
+	n.crash()
+	for _, log := range n.logs() {
+		if len(n.readFile(log)) > 0 {
+			n.flip(log, 0, 0)
+		}
+	}
+
+	n.open().expectEvidence(0, replica.Behind)
+	n.salvage().expectDecided(11, 20)
+}
+
 func TestScrubFindsRotThatTheCacheHides(t *testing.T) {
 	n := newNode(t)
 	n.join(0)

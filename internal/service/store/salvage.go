@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -38,9 +39,11 @@ func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) 
 type salvager struct {
 	take    func(uint32, []replica.Entry) error
 	unsound map[uint32]bool // groups whose records were wrong despite their checksums
-	pending map[uint32][]replica.Entry
-	bytes   int
-	err     error // of take; errors of the damaged files only end that file
+	// lineages are those that the tables name. A log whose first bytes are spoilt does not tell its own.
+	lineages []uint64
+	pending  map[uint32][]replica.Entry
+	bytes    int
+	err      error // of take; errors of the damaged files only end that file
 }
 
 func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) error {
@@ -57,7 +60,7 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 			}
 		}
 	}
-	commits, err := wal.Read(s.dir.fs, from, 0)
+	commits, err := wal.Read(s.dir.fs, from, sv.lineages...)
 	if err != nil {
 		s.dir.log.Warn("could not salvage all of the logs", "cause", err)
 	}
@@ -103,9 +106,19 @@ func (sv *salvager) readTableFromOneEnd(table *sstable.Reader, backwards bool) e
 	for kv := first(); kv != nil; kv = next() {
 		if value, _, err := kv.Value(nil); err == nil {
 			sv.add(kv.K.UserKey, value)
+			sv.noteLineage(kv.K.UserKey, value)
 		}
 	}
 	return it.Close()
+}
+
+func (sv *salvager) noteLineage(key, value []byte) {
+	if !bytes.Equal(key, positionKey) {
+		return
+	}
+	if p := new(position); p.decode(value) == nil {
+		sv.lineages = append(sv.lineages, p.Lineage)
+	}
 }
 
 func (sv *salvager) readCommit(batch []byte) {

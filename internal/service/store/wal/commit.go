@@ -57,11 +57,11 @@ func decode(b []byte) (c Commit, size int) {
 	return Commit{order.Uint64(b), order.Uint64(b[wordBytes:]), b[headerBytes:end]}, end + wordBytes
 }
 
-// Read returns the whole commits in dir, by number. They are those of the given lineage
+// Read returns the whole commits in dir, by number. They are those of the given lineages
 // and of any that a file begins with. After an error it returns what it could read.
-func Read(disk vfs.FS, dir string, lineage uint64) (commits []Commit, err error) {
+func Read(disk vfs.FS, dir string, lineages ...uint64) (commits []Commit, err error) {
 	var contents [][]byte
-	lineages := []uint64{lineage}
+	lineages = slices.Compact(slices.Sorted(slices.Values(lineages)))
 	for _, name := range names {
 		b, failure := readFile(disk, disk.PathJoin(dir, name))
 		contents, err = append(contents, b), cmp.Or(err, failure)
