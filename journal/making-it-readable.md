@@ -2,13 +2,15 @@
 
 ## The problem
 
-The service had been written quickly, in parallel. Its files were short and its functions too, yet following one proposal
-from the socket to the disk and back showed what no count of lines does:
+The service had been written quickly, in parallel. Its files were short and its functions too, yet following one
+proposal from the socket to the disk and back showed what no count of lines does:
 
 - `internal/` was 17 folders side by side, and nothing said which of them the checker covers.
-- `node` had 29 files, and any of them could reach any other through one struct. The replicas' side used the router's admission, watchers
-  and gossip directly; the router locked groups and called the replica itself; one `switch` decoded six kinds of message on behalf of three other files.
-- `server` had 24 files, and sockets, TLS, three protocols, rights and an operator's routes were all methods of one `Server`.
+- `node` had 29 files, and any of them could reach any other through one struct. The replicas' side used the router's
+  admission, watchers and gossip directly; the router locked groups and called the replica itself; one `switch` decoded
+  six kinds of message on behalf of three other files.
+- `server` had 24 files, and sockets, TLS, three protocols, rights and an operator's routes were all methods of one
+  `Server`.
 - The rule that the core is pure was kept by habit. No test enforced it.
 
 ## What was done
@@ -21,18 +23,18 @@ from the socket to the disk and back showed what no count of lines does:
 | `4d53bed` | the operator's HTTP client left `cmd/verdict` for `admin`, with a method for each route | |
 | `da590f6` | `store/mark`, and the file systems under Pebble in `store/files` | 18 |
 
-Two seams were not obvious. The router and the host both add to a *turn*, so that had to be a third package beneath both. And each message is
-now read in the file that sends it, so `inbox.go` only dispatches.
+Two seams were not obvious. The router and the host both add to a *turn*, so that had to be a third package beneath
+both. And each message is now read in the file that sends it, so `inbox.go` only dispatches.
 
-**Considered, and left.** The store's change log, journal and commit share the bytes of one batch and one lock, so a package boundary there would
-export nearly everything. A change of members stays in `node`, because it is a client of the router. `cmd/verdict` stays flat: a file for each
-subcommand is what one expects there.
+**Considered, and left.** The store's change log, journal and commit share the bytes of one batch and one lock, so a
+package boundary there would export nearly everything. A change of members stays in `node`, because it is a client of
+the router. `cmd/verdict` stays flat: a file for each subcommand is what one expects there.
 
 ## What it cost
 
-Calls between the router and the host now go through function values, and a flusher through an interface. The risk was that arguments would
-start to escape to the heap. Builds of `b3207e3` and of the restructured code ran in turn, on a machine at a load of 55 to 125, so believe the
-allocations and not the times.
+Calls between the router and the host now go through function values, and a flusher through an interface. The risk was
+that arguments would start to escape to the heap. Builds of `b3207e3` and of the restructured code ran in turn, on a
+machine at a load of 55 to 125, so believe the allocations and not the times.
 
 | benchmark | allocations before | after | µs before | µs after |
 |---|--:|--:|---|---|
@@ -45,17 +47,20 @@ We have no explanation for the third row's times, and claim nothing from them.
 
 ## A diagram that cannot go stale
 
-A table of allowed imports in a test would have been a second description, free to drift from the picture. So the test reads the picture in
-[docs/architecture.md](../docs/architecture.md): an import without a path of arrows fails, and so does an arrow without an import. For the core, a list of
-*forbidden* imports cannot be made transitive, since `fmt` imports `os` and `time`. It has a list of nine allowed ones instead, and of `fmt` only `Sprintf`.
+A table of allowed imports in a test would have been a second description, free to drift from the picture. So the test
+reads the picture in [docs/architecture.md](../docs/architecture.md): an import without a path of arrows fails, and so
+does an arrow without an import. For the core, a list of *forbidden* imports cannot be made transitive, since `fmt`
+imports `os` and `time`. It has a list of nine allowed ones instead, and of `fmt` only `Sprintf`.
 
 ## Which tests could not fail
 
-Reading the service's tests found none without an assertion. So we broke the service in 24 ways, one at a time, and ran the tests of the packages nearest to
-each. **Fourteen passed.** The worst was a node that numbers its forwarded requests from zero at each start: a late reply to the earlier process would then
-answer a request for *another slot*. The code was right, and nothing kept it so.
+Reading the service's tests found none without an assertion. So we broke the service in 24 ways, one at a time, and ran
+the tests of the packages nearest to each. **Fourteen passed.** The worst was a node that numbers its forwarded requests
+from zero at each start: a late reply to the earlier process would then answer a request for *another slot*. The code
+was right, and nothing kept it so.
 
-Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-in that speaks the peer protocol. These five still pass:
+Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-in that speaks the peer protocol. These
+five still pass:
 
 | break | what it would cost |
 |---|---|
@@ -67,9 +72,11 @@ Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-i
 
 ## A test that failed once
 
-`TestAMinorityRefusesAndAMajorityDecides` failed once on an overloaded machine, and its output was not kept. It stops two nodes as soon as all are ready, and later needs
-one of them back. A replica counts as ready before its joining has been flushed, so we suspected that it came back as if it had never joined. We delayed just that flush by 700 ms.
-The node was then indeed stopped first in some runs, but it rejoined by itself, since the others had recorded it as a founder: 500 runs passed. The cause is still unknown.
+`TestAMinorityRefusesAndAMajorityDecides` failed once on an overloaded machine, and its output was not kept. It stops
+two nodes as soon as all are ready, and later needs one of them back. A replica counts as ready before its joining has
+been flushed, so we suspected that it came back as if it had never joined. We delayed just that flush by 700 ms. The
+node was then indeed stopped first in some runs, but it rejoined by itself, since the others had recorded it as a
+founder: 500 runs passed. The cause is still unknown.
 
 ## What made the checks slow
 
@@ -84,13 +91,35 @@ The node was then indeed stopped first in some runs, but it rejoined by itself, 
 | the long fault tests | Packages took turns, though each keeps only one to three cores busy. | Four run at once, after the searches have ended. |
 | the race detector | Under it Pebble records a stack for each look-up, and Go does that for one goroutine at a time. | The test with the most look-ups has a process of its own. |
 
-No count, seed or limit changed. Smaller tables would save the cross-check another 30%; we left them, since the large proofs' use of memory was measured with these.
+No count, seed or limit changed. Smaller tables would save the cross-check another 30%; we left them, since the large
+proofs' use of memory was measured with these.
+
+## A second walk
+
+Later, at `241a7a3`, someone else followed a proposal again. `deadcode` found nothing that tests or users do not call,
+and nor did a list of the names that no product code uses. The imports showed more (`a45b9dc`):
+
+| what | now |
+|---|---|
+| The operator's client imported the whole server, for two small types. | They lie with `topology` and `host`, and the diagram's arrow from `admin` to `server` is gone. |
+| The port imported the node by way of `reply`, for one function. | That is in `httpslots`, its only user. |
+| The Go client's path, the busiest, was one file among the operator's routes. | It is a package beside the other protocols, `streamapi`. |
+| A node's log and its runtime settings lay in `cmd/verdict`. | Package `process`. |
+| In `host`, a request went from `ask.go` to `group.go` and back. | All of it is in `ask.go`. |
+
+The walk in [docs/architecture.md](../docs/architecture.md) now names its functions, and a test finds each in its file.
+
+**Left as it is.** A connection passes from the fast path to `net/http` and is lent back, which is the one true doubling
+back; [it saves work](two-cores-at-the-peak.md). A batch over HTTP goes through the gRPC service, so that there is one
+implementation.
 
 ## Wrong guesses
 
-- *The pairs that look like duplicates will show repeated logic.* Of 57, nearly all were imports, generated code and command boilerplate. The dead code was
-  elsewhere, and `deadcode` did not report it: every frame between nodes carried eight bytes to measure a round trip that only tests ever read (`c58a457`).
-  Listing the names that no product code uses found it.
-- *Moving code cannot break a test that still compiles.* Twice it did, and both reached the main branch before they were mended: a test that named a folder by a
-  relative path, and a planted bug whose line had moved.
-- *Coverage will show what is untested.* Of the functions behind the fourteen, it flagged none as under half covered. They ran, but no test depended on the line that we broke.
+- *The pairs that look like duplicates will show repeated logic.* Of 57, nearly all were imports, generated code and
+  command boilerplate. The dead code was elsewhere, and `deadcode` did not report it: every frame between nodes carried
+  eight bytes to measure a round trip that only tests ever read (`c58a457`). Listing the names that no product code uses
+  found it.
+- *Moving code cannot break a test that still compiles.* Twice it did, and both reached the main branch before they were
+  mended: a test that named a folder by a relative path, and a planted bug whose line had moved.
+- *Coverage will show what is untested.* Of the functions behind the fourteen, it flagged none as under half covered.
+  They ran, but no test depended on the line that we broke.
