@@ -117,7 +117,7 @@ func (s *story) befall(machine string, n note) error {
 		return begin(s.disk, spell{from: n.when, kind: "note", machines: machine})
 	case "free", "MEND":
 		return s.end(s.disk, machine, n.when)
-	case "snapshot", "ahead", "behind":
+	case "snapshot", "copy", "ahead", "behind":
 		return nil
 	}
 	return fmt.Errorf("%q is no action", n.action)

@@ -5,7 +5,7 @@ set -eu
 mkdir "$1"
 kit=$(realpath "$1")
 cd "$(dirname "$0")"
-cp schedule machine.sh "$kit"
+cp schedule power frozen long-frozen copied machine.sh "$kit"
 CGO_ENABLED=0 go build -o "$kit" ../../cmd/verdict ..
 cd "$kit"
 echo "a=$2 b=$3 c=$4 d=$5 e=$6 f=$7 r1=$8 r2=$9" >hosts

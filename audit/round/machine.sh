@@ -41,6 +41,7 @@ do_pause() { signal STOP T; }
 do_resume() { signal CONT; }
 do_snapshot() { cp -a "$store" "$WORK/snapshot"; }
 do_restore() { rm -rf "$store" && cp -a "$WORK/snapshot" "$store"; }
+do_copy() { do_snapshot && do_restore && rm -r "$WORK/snapshot"; } # the same contents, none of them flushed
 do_wipe() { rm -rf "$store"; }
 do_fill() { fallocate -l $(($(df -B1 --output=avail "$DISK" | tail -1) - 3 * 2 ** 20)) "$DISK/fill"; }
 do_free() { rm "$DISK/fill"; }
@@ -54,11 +55,17 @@ do_corrupt() {
 	done
 }
 
-do_record() {
-	"$KIT/audit" record -ca "$VERDICT_CA" -credential "$KIT/certs/client-audit.pem" -rate 1500 -prefix "audit/$ME/" -seed "$ME" \
-		a="$a:7400" b="$b:7400" c="$c:7400" d="$d:7400" e="$e:7400" f="$f:7400" >"$WORK/record" 2>"$WORK/log" &
-	echo $! >"$WORK/pid"
+# recorder RATE PREFIX SEED starts one process that offers load.
+recorder() {
+	"$KIT/audit" record -ca "$VERDICT_CA" -credential "$KIT/certs/client-audit.pem" -rate "$1" -prefix "$2" -seed "$3" \
+		a="$a:7400" b="$b:7400" c="$c:7400" d="$d:7400" e="$e:7400" f="$f:7400" >"$WORK/record.$3" 2>>"$WORK/log" &
+	echo $! >>"$WORK/recorders"
 }
+
+do_record() { recorder 1500 "audit/$ME/" "$ME"; }
+
+# do_share offers the same load from four processes, for faults that keep more sockets open than one may have.
+do_share() { for share in 1 2 3 4; do recorder 375 "audit/$ME/$share/" "$ME$share"; done; }
 
 do_replace() {
 	if [[ $ME == 1 ]]; then "$KIT/verdict" node replace e f="$f:7400" >"$WORK/replace.log" 2>&1 & fi
@@ -66,7 +73,7 @@ do_replace() {
 
 # do_finish ends the load, and exports while the recorder reads back.
 do_finish() {
-	signal TERM
+	xargs kill <"$WORK/recorders"
 	echo "$EPOCHREALTIME" >"$WORK/export.began"
 	"$KIT/verdict" export --prefix "audit/$ME/" -o "$WORK/export" >"$WORK/export.log" 2>&1 &
 }
