@@ -25,6 +25,7 @@ func recordCommand(args []string) error {
 	ca := flags.String("ca", "", "speak TLS, and trust the authority in `FILE`")
 	credential := flags.String("credential", "", "the `FILE` with the client's certificate and key")
 	duration := flags.Duration("for", time.Hour, "how long to offer load, unless interrupted")
+	patience := flags.Duration("patience", door.Timeout, "how long to wait for one node; the Go client always gets the default")
 	flags.StringVar(&r.Prefix, "prefix", fmt.Sprintf("audit/%d/", time.Now().Unix()), "of the slots' names; no slot may have it yet")
 	flags.Float64Var(&r.Rate, "rate", 3000, "new slots a second")
 	flags.Uint64Var(&r.Seed, "seed", 1, "of the workload")
@@ -41,7 +42,9 @@ func recordCommand(args []string) error {
 			return errors.New(usage)
 		}
 		addresses = append(addresses, address)
-		r.Nodes = append(r.Nodes, door.NewNode(name, address, config))
+		node := door.NewNode(name, address, config)
+		node.Patience = *patience
+		r.Nodes = append(r.Nodes, node)
 	}
 	c, err := client.New(addresses, client.WithTLS(config))
 	if err != nil {

@@ -5,7 +5,7 @@
 #   machine.sh ACTION MACHINES          perform one action now, if this machine is among them
 #
 # ME is this machine: a to f, or 1 or 2 for a recorder. KIT is what kit.sh made. DISK is a directory
-# on the disk under test, and WORK one on another disk.
+# on the disk under test, and WORK one on another disk. PATIENCE, if set, is how long a recorder waits for one node.
 set -u
 : "${ME:?}" "${KIT:?}" "${DISK:?}" "${WORK:?}"
 . "$KIT/hosts"
@@ -58,7 +58,7 @@ do_corrupt() {
 # recorder RATE PREFIX SEED starts one process that offers load.
 recorder() {
 	"$KIT/audit" record -ca "$VERDICT_CA" -credential "$KIT/certs/client-audit.pem" -rate "$1" -prefix "$2" -seed "$3" \
-		a="$a:7400" b="$b:7400" c="$c:7400" d="$d:7400" e="$e:7400" f="$f:7400" >"$WORK/record.$3" 2>>"$WORK/log" &
+		-patience "${PATIENCE:-10s}" a="$a:7400" b="$b:7400" c="$c:7400" d="$d:7400" e="$e:7400" f="$f:7400" >"$WORK/record.$3" 2>>"$WORK/log" &
 	echo $! >>"$WORK/recorders"
 }
 
