@@ -4,14 +4,11 @@ package probe
 
 import (
 	"bytes"
-	"crypto/tls"
-	"crypto/x509"
 	"fmt"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"net"
-	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -56,6 +53,7 @@ type cluster struct {
 	*testing.T
 	dir, binary string
 	members     []string // as NAME=HOST:PORT
+	plain       bool     // no TLS after all
 	wrapper     []string // a command that runs the nodes that are started next
 	addresses   map[rune]string
 	running     map[rune]*exec.Cmd
@@ -64,9 +62,17 @@ type cluster struct {
 func newCluster(t *testing.T, initFlags ...string) *cluster { return found(t, "abcde", initFlags...) }
 
 func found(t *testing.T, nodes string, initFlags ...string) *cluster {
-	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: map[rune]string{}, running: map[rune]*exec.Cmd{}}
+	addresses := map[rune]string{}
 	for _, node := range nodes {
-		c.member(node)
+		addresses[node] = freeAddress()
+	}
+	return foundAt(t, addresses, initFlags...)
+}
+
+func foundAt(t *testing.T, addresses map[rune]string, initFlags ...string) *cluster {
+	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: addresses, running: map[rune]*exec.Cmd{}}
+	for _, node := range slices.Sorted(maps.Keys(addresses)) {
+		c.members = append(c.members, fmt.Sprintf("%c=%s", node, addresses[node]))
 	}
 	c.write("cluster.yaml", c.expect(0, append(append([]string{"init"}, initFlags...), c.members...)...))
 	c.expect(0, "certs")
@@ -85,6 +91,11 @@ func (c *cluster) member(node rune) string {
 	c.addresses[node] = freeAddress()
 	c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
 	return c.members[len(c.members)-1]
+}
+
+func (c *cluster) peerAddress(node rune) string {
+	clients := netip.MustParseAddrPort(c.addresses[node])
+	return netip.AddrPortFrom(clients.Addr(), clients.Port()+1).String()
 }
 
 func startCluster(t *testing.T, initFlags ...string) *cluster {
@@ -125,7 +136,10 @@ func (c *cluster) command(args ...string) *exec.Cmd {
 	endpoints := slices.Sorted(maps.Values(c.addresses))
 	command := exec.Command(c.binary, args...)
 	command.Dir = c.dir
-	command.Env = append(os.Environ(), "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem", "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
+	command.Env = append(os.Environ(), "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
+	if !c.plain {
+		command.Env = append(command.Env, "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem")
+	}
 	return command
 }
 
@@ -147,9 +161,12 @@ func (c *cluster) expect(want int, args ...string) string {
 }
 
 func (c *cluster) start(nodes string, flags ...string) {
+	if !c.plain {
+		flags = append(flags, "--tls=certs")
+	}
 	for _, node := range nodes {
 		name := string(node)
-		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--mark-dir", "mark-"+name, "--tls", "certs")
+		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--mark-dir", "mark-"+name)
 		c.running[node].Args = slices.Concat(c.wrapper, c.running[node].Args, flags)
 		c.running[node].Path = must(exec.LookPath(c.running[node].Args[0]))
 		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
@@ -165,12 +182,18 @@ func (c *cluster) stop(nodes string, signal syscall.Signal) {
 	for _, node := range nodes {
 		if command := c.running[node]; command != nil {
 			command.Process.Signal(signal)
-			if err := command.Wait(); err != nil && signal == syscall.SIGTERM {
+			if err := exitOf(command); err != nil && signal == syscall.SIGTERM {
 				c.Errorf("%c does not stop cleanly: %v", node, err)
 			}
 			delete(c.running, node)
 		}
 	}
+}
+
+// exitOf waits for a node to exit, and kills it after a minute.
+func exitOf(node *exec.Cmd) error {
+	defer time.AfterFunc(time.Minute, func() { node.Process.Kill() }).Stop()
+	return node.Wait()
 }
 
 func (c *cluster) remove(names ...string) {
@@ -194,54 +217,3 @@ func (c *cluster) awaitExit(want int, args ...string) {
 }
 
 func (c *cluster) awaitAllWell() { c.Helper(); c.awaitExit(0, "status") }
-
-// caller is one identity, with connections of its own that stay open.
-type caller struct {
-	*cluster
-	config *tls.Config
-	http   *http.Client
-	token  string
-}
-
-// as returns a caller with the credential in that file of certs/, or with none.
-func (c *cluster) as(file string) *caller {
-	who := &caller{cluster: c, config: &tls.Config{RootCAs: x509.NewCertPool()}}
-	who.config.RootCAs.AppendCertsFromPEM([]byte(c.read("certs/ca.pem")))
-	if path := c.path("certs/" + file); strings.HasSuffix(file, ".pem") {
-		who.config.Certificates = []tls.Certificate{must(tls.LoadX509KeyPair(path, path))}
-	} else if file != "" {
-		who.token = strings.TrimSpace(c.read("certs/" + file))
-	}
-	who.http = &http.Client{Transport: &http.Transport{TLSClientConfig: who.config.Clone()}, Timeout: time.Minute}
-	return who
-}
-
-// send returns status 0 if there is no answer. It fails the test on an error that is not an uncached problem.
-func (who *caller) send(node rune, method, path, key, body string) (int, string) {
-	request := must(http.NewRequest(method, "https://"+who.addresses[node]+path, strings.NewReader(body)))
-	if key != "" {
-		request.Header.Set("Idempotency-Key", key)
-	}
-	if who.token != "" {
-		request.Header.Set("Authorization", "Bearer "+who.token)
-	}
-	response, err := who.http.Do(request)
-	if err != nil {
-		return 0, err.Error()
-	}
-	defer response.Body.Close()
-	if h := response.Header; response.StatusCode >= 400 && (h.Get("Content-Type") != "application/problem+json" || h.Get("Cache-Control") != "no-store") {
-		who.Errorf("%s %.40s: %s has the headers %v", method, path, response.Status, h)
-	}
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
-}
-
-// ask sends the request to some node, and wants that status.
-func (who *caller) ask(want int, method, path, key, body string) string {
-	who.Helper()
-	status, answer := who.send(rune('a'+rand.IntN(5)), method, path, key, body)
-	if status != want {
-		who.Errorf("%s %.60s with key %.20q: %d %.200s, want %d", method, path, key, status, answer, want)
-	}
-	return answer
-}

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 )
 
 // needs skips a story where the machine cannot run a command that it rests on.
@@ -75,27 +74,32 @@ func TestNeitherFlagLetsAnOldDiskVote(t *testing.T) {
 	}
 }
 
+// tamper has strace inject a fault into those system calls of a node, until release is called. It lists them in the file "calls".
+func (c *cluster) tamper(node rune, calls, fault string) (release func()) {
+	tracer := exec.Command("strace", "-f", "-o", c.path("calls"), "-e", "trace="+calls, "-e", "inject="+calls+":"+fault, "-p", strconv.Itoa(c.running[node].Process.Pid))
+	says := must(tracer.StderrPipe())
+	if err := tracer.Start(); err != nil {
+		c.Fatal(err)
+	}
+	release = func() { tracer.Process.Kill(); tracer.Wait() }
+	c.Cleanup(release)
+	first := make([]byte, 200)
+	if says.Read(first); !strings.Contains(string(first), "attached") {
+		c.Skipf("%s", first)
+	}
+	return release
+}
+
 func TestANodeWhoseFlushFailsConfirmsNothingAndExits(t *testing.T) {
 	needs(t, "strace", "true")
 	t.Parallel()
 	c := startCluster(t)
 	c.stop("de", syscall.SIGKILL)
 	node := c.running['a']
-	tracer := exec.Command("strace", "-f", "-o", c.path("flushes"), "-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:error=EIO", "-p", strconv.Itoa(node.Process.Pid))
-	says := must(tracer.StderrPipe())
-	if err := tracer.Start(); err != nil {
-		t.Fatal(err)
-	}
-	defer tracer.Wait()
-	defer tracer.Process.Kill()
-	first := make([]byte, 200)
-	if says.Read(first); !strings.Contains(string(first), "attached") {
-		t.Skipf("%s", first)
-	}
+	c.tamper('a', "fsync,fdatasync", "error=EIO")
 
 	c.expect(4, "propose", asApp, "--timeout=3s", "--key=k", "s", "v")
-	patience := time.AfterFunc(time.Minute, func() { node.Process.Kill() })
-	if node.Wait(); !patience.Stop() || node.ProcessState.ExitCode() <= 0 {
+	if exitOf(node); node.ProcessState.ExitCode() <= 0 {
 		t.Errorf("after a failed flush the node ends with %v", node.ProcessState)
 	}
 	c.start("ade")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/netip"
 	"strings"
 	"sync"
 	"syscall"
@@ -36,8 +35,7 @@ func TestWhatIsTooLargeIsRefused(t *testing.T) {
 func TestASlowSenderIsCutOff(t *testing.T) {
 	t.Parallel()
 	app := startCluster(t).as("client-app.pem")
-	clients := netip.MustParseAddrPort(app.addresses['a'])
-	peers := netip.AddrPortFrom(clients.Addr(), clients.Port()+1)
+	clients, peers := app.addresses['a'], app.peerAddress('a')
 	var running sync.WaitGroup
 	cutOff := func(what string, c net.Conn, sends string) {
 		running.Go(func() {
@@ -49,9 +47,9 @@ func TestASlowSenderIsCutOff(t *testing.T) {
 			}
 		})
 	}
-	cutOff("a silent client", must(net.Dial("tcp", clients.String())), "")
-	cutOff("half a handshake", must(net.Dial("tcp", clients.String())), "\x16\x03\x01\x02\x00\x01")
-	cutOff("a silent peer", must(net.Dial("tcp", peers.String())), "")
+	cutOff("a silent client", must(net.Dial("tcp", clients)), "")
+	cutOff("half a handshake", must(net.Dial("tcp", clients)), "\x16\x03\x01\x02\x00\x01")
+	cutOff("a silent peer", must(net.Dial("tcp", peers)), "")
 	cutOff("half a head", app.dial('a'), putHead)
 	cutOff("half a body", app.dial('a'), putHead+"Content-Length: 2\r\n\r\nv")
 	cutOff("half of the chunks", app.dial('a'), putHead+chunked+"\r\n1\r\nv\r\n")

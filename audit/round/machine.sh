@@ -4,12 +4,13 @@
 #   machine.sh play T0 [FROM [UNTIL]]   follow the schedule, whose second 0 is at the Unix time T0
 #   machine.sh ACTION MACHINES          perform one action now, if this machine is among them
 #
-# ME is this machine: a to f, or 1 or 2 for a recorder. KIT is what kit.sh made. DISK is a directory
+# ME is this machine: a to f, or 1 to 4 for a recorder. KIT is what kit.sh made. DISK is a directory
 # on the disk under test, and WORK one on another disk. PATIENCE, if set, is how long a recorder waits for one node.
 set -u
 : "${ME:?}" "${KIT:?}" "${DISK:?}" "${WORK:?}"
 . "$KIT/hosts"
 store=$DISK/store
+lines=() # open to the recorders, while an action is noted
 export VERDICT_CA=$KIT/certs/ca.pem VERDICT_CREDENTIAL=$KIT/certs/client-admin.pem
 export VERDICT_ENDPOINTS=$a:7400,$b:7400,$c:7400,$d:7400
 ulimit -n 20000
@@ -27,8 +28,9 @@ do_start() {
 	local map=$KIT/cluster.yaml
 	[[ $ME == f ]] && map=$WORK/cluster.yaml
 	(
+		hang_up
 		"$KIT/verdict" serve --cluster "$map" --node "$ME" --data "$store" --tls "$KIT/certs" \
-			--listen :7400 --peer-listen :7401 >>"$WORK/log" 2>&1 </dev/null 3>&- 4>&- &
+			--listen :7400 --peer-listen :7401 >>"$WORK/log" 2>&1 </dev/null &
 		echo $! >"$WORK/pid"
 	)
 }
@@ -59,13 +61,13 @@ do_corrupt() {
 recorder() {
 	"$KIT/audit" record -ca "$VERDICT_CA" -credential "$KIT/certs/client-audit.pem" -rate "$1" -prefix "$2" -seed "$3" \
 		-patience "${PATIENCE:-10s}" a="$a:7400" b="$b:7400" c="$c:7400" d="$d:7400" e="$e:7400" f="$f:7400" >"$WORK/record.$3" 2>>"$WORK/log" &
-	echo $! >>"$WORK/recorders"
+	echo $! >>"$WORK/pids"
 }
 
-do_record() { recorder 1500 "audit/$ME/" "$ME"; }
+do_record() { recorder $((3000 / ${#recorders[@]})) "audit/$ME/" "$ME"; }
 
-# do_share offers the same load from four processes, for faults that keep more sockets open than one may have.
-do_share() { for share in 1 2 3 4; do recorder 375 "audit/$ME/$share/" "$ME$share"; done; }
+# do_share offers the same load from eight processes in all, for faults that keep more sockets open than one may have.
+do_share() { for share in $(seq $((8 / ${#recorders[@]}))); do recorder 375 "audit/$ME/$share/" "$ME$share"; done; }
 
 do_replace() {
 	if [[ $ME == 1 ]]; then "$KIT/verdict" node replace e f="$f:7400" >"$WORK/replace.log" 2>&1 & fi
@@ -73,37 +75,44 @@ do_replace() {
 
 # do_finish ends the load, and exports while the recorder reads back.
 do_finish() {
-	xargs kill <"$WORK/recorders"
+	xargs kill <"$WORK/pids"
 	echo "$EPOCHREALTIME" >"$WORK/export.began"
 	"$KIT/verdict" export --prefix "audit/$ME/" -o "$WORK/export" >"$WORK/export.log" 2>&1 &
 }
 
 # noted performs an action between two readings of each recorder's clock.
 noted() {
-	exec 3<>"/dev/tcp/$r1/7499" 4<>"/dev/tcp/$r2/7499"
-	echo "$1 $ME # $EPOCHREALTIME" >&3
-	echo "$1 $ME # $EPOCHREALTIME" >&4
-	read -r <&3
-	read -r <&4
+	local host line
+	for host in "${recorders[@]}"; do
+		exec {line}<>"/dev/tcp/$host/7499"
+		echo "$1 $ME # $EPOCHREALTIME" >&"$line"
+		lines+=("$line")
+	done
+	for line in "${lines[@]}"; do read -r -u "$line"; done
 	"do_$1" || echo "$1 failed on $ME" >&2
-	exec 3>&- 4>&-
+	hang_up
+}
+
+hang_up() {
+	for line in "${lines[@]}"; do exec {line}>&-; done
+	lines=()
 }
 
 act() {
 	case $ME,$2 in
-	[12],r) "do_$1" ;;
+	[1-4],r) "do_$1" ;;
 	[a-f],*"$ME"*) if [[ $1 == join ]]; then do_join; else noted "$1"; fi ;;
 	esac
 }
 
 play() {
 	local second action machines wait
-	if [[ $ME == [12] && ${2:-0} == 0 ]]; then "$KIT/audit" notes :7499 >"$WORK/notes" & fi
+	if [[ $ME == [1-4] && ${2:-0} == 0 ]]; then "$KIT/audit" notes :7499 >"$WORK/notes" & fi
 	while read -r -u 5 second action machines _; do
 		wait=$(awk "BEGIN { wait = $1 + $second - $EPOCHREALTIME; print (wait > 0 ? wait : 0) }")
 		sleep "$wait"
 		act "$action" "$machines"
-	done 5< <(awk -v from="${2:-0}" -v until="${3:-9999}" -v me="${ME/[12]/r}" \
+	done 5< <(awk -v from="${2:-0}" -v until="${3:-9999}" -v me="${ME/[1-4]/r}" \
 		'/^[0-9]/ && $2 ~ /^[a-z]/ && $3 ~ me && $1 >= from && $1 < until' "$KIT/schedule")
 }
 
