@@ -62,9 +62,13 @@ func TestTheGoClientSaysWhatBecameOfACall(t *testing.T) {
 		t.Errorf("a read without a majority: %v", err)
 	}
 	var unknown *client.UnknownOutcomeError
-	if _, err := app.Propose(c.within(5*time.Second), "s", []byte("v")); !errors.As(err, &unknown) {
-		t.Fatalf("a proposal without a majority: %v", err)
-	}
+	c.eventually("a proposal is sent", func() bool {
+		_, err := app.Propose(c.within(2*time.Second), "s", []byte("v"))
+		if errors.As(err, &unknown) == errors.Is(err, client.ErrUnavailable) {
+			t.Fatalf("a proposal without a majority: %v", err)
+		}
+		return unknown != nil
+	})
 	c.stop("ab", syscall.SIGKILL)
 	c.start("bcd") // all that it knows of these is from the map
 	if got, err := app.Propose(c.within(time.Minute), "s", []byte("v"), client.WithKey(unknown.Key)); err != nil || !got.Won {
