@@ -88,5 +88,7 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 		c.start(node)
 	}
 	c.awaitAllWell()
-	c.tellsAllAlone('e')
+	c.stop("ab", syscall.SIGKILL)
+	c.decideMany('e') // the same proposals win again
+	c.expect(0, "propose", asApp, "--timeout=30s", "t", "v")
 }
