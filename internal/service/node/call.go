@@ -95,9 +95,6 @@ func (c *call) nextLook(now time.Time) (delay time.Duration) {
 			break
 		}
 	}
-	if left := evictAfter - now.Sub(c.began); left > 0 {
-		delay = min(delay, left)
-	}
 	// The majority may be found missing at any age.
 	delay = min(delay, minorityDeadline-now.Sub(c.began)%minorityDeadline)
 	if c.alone() {
@@ -114,10 +111,6 @@ func (c *call) expired() {
 	n, now := c.node, time.Now()
 	if n.ctx.Err() != nil {
 		c.finish(stopping)
-		return
-	}
-	if now.Sub(c.began) >= evictAfter && n.door.Shedding() {
-		c.finish(Result{Outcome: Overloaded})
 		return
 	}
 	if c.hopeless(now) {
@@ -183,6 +176,3 @@ func (c *call) finish(result Result) bool {
 	done(result)
 	return true
 }
-
-// evictAfter is when a call is refused after all in an overload, before its caller hangs up.
-const evictAfter = 600 * time.Millisecond

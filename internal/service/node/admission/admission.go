@@ -140,13 +140,6 @@ func (d *Door) Calls() int {
 
 func (d *Door) calls() int { return d.patient.calls + d.others.calls }
 
-// Shedding reports whether callers that cannot wait are being held to a limit.
-func (d *Door) Shedding() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.others.limit != 0
-}
-
 // Busy reports whether many calls are in flight.
 func (d *Door) Busy() bool { return d.Calls() >= minChoked }
 
