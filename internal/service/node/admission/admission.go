@@ -23,11 +23,13 @@ const (
 	minChoked = 64
 	// timeOutCost is how many answers make up for one time-out.
 	timeOutCost = 4
-	// period is how often limits and means are revised.
+	// easeLasts is how long after an outage a crowd is taken for its backlog, and not for an overload.
+	easeLasts = 5 * time.Second
+	// period is how often limits and rates are revised.
 	period = 100 * time.Millisecond
 	// firstPatient and firstOthers calls in flight keep a node busy while it eases in.
 	firstPatient, firstOthers = 64, 192
-	// memory is about how many periods a mean is over.
+	// memory is about how many periods a rate is over.
 	memory = 3
 )
 
@@ -49,7 +51,7 @@ type Door struct {
 	trusted         int // the bound that time-outs lower and answers raise
 
 	since  time.Time     // when the period began
-	strain time.Duration // the mean of the last few periods
+	eased  time.Time     // when the door last began to ease in
 	waited time.Duration // by the calls answered since, in all
 	best   time.Duration // the least mean wait of any period
 	slowed atomic.Int64  // the last period's mean wait, less the best
@@ -60,7 +62,7 @@ type Door struct {
 func NewDoor(strain func() time.Duration) *Door {
 	return &Door{
 		gauge: strain, trusted: maxAdmitted, best: time.Hour,
-		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait},
+		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait, leeway: leeway},
 	}
 }
 
@@ -79,13 +81,8 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 		d.endPeriod(now)
 	}
 	l := d.lineOf(c)
-	switch {
-	case !l.long():
-	case c.Patient:
-		l.watch(d.gauge())
-	case l.calls >= d.patient.calls:
-		// The others are refused neither for one hiccup, nor for a backlog that is not theirs.
-		l.watch(min(d.gauge(), d.strain))
+	if l.calls >= d.patient.calls { // nobody is refused for a backlog that is not theirs
+		l.watch(d.gauge)
 	}
 	if d.calls() >= d.trusted || d.bytes+c.Size > maxAdmittedBytes || !l.admits(now) {
 		return false
@@ -100,6 +97,7 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 func (d *Door) EaseIn(now time.Time) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.eased = now
 	d.patient.limit, d.patient.shed = firstPatient, now
 	d.others.limit, d.others.shed = firstOthers, now
 }
@@ -155,9 +153,17 @@ func (d *Door) endPeriod(now time.Time) {
 		}
 	}
 	d.slowed.Store(int64(slowed))
-	strain, length := d.gauge(), now.Sub(d.since)
-	d.strain += (strain - d.strain) / memory
-	d.patient.revise(strain, length, now)
-	d.others.revise(strain, length, now)
+	wait, strain, length := d.aim(now), d.gauge(), now.Sub(d.since)
+	d.patient.revise(wait/2, strain, length, now)
+	d.others.revise(wait, strain, length, now)
 	d.since, d.waited = now, 0
+}
+
+// aim returns the wait that shedding aims at. Once some calls must be refused anyway, a long
+// queue only makes the others late. A backlog will end, and may wait as long as a burst.
+func (d *Door) aim(now time.Time) time.Duration {
+	if !d.others.shedding(now) || now.Sub(d.eased) < easeLasts {
+		return maxWait
+	}
+	return min(d.best+maxWait/2, maxWait)
 }

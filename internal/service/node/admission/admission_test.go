@@ -8,6 +8,9 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
+// In a lasting overload a call may take twice its usual time, and twice prompt on top.
+const prompt = 100 * time.Millisecond
+
 // queueing is a cluster as admission sees it: calls travel and wait for disks for a fixed
 // time, and are then served in order at a fixed rate. Its clock is simulated.
 type queueing struct {
@@ -93,7 +96,7 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 			t.Errorf("%v away, below capacity: %+v", distance, got)
 		}
 		q.offer(40, 2*time.Second)
-		if got := q.offer(40, 10*time.Second); got.answered < 190_000 || got.longest > distance+2*maxWait {
+		if got := q.offer(40, 10*time.Second); got.answered < 190_000 || got.longest > 2*(distance+prompt) {
 			t.Errorf("%v away, at twice capacity: %+v", distance, got)
 		}
 		q.offer(10, time.Second)
@@ -106,12 +109,12 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsPrompt(t *testing.T) {
 func TestASlowClusterShedsNoClosedLoopButIsPromptOnceItSheds(t *testing.T) {
 	q := newQueueing(2, time.Millisecond)
 	q.offer(1, time.Second)
-	q.offer(500, time.Millisecond)
+	q.offer(1000, time.Millisecond)
 	if got := q.offer(2, 5*time.Second); got.shed > 0 {
-		t.Errorf("with 500 calls always in flight: %+v", got)
+		t.Errorf("with 1,000 calls always in flight: %+v", got)
 	}
 	q.offer(4, 2*time.Second)
-	if got := q.offer(4, 5*time.Second); got.answered < 9_500 || got.longest > maxWait*3/2 {
+	if got := q.offer(4, 5*time.Second); got.answered < 9_500 || got.longest > 2*prompt {
 		t.Errorf("at twice capacity: %+v", got)
 	}
 }
@@ -260,7 +263,7 @@ func TestOnSlowDisksAnOverloadStillKeepsTheProcessorsBusy(t *testing.T) {
 	q.disk = 400 * time.Millisecond
 	q.offer(1, time.Second)
 	q.offer(10, 4*time.Second)
-	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > 2*(q.disk+100*time.Millisecond) {
+	if got := q.offer(10, 10*time.Second); got.answered < 45_000 || got.longest > 2*(q.disk+prompt) {
 		t.Errorf("at twice capacity: %+v", got)
 	}
 }
@@ -330,5 +333,21 @@ func TestEasingInIsOverInTimeEvenOnVerySlowDisks(t *testing.T) {
 	q.offer(2, 3*time.Second)
 	if got := q.offer(2, 3*time.Second); got.shed > 0 {
 		t.Errorf("after three seconds: %+v", got)
+	}
+}
+
+func TestAnOverloadThatOutlastsEasingInIsPromptToo(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	q.door.EaseIn(q.now)
+	q.offer(40, 6*time.Second)
+	if got := q.offer(40, 5*time.Second); got.answered < 95_000 || got.longest > 2*prompt {
+		t.Errorf("at twice capacity: %+v", got)
+	}
+}
+
+func TestAnOverloadThatCreepsUpIsShedToo(t *testing.T) {
+	q := newQueueing(20, time.Millisecond)
+	if got := q.offer(21, 20*time.Second); got.longest > 2*maxWait || got.answered < 395_000 {
+		t.Errorf("at a twentieth over capacity: %+v", got)
 	}
 }

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 const (
-	// maxWait is how long calls may wait for a processor that is behind. The answers that show it
+	// maxWait is how long a burst may wait for a processor that is behind. The answers that show it
 	// are old news, so with much more the newest calls would outwait their callers, who would then
 	// hang up and connect again. A patient caller loses nothing by a refusal, and gets half of it.
 	maxWait = 300 * time.Millisecond
@@ -12,10 +12,12 @@ const (
 	// SlightStrain shows that the processor has room for more.
 	SlightStrain = 30 * time.Millisecond
 
-	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little,
-	// and clients that each wait for an answer slow down of their own accord.
+	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little.
 	minAdmitted = 512
-	// minShedding calls are let in even then.
+	// leeway is by how many calls a line must still grow once the processor is behind. A hiccup is
+	// over before that, and callers that each wait for an answer slow down of their own accord.
+	leeway = 256
+	// minShedding calls are let in even in an overload.
 	minShedding = 128
 	// calmAfter is how long nothing must be shed for the overload to be over.
 	calmAfter = 500 * time.Millisecond
@@ -24,25 +26,29 @@ const (
 // line is the calls of one kind of caller, and the limit that keeps their wait short in an overload.
 type line struct {
 	tolerable time.Duration
+	leeway    int
 
 	calls    int     // in flight
 	answered int     // in this period
 	rate     float64 // of answers, a second, over the last few periods
 
-	limit int       // 0 unless in an overload, or easing in
+	limit int       // 0 unless the processor is behind, or calls are being shed
 	shed  time.Time // when the limit last turned a call away
 }
 
-// room is Little's law: so many calls are answered in a tolerable wait.
-func (l *line) room() int { return int(l.rate * l.tolerable.Seconds()) }
+// room is Little's law: so many calls are answered in that wait.
+func (l *line) room(wait time.Duration) int { return int(l.rate * wait.Seconds()) }
 
-// long reports whether the line has no limit yet, and its calls will wait too long.
-func (l *line) long() bool { return l.limit == 0 && l.calls >= max(minAdmitted, l.room()) }
+// long reports whether the calls will wait too long.
+func (l *line) long() bool { return l.calls >= max(minAdmitted, l.room(l.tolerable)) }
 
-// watch begins an overload if the processor is the reason why the line is long.
-func (l *line) watch(strain time.Duration) {
-	if stages*strain >= l.tolerable {
-		l.limit = l.calls
+// explains reports whether so much strain would be the reason for that.
+func (l *line) explains(strain time.Duration) bool { return stages*strain >= l.tolerable }
+
+// watch sets a limit once the line is long because the processor is behind.
+func (l *line) watch(strain func() time.Duration) {
+	if l.limit == 0 && l.long() && l.explains(strain()) {
+		l.limit = l.calls + l.leeway
 	}
 }
 
@@ -54,15 +60,20 @@ func (l *line) admits(now time.Time) bool {
 	return false
 }
 
-// revise ends a period. The limit moves by steps, since strain comes and goes with each flush.
-func (l *line) revise(strain, length time.Duration, now time.Time) {
+func (l *line) shedding(now time.Time) bool { return now.Sub(l.shed) <= calmAfter }
+
+// revise ends a period. While calls are shed, the limit moves towards what is answered
+// in the wait. It does so by steps, since strain comes and goes with each flush.
+func (l *line) revise(wait, strain, length time.Duration, now time.Time) {
 	l.rate += (float64(l.answered)/length.Seconds() - l.rate) / memory
 	l.answered = 0
 	switch {
-	case now.Sub(l.shed) > calmAfter:
-		l.limit = 0
-	case strain > SlightStrain && l.limit > l.room():
-		l.limit = max(l.limit*3/4, l.room(), minShedding)
+	case !l.shedding(now):
+		if !l.long() || !l.explains(strain) {
+			l.limit = 0
+		}
+	case strain > SlightStrain && l.limit > l.room(wait):
+		l.limit = max(l.limit*3/4, l.room(wait), minShedding)
 	default:
 		l.limit = l.limit * 9 / 8
 	}
