@@ -15,8 +15,11 @@ import (
 // A call needs a majority's processors, and the node that takes it may be stronger than they
 // are. So a strained node tells its neighbours, and their doors go by what most of them say.
 
-// strain is what the door goes by.
+// strain is what the door goes by. What has piled up during a pause comes in a rush, which is no overload.
 func (n *Node) strain() time.Duration {
+	if n.peers.Awake() < peer.Beat {
+		return 0
+	}
 	return max(n.replicas.Strain(), n.complaints.Majority(pace.Now()))
 }
 

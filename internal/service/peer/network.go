@@ -146,6 +146,9 @@ func (n *Network) Silence(node uint32) time.Duration {
 	return n.clock.awakeSince(instant(r.heard.Load()))
 }
 
+// Awake returns how long this process has run without a pause.
+func (n *Network) Awake() time.Duration { return n.clock.awakeSince(0) }
+
 // BrokeWithin reports whether the connection to the node has ended in the last while,
 // so that urgent messages, to it or from it, may have been lost.
 func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
