@@ -38,7 +38,7 @@ stopped closing its idle connections when a request timed out, which had added h
 
 ## What was kept
 
-- **A crowd is refused at once** (`node/crowd.go`). While a group is known to lack a majority, 64 calls wait as before, in case it
+- **A crowd is refused at once** (`node/outage.go`). While a group is known to lack a majority, 64 calls wait as before, in case it
   returns, and the rest get their `503` without holding a connection. Known decisions are still told. A node with few clients
   behaves as it did, and so does one that reaches a majority by way of another node, since no crowd forms there.
 - **Handshakes take turns** (`server/port/turnstile.go`), on half of the threads. A turn is never held while waiting for a client, so

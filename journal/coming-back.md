@@ -26,7 +26,7 @@ the opening lost the processor too. A start writes about 25 times and reads 250 
 What is kept (`d8dfcd0`, `cbfe339`):
 
 - **No compaction in the first 10 s** (`store/compactions.go`), unless level 0 is twice as deep as usual or the store is new.
-- **The port stays closed until the node can be of use** (`node/return.go`): its store is open, or a read through the other nodes has been answered. Failing both, it opens after 4 s.
+- **The port stays closed until the node can be of use** (`node/startup.go`): its store is open, or a read through the other nodes has been answered. Failing both, it opens after 4 s.
 - A node whose store is still opening drops the others' probes, and they waited a second before they asked again. Those that cannot vote now ask after 0.2 s.
 - Rebooted nodes wait a second for the fifth. For one that is known to be down, that second now runs while the store opens. Nor do they wait for one that has lost its disk (`3629457`),
   which the audit found them chasing as it filled.

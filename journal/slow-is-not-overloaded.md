@@ -64,7 +64,7 @@ The rule for the Go client that follows has [since been replaced](coming-back.md
 | the same with 32 | 2 of 2 | 1, 3 |
 | the same with 256, and the Go client refused | 2 of 2 | 2, 2 |
 
-So admission was not what mattered, and the new one alone was no better than the old. Closing connections and refusing the Go client are both kept (`server/port`, `node/crowd.go`). The Go client is
+So admission was not what mattered, and the new one alone was no better than the old. Closing connections and refusing the Go client are both kept (`server/port`, `node/outage.go`). The Go client is
 the right one to refuse: its refusals share packets, and it queues the calls by itself. That also helps where two nodes survive and a third returns, and
 the survivors may close no connection. That had 429s for 6 s and handshakes of 4 s. With both rules, six returns of either kind broke promise 4 for none of 2.3 million requests,
 and HTTP was prompt again after 3 s. Two requests waited 2.4 s at a survivor.

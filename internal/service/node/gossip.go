@@ -160,3 +160,19 @@ func (n *Node) receiveMap(r *wire.Reader) error {
 	}
 	return n.learn([]byte(file))
 }
+
+// neighbourhood is a node's neighbours by one map, which take a walk over all groups to find.
+type neighbourhood struct {
+	layout *topology.Map
+	nodes  []uint32
+}
+
+// neighbours returns the nodes that share a group with this one. Any other is a stranger.
+func (n *Node) neighbours() []uint32 {
+	known, layout := n.neighbourhood.Load(), n.Map()
+	if known == nil || known.layout != layout {
+		known = &neighbourhood{layout, layout.Neighbours(n.id)}
+		n.neighbourhood.Store(known)
+	}
+	return known.nodes
+}

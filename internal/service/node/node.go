@@ -1,10 +1,15 @@
 // Package node is one machine of a cluster. It takes a request for any slot to a
 // replica that can answer, here or on another node, and keeps the cluster's map.
 //
-// Start with request.go, then call.go, choose.go and forward.go. Which calls are
-// refused is settled by package admission, with strain.go, and around an outage, by crowd.go.
-// Messages from other nodes arrive in inbox.go. The map is spread by gossip.go and
-// changed by members.go. The node's own replicas run in package host.
+//   - request.go, call.go: a request becomes a call, which goes from replica to replica. Start here.
+//   - choose.go, suspect.go, forward.go: which replica it asks, and how it gets there
+//   - hedge.go, deadline.go: when it asks another, and when it gives up
+//   - strain.go, outage.go, startup.go: with package admission, which calls are taken on at all
+//   - wait.go, watches.go: reads that wait for a decision
+//   - inbox.go: where messages from other nodes arrive
+//   - gossip.go, members.go, survey.go: how the map is spread and changed
+//
+// The node's own replicas run in package host.
 //
 // Nothing here decides what is safe; package replica does. A mistake in routing
 // or timing costs time only.

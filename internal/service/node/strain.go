@@ -9,7 +9,6 @@ import (
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // A call needs a majority's processors, and the node that takes it may be stronger than they
@@ -44,21 +43,6 @@ func (n *Node) receiveStrain(from uint32, r *wire.Reader) error {
 	}
 	n.complaints.Hear(from, strain, len(n.neighbours()), pace.Now())
 	return nil
-}
-
-// neighbourhood is a node's neighbours by one map, which take a walk over all groups to find.
-type neighbourhood struct {
-	layout *topology.Map
-	nodes  []uint32
-}
-
-func (n *Node) neighbours() []uint32 {
-	known, layout := n.neighbourhood.Load(), n.Map()
-	if known == nil || known.layout != layout {
-		known = &neighbourhood{layout, layout.Neighbours(n.id)}
-		n.neighbourhood.Store(known)
-	}
-	return known.nodes
 }
 
 // metronome lets one of many goroutines act in each interval.

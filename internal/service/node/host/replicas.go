@@ -1,10 +1,14 @@
 // Package host runs a node's replicas against its store, its peers and the clock.
 // It carries out what package replica decides, and decides nothing about safety itself.
 //
-// Start with [Replicas], the front door. A request goes through ask.go to its group
-// (group.go), whose writes the one flusher makes durable (flusher.go). Messages come and
-// go through message.go, and retry.go and rival.go have the timers. In the background, replicas copy what
-// they have missed (copying.go, repair.go, salvage.go) and follow the map (seating.go).
+// Start with [Replicas], which is all that other packages see.
+//
+//   - ask.go, message.go: requests and messages go to their group (group.go)
+//   - flusher.go: the one goroutine that makes all groups' writes durable
+//   - retry.go, rival.go, yield.go: when a round is tried again, and when it gives way to another
+//   - copying.go, repair.go, salvage.go: copying what was missed, in the background
+//   - seating.go, reclaim.go: following the map
+//   - status.go, ready.go, trouble.go, overrule.go: what an operator is told, and may do
 //
 // There is no central loop. Whichever goroutine has an event, be it a client's, a
 // peer's or a timer's, locks the group and runs the replica itself, because each
