@@ -72,9 +72,7 @@ func TestANewStoreInADirectoryThatNobodyFlushedSurvivesALossOfPower(t *testing.T
 // The first start is killed at each of its writes in turn, which keeps all that the system has cached.
 func TestACopyIsFlushedThoughAnEarlierStartWasKilledHalfWay(t *testing.T) {
 	t.Parallel()
-	source := workingNode(t).crash().open()
-	source.decide(10, 20)
-	original := source.backup() // with ten records in a table, and ten in the log
+	original := agedNode(t).disk
 	for nth, killed := int32(1), true; killed; nth++ {
 		var writes atomic.Int32
 		n := newNodeIn(t, t.TempDir()).copyFrom(original).inject(func(op errorfs.Op) error {
@@ -89,7 +87,7 @@ func TestACopyIsFlushedThoughAnEarlierStartWasKilledHalfWay(t *testing.T) {
 		n.open().join(0)
 
 		n.crash().open().expectEvidence(0, replica.Current)
-		n.expectDecided(0, 20)
+		n.expectDecided(0, agedSlots)
 		n.stop()
 	}
 }
