@@ -19,6 +19,7 @@ func TestAFloodedNodeFetchesOnlyWhatItMustUntilTheFloodEnds(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go r.run(ctx)
+		synctest.Wait() // or its first refill could overwrite the charge
 		r.charge(4*floodBurst, false)
 		if !r.mayFetch(false) {
 			t.Error("a quiet node stops fetching after little waste")
