@@ -81,8 +81,7 @@ each slot's home depends on the number of seats. That is a new protocol, for a c
 ## A second reading
 
 After many changes, someone else did the same from a fresh clone of `a45b9dc`, with the five machines of
-[deploy.md](../docs/deploy.md) as five loopback addresses, TLS on, and no systemd. No documented command failed outright
-but one: `go tool pprof` cannot fetch a profile from a node with TLS. These stumbled too:
+[deploy.md](../docs/deploy.md) as five loopback addresses, TLS on, and no systemd. These stumbled:
 
 - **A new cluster advised giving up data.** Asked just after the first start, `/readyz` said that three replicas had
   lost their disks, and named `accept-loss`. The first replica to form a group still knows the others as empty, and took
@@ -90,6 +89,9 @@ but one: `go tool pprof` cannot fetch a profile from a node with TLS. These stum
   it read a refusal.
 - **`verdict chaos --endpoints` blamed the cluster for its own credential.** An administrator may not propose, so every
   answer was a `403`, and the report called a promise broken. It now proposes once first (`136c33f`).
+- CONTRIBUTING.md said to write a planted bug as a diff, and the output of `git diff` was answered with "the source has
+  moved". The page now shows the form, and the error names it.
+- The command for a profile did not work against a node with TLS.
 - An example in [migrating.md](../docs/migrating.md) decided the very slot that the retry-or-void example uses, which
   then printed something else than its page showed.
 - The search of etcd's Raft that finds nothing ran for six minutes, with no warning of that.

@@ -72,6 +72,9 @@ func Parse(name, text string) (Bug, error) {
 	if bug.Story == "" || len(parts) == 1 {
 		return Bug{}, fmt.Errorf("bug %s: want a description, then a line \"--- FILE\" and a diff", name)
 	}
+	if strings.Contains(text, "\n@@ ") {
+		return Bug{}, fmt.Errorf("bug %s: this is git's form of diff; keep only \"--- FILE\" and the changed lines, as docs/planted-bugs.md shows", name)
+	}
 	for _, part := range parts[1:] {
 		h, err := parseHunk(part)
 		if err != nil {

@@ -45,6 +45,7 @@ func TestABugThatDoesNotFitFailsLoudly(t *testing.T) {
 		{"line ambiguous", "x\n--- internal/core/paxos/ballot.go\n-}\n", "places like this, not one"},
 		{"file gone", "x\n--- internal/core/paxos/gone.go\n-}\n", "the source has moved"},
 		{"no change", "x\n--- internal/core/paxos/ballot.go\n type Seat uint8\n", "change some"},
+		{"from git", "diff --git a/x b/x\n--- a/x\n+++ b/x\n@@ -1 +1 @@\n-a\n+b\n", "git's form of diff"},
 		{"no diff", "only words\n", "want a description"},
 	} {
 		bug, err := plant.Parse("bug", c.text)
