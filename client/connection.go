@@ -62,11 +62,9 @@ func (l *link) run() {
 		l.client.links.wakeOne()
 		return
 	}
-	isBack := l.fault.Load() != nil
-	if l.opened(conn); isBack {
-		l.client.links.wakeOne() // the node may not vote yet, and a pilot will find out
-	} else {
-		l.client.links.wakeAll()
+	if !l.opened(conn) {
+		conn.Close()
+		return
 	}
 	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
 	for {
@@ -75,7 +73,7 @@ func (l *link) run() {
 			l.hangUp(conn, err)
 			return
 		}
-		l.deliver(replies)
+		l.deliver(conn, replies)
 		l.client.links.refreshMap(l, replies[0].MapVersion)
 	}
 }
@@ -94,15 +92,29 @@ func (l *link) connect() (connection, error) {
 	return conn, nil
 }
 
-func (l *link) opened(conn connection) {
+// opened puts a new connection to use, unless the shelved one has spoken meanwhile.
+func (l *link) opened(conn connection) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if l.conn != nil {
+		return false
+	}
+	l.discardShelved()
+	l.use(conn)
+	return true
+}
+
+func (l *link) use(conn connection) {
 	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, newWindow()
 	l.health.probeAt = time.Time{}
 	l.noteRoom()
 	l.startWatch()
-	l.fault.Store(nil)
-	l.open.Store(true)
+	isBack := l.fault.Swap(nil) != nil
+	if l.open.Store(true); isBack {
+		l.client.links.wakeOne() // the node may not vote yet, and a pilot will find out
+	} else {
+		l.client.links.wakeAll()
+	}
 }
 
 // failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
@@ -126,14 +138,43 @@ func (l *link) failed(cause error) {
 func (l *link) hangUp(conn connection, cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn == conn {
+	switch conn {
+	case l.conn:
 		l.close(cause)
+	case l.shelved:
+		l.discardShelved()
 	}
 }
 
 // close ends the open connection: for a cause, or if that is nil for idleness.
 func (l *link) close(cause error) {
 	go l.conn.Close() // TLS may block as it says goodbye
+	l.disuse(cause)
+}
+
+// shelve gives up a silent connection as close does, but leaves it open until another has taken its
+// place. If the node was only frozen, this one works the moment that it wakes, whereas a new
+// one would have to wait among all the clients that have gathered at its port.
+func (l *link) shelve() {
+	l.shelved = l.conn
+	l.client.links.shelved.Add(1)
+	l.disuse(errSilent)
+}
+
+func (l *link) unshelve() connection {
+	conn := l.shelved
+	l.shelved = nil
+	l.client.links.shelved.Add(-1)
+	return conn
+}
+
+func (l *link) discardShelved() {
+	if l.shelved != nil {
+		go l.unshelve().Close()
+	}
+}
+
+func (l *link) disuse(cause error) {
 	l.conn = nil
 	l.open.Store(false)
 	l.watch.timer.Stop()

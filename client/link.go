@@ -25,6 +25,7 @@ type link struct {
 
 	mu      sync.Mutex
 	conn    connection          // nil unless open
+	shelved connection          // the one that fell silent, until it speaks or another opens
 	pending map[uint64]*attempt // written and not answered, wanted or not
 	lastID  uint64
 
@@ -71,9 +72,12 @@ func (l *link) exchange(request stream.Call) (stream.Reply, error) {
 	return a.reply, a.err
 }
 
-func (l *link) deliver(replies []stream.Reply) {
+func (l *link) deliver(conn connection, replies []stream.Reply) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if conn == l.shelved {
+		l.use(l.unshelve())
+	}
 	now, inFlight, answers := time.Now(), l.window.used, 0
 	for _, reply := range replies {
 		a := l.pending[reply.ID]

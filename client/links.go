@@ -37,6 +37,7 @@ type links struct {
 	outages     sync.Map     // by group
 	sittingOut  atomic.Int64 // the calls in them
 	refusal     recollection // in any group
+	shelved     atomic.Int64 // connections, which must not keep others from being opened
 
 	mu          sync.Mutex
 	byAddress   map[string]*link
@@ -117,7 +118,7 @@ func (ls *links) start(isEndpoint bool, run func()) bool {
 	if isEndpoint {
 		limit += spareConnections
 	}
-	if ls.connections >= limit || ls.client.open.Err() != nil {
+	if ls.connections-int(ls.shelved.Load()) >= limit || ls.client.open.Err() != nil {
 		return false
 	}
 	ls.connections++

@@ -31,6 +31,7 @@ type simulation struct {
 // behaviour is how a simulated node treats its client.
 type behaviour struct {
 	down     bool
+	thaw     chan struct{}  // unless nil, the node is frozen until this is closed
 	hangsUp  int            // on so many dials
 	refusal  stream.Outcome // of every call, if it is Unavailable or Overloaded
 	cost     time.Duration  // of processor time, for each call
@@ -181,10 +182,29 @@ func (l *load) drain() time.Duration {
 	return time.Since(began)
 }
 
-func (s *simulation) accept(_ context.Context, address string) (connection, string, error) {
+// awake waits while the node is frozen, and reports whether ctx has lasted.
+func (s *simulation) awake(ctx context.Context, n *simulatedNode) bool {
+	s.mu.Lock()
+	thaw := n.thaw
+	s.mu.Unlock()
+	if thaw == nil {
+		return true
+	}
+	select {
+	case <-thaw:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (s *simulation) accept(ctx context.Context, address string) (connection, string, error) {
+	n := s.nodes[address[0]-'0']
+	if !s.awake(ctx, n) {
+		return nil, "", ctx.Err()
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := s.nodes[address[0]-'0']
 	if n.down {
 		return nil, "", errors.New("connection refused")
 	}
@@ -208,6 +228,9 @@ type simulatedConn struct {
 func (c *simulatedConn) Send(call stream.Call) {
 	reply, delay := c.simulation.serve(c.node, call)
 	time.AfterFunc(delay, func() {
+		if !c.simulation.awake(c.open, c.node) {
+			return
+		}
 		select {
 		case c.replies <- reply:
 		case <-c.open.Done():

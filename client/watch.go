@@ -7,7 +7,7 @@ import (
 
 const (
 	// A node that owes a reply and has been quiet for quietLimit is probed. Nodes
-	// answer within two seconds, so at silenceLimit the connection is given up:
+	// answer within two seconds, so at silenceLimit another connection is sought:
 	// after a long cut, TCP's own back-off would take minutes to mend it.
 	quietLimit   = time.Second
 	silenceLimit = quietLimit + 2*time.Second
@@ -79,7 +79,7 @@ func (l *link) look() {
 		return
 	case w.owedFrom.IsZero():
 	case quiet >= silenceLimit:
-		l.close(errSilent)
+		l.shelve()
 		return
 	case quiet >= quietLimit:
 		l.probe("")

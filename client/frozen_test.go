@@ -1,0 +1,63 @@
+package client
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// freeze stops the given nodes, by default all, until the channel that it returns is closed.
+func (s *simulation) freeze(nodes ...int) chan struct{} {
+	frozen := usual
+	frozen.thaw = make(chan struct{})
+	s.set(frozen, nodes...)
+	return frozen.thaw
+}
+
+func TestNodesThatWakeAreUsedAtOnceThoughTheyHaveNoTimeForANewConnection(t *testing.T) {
+	for _, length := range []time.Duration{8 * time.Second, 5 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s := simulate(t, 5)
+			thaw := s.freeze()
+			calls := s.offer(100, time.Second, length+time.Minute)
+			time.Sleep(length)
+
+			crowded := usual
+			crowded.hangsUp = math.MaxInt
+			s.set(crowded)
+			close(thaw)
+			if took := calls.drain(); calls.answered != 100 || took > time.Second {
+				t.Errorf("after a freeze of %v, %d of 100 calls were answered in %v", length, calls.answered, took)
+			}
+		})
+	}
+}
+
+// A cut leaves TCP in a back-off of minutes, and a machine that lost power has forgotten the connection.
+func TestAConnectionThatStaysSilentIsReplacedAndClosedEvenAtTheLimitOnConnections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		s.links.mu.Lock()
+		s.maxConnections = len(s.nodes) - spareConnections
+		s.links.mu.Unlock()
+		var old []*simulatedConn
+		for _, n := range s.nodes {
+			old = append(old, n.conn)
+		}
+		s.freeze()
+		calls := s.offer(100, time.Second, time.Minute)
+		time.Sleep(2 * silenceLimit)
+
+		s.set(usual) // what was sent before is never answered
+		if took := calls.drain(); calls.answered != 100 || took > dialTimeout+time.Second {
+			t.Errorf("%d of 100 calls were answered in %v", calls.answered, took)
+		}
+		synctest.Wait()
+		for i, n := range s.nodes {
+			if n.conn != old[i] && old[i].open.Err() == nil {
+				t.Errorf("node %d has a new connection, and the silent one is still open", i)
+			}
+		}
+	})
+}
