@@ -135,7 +135,11 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	n.door = admission.NewDoor(n.strain)
+	floor := admission.PlainFloor
+	if cfg.Guard != nil {
+		floor = admission.SecureFloor
+	}
+	n.door = admission.NewDoor(n.strain, floor)
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Handle(topicSeating, n.answerSeating)

@@ -59,10 +59,11 @@ type Door struct {
 
 // NewDoor returns a Door that stands wide open. It asks strain how long the node has lately
 // computed to get through the work that had piled up, leaving out any wait for its disk.
-func NewDoor(strain func() time.Duration) *Door {
+func NewDoor(strain func() time.Duration, floor Floor) *Door {
 	return &Door{
 		gauge: strain, trusted: maxAdmitted, best: time.Hour,
-		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait, leeway: leeway},
+		patient: line{tolerable: maxWait / 2, floor: floor.patient},
+		others:  line{tolerable: maxWait, floor: floor.others, leeway: leeway},
 	}
 }
 

@@ -37,7 +37,7 @@ type tally struct {
 
 func newQueueing(perMilli int, distance time.Duration) *queueing {
 	q := &queueing{now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
-	q.door = NewDoor(q.strain)
+	q.door = NewDoor(q.strain, PlainFloor)
 	return q
 }
 
@@ -290,7 +290,7 @@ func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
-		door, admitted := NewDoor(func() time.Duration { return 0 }), 0
+		door, admitted := NewDoor(func() time.Duration { return 0 }, PlainFloor), 0
 		for door.Admit(Call{Size: size}, time.Unix(0, 0)) {
 			admitted++
 		}
@@ -349,5 +349,19 @@ func TestAnOverloadThatCreepsUpIsShedToo(t *testing.T) {
 	q := newQueueing(20, time.Millisecond)
 	if got := q.offer(21, 20*time.Second); got.longest > 2*maxWait || got.answered < 395_000 {
 		t.Errorf("at a twentieth over capacity: %+v", got)
+	}
+}
+
+// Handshakes and refusals keep the processor behind here, so a call takes as long however few are let in.
+func TestWithTLSAStrainThatRefusalsCannotCureDoesNotKeepTheDoorNarrow(t *testing.T) {
+	q := newQueueing(20, 400*time.Millisecond)
+	q.door, q.stall = NewDoor(q.strain, SecureFloor), 200*time.Millisecond
+	q.offer(6, 3*time.Second) // a surge, in which each caller tries three times
+	if got := q.offer(6, time.Second); got.shed == 0 || got.answered < 2000 {
+		t.Errorf("during the surge: %+v", got)
+	}
+	q.offer(2, time.Second)
+	if got := q.offer(2, 5*time.Second); got.shed > 0 {
+		t.Errorf("a second after it: %+v", got)
 	}
 }

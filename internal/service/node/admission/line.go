@@ -17,16 +17,27 @@ const (
 	// leeway is by how many calls a line must still grow once the processor is behind. A hiccup is
 	// over before that, and callers that each wait for an answer slow down of their own accord.
 	leeway = 256
-	// minShedding calls are let in even in an overload.
-	minShedding = 128
 	// calmAfter is how long nothing must be shed for the overload to be over.
 	calmAfter = 500 * time.Millisecond
+)
+
+// Floor is how many calls of each kind are let in even in an overload.
+type Floor struct{ patient, others int }
+
+var (
+	// PlainFloor keeps a node busy.
+	PlainFloor = Floor{patient: 128, others: 128}
+	// SecureFloor is for TLS, where handshakes and refusals alone can keep the processor behind. A call then
+	// waits long however few there are, so to admit fewer is only to answer fewer. The rest
+	// ask again, which makes more refusals, and the overload would outlast its cause.
+	SecureFloor = Floor{patient: 256, others: 1024}
 )
 
 // line is the calls of one kind of caller, and the limit that keeps their wait short in an overload.
 type line struct {
 	tolerable time.Duration
 	leeway    int
+	floor     int
 
 	calls    int     // in flight
 	answered int     // in this period
@@ -72,8 +83,8 @@ func (l *line) revise(wait, strain, length time.Duration, now time.Time) {
 		if !l.long() || !l.explains(strain) {
 			l.limit = 0
 		}
-	case strain > SlightStrain && l.limit > l.room(wait):
-		l.limit = max(l.limit*3/4, l.room(wait), minShedding)
+	case strain > SlightStrain && l.limit > l.room(wait) && l.limit >= l.floor:
+		l.limit = max(l.limit*3/4, l.room(wait), l.floor)
 	default:
 		l.limit = l.limit * 9 / 8
 	}
