@@ -7,7 +7,8 @@
 //
 // The other files keep TLS handshakes from starving the node. Only a few compute at a time
 // (turnstile.go, flight.go), they are made cheaper while many wait (thrift.go), and a crowd
-// that is too large to serve is turned away gradually (lobby.go).
+// that is too large to serve is turned away gradually (lobby.go). After a long pause
+// of the process, gRPC calls that have piled up are dropped with their connection (pause.go).
 package port
 
 import (
@@ -68,6 +69,7 @@ type Port struct {
 	http1, http2 *inbox
 	tokens       chan struct{} // holds one for each open connection
 	handshakes   *turnstile
+	pauses       *pauses
 }
 
 // New returns a port, which takes no connection before Accept.
@@ -76,7 +78,7 @@ func New(cfg Config) *Port {
 	cfg.TLS = thrifty(cfg.TLS, handshakes)
 	return &Port{
 		cfg: cfg, http1: newInbox(addr), http2: newInbox(addr), tokens: make(chan struct{}, cfg.MaxConns),
-		handshakes: handshakes,
+		handshakes: handshakes, pauses: &pauses{born: time.Now()},
 	}
 }
 
@@ -98,11 +100,12 @@ func MaxConns() int {
 
 var errTooManyConns = reply.Overloaded.Because("this node has as many connections as it can hold; reuse them, or raise its limit on open files")
 
-// Accept runs until the listener is closed, and every connection has ended or been
-// passed on. Those not yet sorted are closed when stopping ends.
+// Accept runs until stopping has ended, the listener is closed, and every connection has ended
+// or been passed on. Those not yet sorted are closed when stopping ends.
 func (p *Port) Accept(stopping context.Context) {
 	var conns sync.WaitGroup
 	defer conns.Wait()
+	conns.Go(func() { p.pauses.watch(stopping) })
 	admit := func(conn net.Conn) {
 		p.handshakes.underWay.Add(1)
 		conns.Go(func() { p.open(stopping, socket.Wrap(conn), &conns) })
@@ -170,7 +173,7 @@ func (p *Port) sort(conn net.Conn, keep func() bool) {
 		conn.Close()
 		release()
 	} else if strings.HasPrefix(string(head), http2Preface) {
-		p.http2.deliver(&passedConn{Conn: conn, head: head, release: release})
+		p.http2.deliver(&passedConn{Conn: &freshConn{Conn: conn, pauses: p.pauses}, head: head, release: release})
 	} else if rest := p.cfg.FastPath(conn, head); rest != nil {
 		p.http1.deliver(&passedConn{Conn: conn, head: rest, release: release, fastPath: p.cfg.FastPath})
 	} else {

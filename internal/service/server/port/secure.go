@@ -76,6 +76,8 @@ func ChainOf(conn net.Conn) *access.Chain {
 	switch conn := conn.(type) {
 	case *secureConn:
 		return conn.chain
+	case *freshConn:
+		return ChainOf(conn.Conn)
 	case *passedConn:
 		return ChainOf(conn.Conn)
 	}
