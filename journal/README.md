@@ -67,6 +67,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
+| [A frozen majority](a-frozen-majority.md) | With TLS an overloaded node still lets 1,024 calls in, and the Go client keeps a silent connection; a long freeze at the peak still misses the times | In an overload, a narrower door is the safe side. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size

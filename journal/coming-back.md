@@ -108,7 +108,7 @@ At the peak no request was late. The aim of 3 s is met for restarts on quick dis
 
 A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses) swamps the others. Easing in has a price: a store that opens after 3.5 s may still be shedding at 5.
 Twice, at 3,800 and 4,500 a second, killing two nodes a second after the load began set off a collapse that lasted over a minute, in every variant, with the recorders saturated too. The returns within those minutes are
-left out above, and the collapse was not traced. Not tried: keeping more connections in use during an outage, so that the first stall finds some spare.
+left out above, and the collapse was not traced ([one like it was, later](a-frozen-majority.md#the-collapse)). Not tried: keeping more connections in use during an outage, so that the first stall finds some spare.
 
 ## Wrong guesses
 
