@@ -2,10 +2,16 @@
 // as overloaded. It is told the time, so its tests run on a simulated clock.
 //
 // A refusal is worse than a wait, and cures only one kind of wait: that for processors.
-// On slow disks or long links calls take longer, but as many get through. So the door
-// does not judge by how long calls take. It has two bounds on the calls in flight, and as
-// a rule both are out of the way. One holds while the processor is far behind with its
-// work (line.go), and for a moment after an outage. The other closes as calls time out, for whatever reason.
+// On slow disks or long links calls take longer, but as many get through. So a [Door]
+// does not judge by how long calls take, but by strain: how long the node's flushes spend
+// computing, which grows only with the work that has piled up. Its neighbours' strain
+// counts too (complaints.go).
+//
+// It has two bounds on the calls in flight, and as a rule both are out of the way:
+//
+//   - One holds while the processor is far behind, and for a moment after an outage (line.go).
+//     The Go client, which is patient and keeps what is refused, has a line of its own.
+//   - The other closes as calls time out, for whatever reason.
 package admission
 
 import (
@@ -52,7 +58,7 @@ type Door struct {
 
 	since  time.Time     // when the period began
 	eased  time.Time     // when the door last began to ease in
-	waited time.Duration // by the calls answered since, in all
+	waited time.Duration // by the calls answered in this period, in all
 	best   time.Duration // the least mean wait of any period
 	slowed atomic.Int64  // the last period's mean wait, less the best
 }
