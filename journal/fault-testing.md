@@ -21,6 +21,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | `some-groups-down --tls`, over HTTP and through the Go client | d0cc3f8 | once each | no promise broken |
 | `far-outage` | 3629457 | twice | no promise broken |
 | the same | d0cc3f8 | eight times, 7.2 million requests | **one run broken**: [a read was refused](waiting-for-the-right-things.md#what-is-left) |
+| the same | 4112180 | 24 times, 21.7 million requests | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
 one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a promise
@@ -118,7 +119,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A new node exited, as its cluster file did not name it | `verdict node map`, straight after `verdict node add`, had asked a node that had not heard of the change yet. | A node looks for a newer map before it gives one out (66e2ac1). |
 | `503` under a majority, just after a one-way cut over slow links | [A deaf node was not taken for silent](a-node-that-does-not-hear.md), and the wait for it lengthened every timer. | 31288a2, 7948626 |
 | 11 refused at a node that was catching up, seed 1001 | For over a second no echo came back between it and one other node. **Why is not established**; eight returns of wiped nodes with three million records did not show it again. | None of its own. Such a link is now passed over like a deaf node's. |
-| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](waiting-for-the-right-things.md#a-round-that-nobody-works-on). **It is not cured.** |
+| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](waiting-for-the-right-things.md#a-round-that-nobody-works-on). adb9f96 removed [the one that was left](room-before-the-deadline.md#a-replicas-own-vote). |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
 logged showed the cause at the first try.

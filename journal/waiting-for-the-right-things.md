@@ -10,7 +10,7 @@ A read that meets a vote waits for that round to end, and a rejected round waits
 
 Two cures had been suggested. To retry every first rejection at once would also hurry real duels, and to tell the promise in the reply to a query would change the core.
 Neither was built, since the replica can already tell. **A proposer asks every seat, so a round that shows only in other seats' replies is not at work,** or cannot reach this one.
-Such a round now gets one more round trip to be heard, and at least 25 ms (`host/retry.go`). On a simulated clock, a read gets past an abandoned vote and an abandoned promise
+Such a round now gets one more round trip to be heard, and at least 25 ms (now in `host/rival.go`). On a simulated clock, a read gets past an abandoned vote and an abandoned promise
 in four round trips (`TestAReadDoesNotWaitForRoundsThatWereAbandoned`).
 
 The first version made slow disks worse: 91 retries in a minute where there had been 5, each a rival round.
@@ -56,7 +56,9 @@ The test for that found another wait. A suspected neighbour ranked no better tha
 
 ## What is left
 
-- **`far-outage` can still break promise 4.** Of eight runs on d0cc3f8, one refused one read: 1 of 7.2 million requests. It came to the restarted node of a bare majority at 50 ms, for a slot that this node
+The first two have since been mended, and the third bounded: see [Room before the deadline](room-before-the-deadline.md).
+
+- **`far-outage` could still break promise 4.** Of eight runs on d0cc3f8, one refused one read: 1 of 7.2 million requests. It came to the restarted node of a bare majority at 50 ms, for a slot that this node
   had been asked to propose just as it was killed, 40 s before. So its own vote was probably the abandoned one, but that build logged no retries. By reading, the call also asks a second replica after 750 ms,
   and if the two then reject each other, each takes the other for a rival at work and waits in full.
   Untried: a vote for a ballot of this seat's own earlier boot is known to be abandoned, at no cost. That would not cover a vote for another seat's ballot.
