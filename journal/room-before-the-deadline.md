@@ -61,7 +61,7 @@ One node down and 500 slots a second, with four disks slow for 6 s and then two.
 | 250 ms | 50 ms | | 3, 0 | 1,501; 1,420 |
 | 200 ms | 50 ms | `far-slow-disks` | 0, 0 | 1,236; 1,350 |
 
-Nearly all of the 111 were at the nodes whose own disks were quick, and which give up at 1.5 s. They could have been
+Of the first 111, 105 were at the nodes whose own disks were quick, and which give up at 1.5 s. They could have been
 given the longer deadline whenever decisions are slow. But decisions are slow after an outage too, when a request may
 have spent a second on its handshake, so that was not built.
 
