@@ -76,6 +76,7 @@ type Node struct {
 	complaints   admission.Complaints
 	complaintDue metronome
 	unserved     unserved
+	easedAt      atomic.Int64 // the last EaseIn, as read from pace.Now
 	pace         *pace.Pace
 	forwards     forwards
 	watches      *watches
@@ -135,11 +136,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	floor := admission.PlainFloor
-	if cfg.Guard != nil {
-		floor = admission.SecureFloor
-	}
-	n.door = admission.NewDoor(n.strain, floor)
+	n.door = admission.NewDoor(n.strain, n.stance)
 	n.outbox = turn.NewOutbox(n.door.Queueing)
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Handle(topicSeating, n.answerSeating)

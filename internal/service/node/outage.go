@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/service/node/admission"
 	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
@@ -59,5 +60,19 @@ func (c *call) turnAway() {
 func (n *Node) EaseIn() {
 	if n.cfg.Guard != nil { // in plain text a connection is cheap
 		n.door.EaseIn(time.Now())
+		n.easedAt.Store(int64(pace.Now()))
 	}
+}
+
+// crowdLasts is how long after a start, a pause or an outage its crowd may still be coming back.
+const crowdLasts = 10 * time.Second
+
+func (n *Node) stance() admission.Stance {
+	switch eased := pace.Now() - time.Duration(n.easedAt.Load()); {
+	case n.cfg.Guard == nil:
+		return admission.Plain
+	case min(eased, n.peers.Awake()) < crowdLasts:
+		return admission.Recovering
+	}
+	return admission.Secure
 }

@@ -31,11 +31,11 @@ const (
 	timeOutCost = 4
 	// easeLasts is how long after an outage a crowd is taken for its backlog, and not for an overload.
 	easeLasts = 5 * time.Second
-	// period is how often limits and rates are revised.
+	// period is how often limits and means are revised.
 	period = 100 * time.Millisecond
 	// firstPatient and firstOthers calls in flight keep a node busy while it eases in.
 	firstPatient, firstOthers = 64, 192
-	// memory is about how many periods a rate is over.
+	// memory is about how many periods a mean is over.
 	memory = 3
 )
 
@@ -48,7 +48,8 @@ type Call struct {
 
 // Door counts the calls in flight, and sheds those that would only lengthen a queue.
 type Door struct {
-	gauge func() time.Duration
+	gauge  func() time.Duration
+	stance func() Stance
 
 	mu sync.Mutex
 	// With a line each, neither kind of caller can crowd out the other.
@@ -57,6 +58,8 @@ type Door struct {
 	trusted         int // the bound that time-outs lower and answers raise
 
 	since  time.Time     // when the period began
+	leeway int           // by the stance of this period
+	strain time.Duration // the mean of the last few periods
 	eased  time.Time     // when the door last began to ease in
 	waited time.Duration // by the calls answered in this period, in all
 	best   time.Duration // the least mean wait of any period
@@ -65,11 +68,10 @@ type Door struct {
 
 // NewDoor returns a Door that stands wide open. It asks strain how long the node has lately
 // computed to get through the work that had piled up, leaving out any wait for its disk.
-func NewDoor(strain func() time.Duration, floor Floor) *Door {
+func NewDoor(strain func() time.Duration, stance func() Stance) *Door {
 	return &Door{
-		gauge: strain, trusted: maxAdmitted, best: time.Hour,
-		patient: line{tolerable: maxWait / 2, floor: floor.patient},
-		others:  line{tolerable: maxWait, floor: floor.others, leeway: leeway},
+		gauge: strain, stance: stance, trusted: maxAdmitted, best: time.Hour,
+		patient: line{tolerable: maxWait / 2}, others: line{tolerable: maxWait},
 	}
 }
 
@@ -88,8 +90,14 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 		d.endPeriod(now)
 	}
 	l := d.lineOf(c)
-	if l.calls >= d.patient.calls { // nobody is refused for a backlog that is not theirs
-		l.watch(d.gauge)
+	switch {
+	case c.Patient:
+		l.watch(d.gauge, 0)
+	case l.calls < d.patient.calls: // nobody is refused for a backlog that is not theirs
+	case d.leeway > 0:
+		l.watch(d.gauge, d.leeway)
+	default:
+		l.watch(d.lastingStrain, 0)
 	}
 	if d.calls() >= d.trusted || d.bytes+c.Size > maxAdmittedBytes || !l.admits(now) {
 		return false
@@ -98,6 +106,9 @@ func (d *Door) Admit(c Call, now time.Time) bool {
 	d.bytes += c.Size
 	return true
 }
+
+// lastingStrain leaves out a hiccup.
+func (d *Door) lastingStrain() time.Duration { return min(d.gauge(), d.strain) }
 
 // EaseIn has the door open gradually, from a few calls in flight, as it does when an overload ends. It
 // is wide open again as soon as nothing is shed, so callers that do not crowd in never notice.
@@ -161,6 +172,9 @@ func (d *Door) endPeriod(now time.Time) {
 	}
 	d.slowed.Store(int64(slowed))
 	wait, strain, length := d.aim(now), d.gauge(), now.Sub(d.since)
+	d.strain += (strain - d.strain) / memory
+	stance := d.stance()
+	d.leeway, d.patient.floor, d.others.floor = stance.leeway, stance.patientFloor, stance.floor
 	d.patient.revise(wait/2, strain, length, now)
 	d.others.revise(wait, strain, length, now)
 	d.since, d.waited = now, 0

@@ -35,9 +35,11 @@ type tally struct {
 	longest        time.Duration
 }
 
+func always(s Stance) func() Stance { return func() Stance { return s } }
+
 func newQueueing(perMilli int, distance time.Duration) *queueing {
 	q := &queueing{now: time.Unix(0, 0), perMilli: perMilli, distance: distance, majority: true}
-	q.door = NewDoor(q.strain, PlainFloor)
+	q.door = NewDoor(q.strain, always(Plain))
 	return q
 }
 
@@ -246,15 +248,17 @@ func TestSlowDisksAreNotTakenForOverload(t *testing.T) {
 }
 
 func TestOnSlowDisksOneHiccupIsNotTakenForOverload(t *testing.T) {
-	q := newQueueing(20, time.Millisecond)
-	q.disk = 700 * time.Millisecond
-	for range 10 {
-		q.offer(3, 990*time.Millisecond)
-		q.stall = 150 * time.Millisecond
-		if got := q.offer(3, period); got.shed > 0 {
-			t.Fatalf("%+v", got)
+	for _, stance := range []Stance{Plain, Secure, Recovering} {
+		q := newQueueing(20, time.Millisecond)
+		q.door, q.disk = NewDoor(q.strain, always(stance)), 700*time.Millisecond
+		for range 10 {
+			q.offer(3, 990*time.Millisecond)
+			q.stall = 150 * time.Millisecond
+			if got := q.offer(3, period); got.shed > 0 {
+				t.Fatalf("%+v: %+v", stance, got)
+			}
+			q.stall = 0
 		}
-		q.stall = 0
 	}
 }
 
@@ -290,7 +294,7 @@ func TestAPassingQueueIsNoReasonToShed(t *testing.T) {
 
 func TestMemoryIsBoundedWhileNothingIsAnswered(t *testing.T) {
 	for size, want := range map[int]int{0: maxAdmitted, 64 << 10: maxAdmittedBytes / (64 << 10)} {
-		door, admitted := NewDoor(func() time.Duration { return 0 }, PlainFloor), 0
+		door, admitted := NewDoor(func() time.Duration { return 0 }, always(Plain)), 0
 		for door.Admit(Call{Size: size}, time.Unix(0, 0)) {
 			admitted++
 		}
@@ -355,7 +359,7 @@ func TestAnOverloadThatCreepsUpIsShedToo(t *testing.T) {
 // Handshakes and refusals keep the processor behind here, so a call takes as long however few are let in.
 func TestWithTLSAStrainThatRefusalsCannotCureDoesNotKeepTheDoorNarrow(t *testing.T) {
 	q := newQueueing(20, 400*time.Millisecond)
-	q.door, q.stall = NewDoor(q.strain, SecureFloor), 200*time.Millisecond
+	q.door, q.stall = NewDoor(q.strain, always(Recovering)), 200*time.Millisecond
 	q.offer(6, 3*time.Second) // a surge, in which each caller tries three times
 	if got := q.offer(6, time.Second); got.shed == 0 || got.answered < 2000 {
 		t.Errorf("during the surge: %+v", got)
@@ -363,5 +367,17 @@ func TestWithTLSAStrainThatRefusalsCannotCureDoesNotKeepTheDoorNarrow(t *testing
 	q.offer(2, time.Second)
 	if got := q.offer(2, 5*time.Second); got.shed > 0 {
 		t.Errorf("a second after it: %+v", got)
+	}
+}
+
+// The calls that wait for a handshake are out of the door's sight, so the line does not grow.
+func TestWithTLSALongLineIsShortenedThoughItDoesNotGrow(t *testing.T) {
+	q := newQueueing(2, time.Millisecond)
+	q.door = NewDoor(q.strain, always(Secure))
+	q.offer(1, time.Second)
+	q.offer(700, time.Millisecond)
+	q.offer(2, 2*time.Second)
+	if got := q.offer(2, time.Second); got.answered < 1900 || got.longest > 2*prompt {
+		t.Errorf("two seconds after it had 700 calls: %+v", got)
 	}
 }

@@ -14,29 +14,13 @@ const (
 
 	// Up to minAdmitted calls in flight begin no shedding, however slow. They cost little.
 	minAdmitted = 512
-	// leeway is by how many calls a line must still grow once the processor is behind. A hiccup is
-	// over before that, and callers that each wait for an answer slow down of their own accord.
-	leeway = 256
 	// calmAfter is how long nothing must be shed for the overload to be over.
 	calmAfter = 500 * time.Millisecond
-)
-
-// Floor is how many calls of each kind are let in even in an overload.
-type Floor struct{ patient, others int }
-
-var (
-	// PlainFloor keeps a node busy.
-	PlainFloor = Floor{patient: 128, others: 128}
-	// SecureFloor is for TLS, where handshakes and refusals alone can keep the processor behind. A call then
-	// waits long however few there are, so to admit fewer is only to answer fewer. The rest
-	// ask again, which makes more refusals, and the overload would outlast its cause.
-	SecureFloor = Floor{patient: 256, others: 1024}
 )
 
 // line is the calls of one kind of caller, and the limit that keeps their wait short in an overload.
 type line struct {
 	tolerable time.Duration
-	leeway    int
 	floor     int
 
 	calls    int     // in flight
@@ -57,9 +41,9 @@ func (l *line) long() bool { return l.calls >= max(minAdmitted, l.room(l.tolerab
 func (l *line) explains(strain time.Duration) bool { return stages*strain >= l.tolerable }
 
 // watch sets a limit once the line is long because the processor is behind.
-func (l *line) watch(strain func() time.Duration) {
+func (l *line) watch(strain func() time.Duration, leeway int) {
 	if l.limit == 0 && l.long() && l.explains(strain()) {
-		l.limit = l.calls + l.leeway
+		l.limit = l.calls + leeway
 	}
 }
 
