@@ -45,6 +45,11 @@ func newCluster(t testing.TB, size, groups int) *cluster {
 	if test, ok := t.(*testing.T); ok {
 		test.Parallel()
 	}
+	return newLoneCluster(t, size, groups)
+}
+
+// newLoneCluster is newCluster for a test that no other may run beside.
+func newLoneCluster(t testing.TB, size, groups int) *cluster {
 	c := &cluster{t: t}
 	ports, err := local.Reserve(2 * size)
 	if err != nil {

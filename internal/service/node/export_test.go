@@ -25,6 +25,14 @@ func (n *Node) Crowd(reads int) {
 // Reaches reports whether the link to another node is up.
 func (n *Node) Reaches(id uint32) bool { return n.up(id) }
 
+// SuspectsAny reports whether calls try some node last, for having let one down.
+func (n *Node) SuspectsAny() bool {
+	for range n.suspected.Range {
+		return true
+	}
+	return false
+}
+
 // Excuse makes it seem that the calls in flight are held up, together with a later proposal.
 func (n *Node) Excuse() { n.pace.Wait(true, time.Now()) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -139,9 +140,10 @@ func TestAStalledDiskDoesNotStallTheGroup(t *testing.T) {
 	c.ready(0)
 }
 
+// A node that stalls is rightly rivalled, and thirty other clusters in the process could stall one.
 func TestWhenAllDisksGrowSlowNoRoundIsRivalled(t *testing.T) {
 	const slots = 100
-	c := newCluster(t, 5, 4)
+	c := newLoneCluster(t, 5, 4)
 	var flush atomic.Int64
 	for i := range c.members {
 		c.beforeSync(i, func() error { time.Sleep(time.Duration(flush.Load())); return nil })
@@ -151,6 +153,12 @@ func TestWhenAllDisksGrowSlowNoRoundIsRivalled(t *testing.T) {
 	for i := range c.members {
 		c.decide(i, fmt.Sprint("quick/", i, "/"), slots)
 	}
+	c.eventually(func() error {
+		if slices.ContainsFunc(c.members, func(m *member) bool { return m.SuspectsAny() }) {
+			return errors.New("a node that let a quick call down is still suspected")
+		}
+		return nil
+	})
 
 	flush.Store(int64(300 * time.Millisecond))
 	before := c.ballots()
