@@ -54,7 +54,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Hiding a failing node](hiding-a-failing-node.md) (*partly superseded*) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
 | [A node that talks but does not hear](a-node-that-does-not-hear.md) | A node that sends but does not receive is passed over like a dead one: no refusal over slow links, where there were 17 | The slow calls are duels. |
-| [Waiting only for what can still come](waiting-for-the-right-things.md) | Abandoned rounds are finished sooner, and a second round no longer undoes the first: on slow disks 2 to 4 calls over 1.2 s, down from 16 to 21 | The needless rivals came from reads of the disk. |
+| [Waiting only for what can still come](waiting-for-the-right-things.md) (*partly superseded*) | Abandoned rounds are finished sooner, and a second round no longer undoes the first: on slow disks 2 to 4 calls over 1.2 s, down from 16 to 21 | The needless rivals came from reads of the disk. |
 | [Room before the deadline](room-before-the-deadline.md) | A replica remembers which rounds have lately asked it: after an outage over slow links the longest call took 640 ms, down from a refusal. The promise gets its bounds for slow disks | A note for every vote would cost too much. |
 
 ## Overload, and the return from an outage

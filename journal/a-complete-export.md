@@ -19,8 +19,8 @@ wiped nodes catch up too quickly to be caught out; only the story that holds thr
 
 Two more cases were found on paper, and are closed in `replica/witness.go`. A replica that has just caught up votes
 while its copy still waits for the flush, so its disk may lack what it knows; no test reaches that window. And a node
-that has lost its seat may not know yet, so the epochs of the three are compared as in a read. The model checker did
-not drive either rule then. `verdict check --export` now does, and finds a [planted bug](../docs/planted-bugs.md) in each.
+that has lost its seat may not know yet, so the epochs of the three are compared as in a read. The model checker did not
+drive either rule then. `verdict check --export` now does, and finds a [planted bug](../docs/planted-bugs.md) in each.
 
 ## Pages in order, rather than the copying that exists
 
@@ -36,16 +36,16 @@ groups would be a day old under a promise of today. So it has to be asked for.
 
 A million decisions with 64-byte values, on five nodes of one machine that was also busy with other work (load average
 80 to 160 on 32 cores), one run: import 56 s, export 21 s, and the sorted files were equal. An export that was killed
-after 3 s resumed to the same bytes. A prefix of 111 slots took 0.25 s. The command itself used 16 s of processor
-in those 21, so it is the place to look for speed. Groups are read one after another, which is slow enough to be gentle; its effect on
-the waits of other clients was not measured.
+after 3 s resumed to the same bytes. A prefix of 111 slots took 0.25 s. The command itself used 16 s of processor in
+those 21, so it is the place to look for speed. Groups are read one after another, which is slow enough to be gentle;
+its effect on the waits of other clients was not measured.
 
 ## The time of a decision
 
 Nobody observes the moment at which a value is chosen, and a time stamped by each replica as it learns would differ
-between them and be lost in a copy. So the first node stamps the proposal, with a clock reading that it takes anyway, and
-the time is decided with the value: six bytes a record. The price is that a retry is no longer equal to the winner, and
-is matched by key and value.
+between them and be lost in a copy. So the first node stamps the proposal, with a clock reading that it takes anyway,
+and the time is decided with the value: six bytes a record. The price is that a retry is no longer equal to the winner,
+and is matched by key and value.
 
 ## Wrong guesses
 

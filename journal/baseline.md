@@ -24,9 +24,10 @@ On five one-core machines it did not hold the peak at all: 34 to 668 decisions a
 ## One choice made here: no central loop
 
 The plan had a loop that runs the replicas. Instead each group has a lock, and whichever goroutine has an event runs the
-replica itself. A loop adds two hand-overs between goroutines to every hop, and holds a node to one core. This was reasoned,
-not measured; the like question for sockets was measured, in [links-between-nodes.md](links-between-nodes.md).
+replica itself. A loop adds two hand-overs between goroutines to every hop, and holds a node to one core. This was
+reasoned, not measured; the like question for sockets was measured, in [links-between-nodes.md](links-between-nodes.md).
 
 ## Wrong guesses
 
-None was recorded while it was built. What it got wrong is the subject of [the later steps](the-main-job-step-by-step.md).
+None was recorded while it was built. What it got wrong is the subject of
+[the later steps](the-main-job-step-by-step.md).

@@ -1,8 +1,8 @@
 # Changing the members
 
-The core already makes it safe for another machine to take a seat over
-([fences](fences-instead-of-sealed-epochs.md)), on one condition. Each handover of a seat has a number, its *term*, and no two machines may get
-the same one. What was left was to hand out terms with no master, and to see a change through whatever dies meanwhile.
+The core already makes it safe for another machine to take a seat over ([fences](fences-instead-of-sealed-epochs.md)),
+on one condition. Each handover of a seat has a number, its *term*, and no two machines may get the same one. What was
+left was to hand out terms with no master, and to see a change through whatever dies meanwhile.
 
 ## Choices
 
@@ -36,8 +36,8 @@ Cancelling has a trap of its own. The newcomer may have claimed the seat unseen,
 with it a catch-up, during which it does not vote. With two others down that would stop a working group. So it keeps
 its old replica until there are enough others to catch up from.
 
-Each of these is a story in `internal/service/node/members_test.go`. Without the previous holder, or without that last guard,
-the matching story fails.
+Each of these is a story in `internal/service/node/members_test.go`. Without the previous holder, or without that last
+guard, the matching story fails.
 
 ## Under load
 
@@ -56,19 +56,26 @@ A removal is quickest and hurts most, presumably because all the others copy at 
 
 ## The records that stay behind
 
-At first a node kept the records of a seat that it had handed over, for ever. The protocol never needs them: the new holder has copied a quorum behind its
-fence, and a seat that comes back is caught up afresh. They are a copy of last resort, though, so they are now deleted only when the stored map gives the node no seat in the
-group, no seat of it is moving, and all its holders answer, by that same map, that they vote and are full copies. The replica's header stays and says that it is behind, and the change log starts
-afresh, so that no cursor outlives the records that it stood for. A removed node deletes nothing.
+At first a node kept the records of a seat that it had handed over, for ever. The protocol never needs them: the new
+holder has copied a quorum behind its fence, and a seat that comes back is caught up afresh. They are a copy of last
+resort, though, so they are now deleted only when the stored map gives the node no seat in the group, no seat of it is
+moving, and all its holders answer, by that same map, that they vote and are full copies. The replica's header stays and
+says that it is behind, and the change log starts afresh, so that no cursor outlives the records that it stood for. A
+removed node deletes nothing.
 
-**Wrong guess:** that Pebble would free the space once the deletion was flushed. With half the groups of an idle store discarded, 329 MiB became 320. It now compacts each range, and 330 became 180.
-On five machines with 6 million slots, at the peak, a sixth took its 166 seats in 45 s, and one of the five then discarded its 33 groups within a second. The longest wait of the whole run was 224 ms.
+**Wrong guess:** that Pebble would free the space once the deletion was flushed. With half the groups of an idle store
+discarded, 329 MiB became 320. It now compacts each range, and 330 became 180. On five machines with 6 million slots, at
+the peak, a sixth took its 166 seats in 45 s, and one of the five then discarded its 33 groups within a second. The
+longest wait of the whole run was 224 ms.
 
-A *full copy* is a voter whose disk has, in the last 15 s, held all that enough other voters did to make a majority with it. At first that went by the pages that it had merged, and a test
-that now and then found a full copy of no records showed that they might not be flushed yet.
+A *full copy* is a voter whose disk has, in the last 15 s, held all that enough other voters did to make a majority with
+it. At first that went by the pages that it had merged, and a test that now and then found a full copy of no records
+showed that they might not be flushed yet.
 
 ## Is a node ready while it takes a seat over?
 
-`/readyz` is `200` once every replica of the node votes. Taken to include a replica that is still copying the records of its future seat, it would take all the nodes that inherit seats from one removed node out of a load balancer together,
-for as long as the copy lasts, although each serves as well as before. Until its claim the seat is still another node's, so that replica does not count. From the claim on the seat is empty and this node's to fill, so it does;
-at first it did not count until the whole change had ended. A node that has no other seats is not ready until it votes in all.
+`/readyz` is `200` once every replica of the node votes. Taken to include a replica that is still copying the records of
+its future seat, it would take all the nodes that inherit seats from one removed node out of a load balancer together,
+for as long as the copy lasts, although each serves as well as before. Until its claim the seat is still another node's,
+so that replica does not count. From the claim on the seat is empty and this node's to fill, so it does; at first it did
+not count until the whole change had ended. A node that has no other seats is not ready until it votes in all.

@@ -13,8 +13,9 @@ majority has been connected for five seconds, each pending proposal is answered 
 | Ask only that a decision stays *reachable* | Catches a lost timer, but not a duel, from which a decision is always reachable. |
 | From each state, let the faults stop and run on a simulated clock | Tests the promise as it is worded, and catches both. |
 
-We built only the last. The time without faults is called a *calm*. It is a `check.Ending`, which is one last step of a run, so shrinking, the trace, its page and replay needed
-almost nothing new: the steps before it shrink, and the ending is played again by name.
+We built only the last. The time without faults is called a *calm*. It is a `check.Ending`, which is one last step of a
+run, so shrinking, the trace, its page and replay needed almost nothing new: the steps before it shrink, and the ending
+is played again by name.
 
 Each majority gets two endings, one with random delays and one with all delays equal. The planted duel was found with
 equal delays in each of the three scenarios that we tried.
@@ -22,8 +23,8 @@ equal delays in each of the three scenarios that we tried.
 ## Results
 
 - A timeout that does not ask for the next: 3 steps (a read, its timeout, the calm).
-- A duel, in which each proposer tries again as soon as it is rejected: two proposals and the calm, in which the replicas take about
-  3,000 steps and decide nothing.
+- A duel, in which each proposer tries again as soon as it is rejected: two proposals and the calm, in which the
+  replicas take about 3,000 steps and decide nothing.
 - The real code passes 5,000 runs in each of three scenarios, with 3 and 5 replicas.
 
 ## From every state
@@ -38,20 +39,21 @@ So `check/exhaust` is a third, plain search. Three things keep it small enough:
 - A step that only sends, such as answering a pull, is taken at once.
 - A calm looks only at the connected nodes, and is played once for each combination of *their* states.
 
-3 x 2 has 305,507 states this way, where the merging search stores 164 boxes. With a read, a retry and a crash, 3 x 1 was
-still growing at 390,000. Most of the [complete claims](../docs/checker.md#progress) therefore flush promptly. On random
-programs, endings are played from exactly the states that a search with no reduction reaches (`check/internal/crosscheck`).
+3 x 2 has 305,507 states this way, where the merging search stores 164 boxes. With a read, a retry and a crash, 3 x 1
+was still growing at 390,000. Most of the [complete claims](../docs/checker.md#progress) therefore flush promptly. On
+random programs, endings are played from exactly the states that a search with no reduction reaches
+(`check/internal/crosscheck`).
 
 ## A refusal is too easy an answer
 
 A replica that does not vote refuses at once, which satisfies "every request is answered". A group that never recovered
-would have passed. The calm now also requires every connected member to vote again, and a proposal to be told the decision.
-That made it worth running on groups that catch up, form or change members, and took a rule for who is owed progress
-(`internal/model/owed.go`). The real code passed at the first try.
+would have passed. The calm now also requires every connected member to vote again, and a proposal to be told the
+decision. That made it worth running on groups that catch up, form or change members, and took a rule for who is owed
+progress (`internal/model/owed.go`). The real code passed at the first try.
 
-These planted bugs fail it: disks of unknown standing that are never enough, two claims that tie, a holder that keeps its
-rounds after losing its seat, and lives compared by count before term. The last had been dropped from the planted bugs as
-safe on paper. It may be safe, but after one reboot of the old holder the newcomer never gets to vote.
+These planted bugs fail it: disks of unknown standing that are never enough, two claims that tie, a holder that keeps
+its rounds after losing its seat, and lives compared by count before term. The last had been dropped from the planted
+bugs as safe on paper. It may be safe, but after one reboot of the old holder the newcomer never gets to vote.
 
 ## What it does not cover
 
@@ -61,4 +63,5 @@ series of delays, not with all. A group that changes members before it has forme
 
 ## Wrong guesses
 
-Both are told above: that an answer to every request shows progress, and that comparing lives by count before term does no harm.
+Both are told above: that an answer to every request shows progress, and that comparing lives by count before term does
+no harm.

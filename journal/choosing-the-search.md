@@ -58,5 +58,6 @@ Our guess is 60 million stored states at 5 x 3, and one to five million local on
 
 ## Wrong guesses
 
-Added afterwards. That figure was wrong both ways: the plan as it stands here was heading for several hundred million states, and with seals, which it did not
-foresee, [the search](merging-states.md) ended at five million, two crashes included.
+Added afterwards. That figure was wrong both ways: the plan as it stands here was heading for several hundred million
+states, and with seals, which it did not foresee, [the search](merging-states.md) ended at five million, two crashes
+included.

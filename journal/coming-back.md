@@ -2,34 +2,43 @@
 
 ## The problem
 
-Two [audits](auditing.md#the-round-on-12a4785) missed promise 4 when nodes started or a majority returned. Once a store took 6.6 s to open after a loss of power, which
-cost 91,812 answers. Once a node shed load until 7 s after its start. The rules for those seconds were windows of 2.5, 3.5 and 4 s, each fitted to a trial.
+Two [audits](auditing.md#the-round-on-12a4785) missed promise 4 when nodes started or a majority returned. Once a store
+took 6.6 s to open after a loss of power, which cost 91,812 answers. Once a node shed load until 7 s after its start.
+The rules for those seconds were windows of 2.5, 3.5 and 4 s, each fitted to a trial.
 
-The trials here use the audit's recorder and judge, from two machines of six cores, against five of two cores with TLS and 1.5 million slots stored. A throwaway build
-logged each step of a start with the disk's count of operations, and the node's queues four times a second. It could also change a rule while it ran, so that
-variants took turns every 12 s. That mattered: the machines' speed drifted by more than most effects, and one build at one rate was clean once and collapsed ten minutes later.
-**Only figures that were taken in turn can be compared.** The peak is 3,000 decisions a second.
+The trials here use the audit's recorder and judge, from two machines of six cores, against five of two cores with TLS
+and 1.5 million slots stored. A throwaway build logged each step of a start with the disk's count of operations, and the
+node's queues four times a second. It could also change a rule while it ran, so that variants took turns every 12 s.
+That mattered: the machines' speed drifted by more than most effects, and one build at one rate was clean once and
+collapsed ten minutes later. **Only figures that were taken in turn can be compared.** The peak is 3,000 decisions a
+second.
 
 ## The slow start
 
-We suspected the log's replay and the flush that follows it. Seconds for each step of `Open`, after a kill that emptied the system's cache, at 200 operations a second:
+We suspected the log's replay and the flush that follows it. Seconds for each step of `Open`, after a kill that emptied
+the system's cache, at 200 operations a second:
 
 | | Pebble opens | the logs are read | they are replayed | the groups are loaded | flush, new log and mark | in all |
 |---|---|---|---|---|---|---|
 | as a rule | 0.2 | 0.6 to 1.4 | under 0.1 | 0.1 to 0.6 | 0.2 at most | 1.0 to 2.0 |
 | with a compaction due | **1.1 to 2.4** | 0.4 to 0.7 | under 0.1 | 0.2 to **1.9** | 0.3 at most | 1.9 to 5.1 |
 
-**It was a compaction.** One that the loss of power has cut short is due again, and Pebble starts it while it is still opening. Each of its own syncs, and then each of our reads,
-waited among some 400 of the compaction's operations. After 2 s the node took its disk for hung and opened its port. It held each call for 1.5 s, so thousands connected, and
-the opening lost the processor too. A start writes about 25 times and reads 250 to 350 times; the logs are slow to read only because the tables are [read ahead](a-cold-start.md) beside them.
+**It was a compaction.** One that the loss of power has cut short is due again, and Pebble starts it while it is still
+opening. Each of its own syncs, and then each of our reads, waited among some 400 of the compaction's operations. After
+2 s the node took its disk for hung and opened its port. It held each call for 1.5 s, so thousands connected, and the
+opening lost the processor too. A start writes about 25 times and reads 250 to 350 times; the logs are slow to read only
+because the tables are [read ahead](a-cold-start.md) beside them.
 
 What is kept (`d8dfcd0`, `cbfe339`):
 
-- **No compaction in the first 10 s** (`store/compactions.go`), unless level 0 is twice as deep as usual or the store is new.
-- **The port stays closed until the node can be of use** (`node/startup.go`): its store is open, or a read through the other nodes has been answered. Failing both, it opens after 4 s.
-- A node whose store is still opening drops the others' probes, and they waited a second before they asked again. Those that cannot vote now ask after 0.2 s.
-- Rebooted nodes wait a second for the fifth. For one that is known to be down, that second now runs while the store opens. Nor do they wait for one that has lost its disk (`3629457`),
-  which the audit found them chasing as it filled.
+- **No compaction in the first 10 s** (`store/compactions.go`), unless level 0 is twice as deep as usual or the store is
+  new.
+- **The port stays closed until the node can be of use** (`node/startup.go`): its store is open, or a read through the
+  other nodes has been answered. Failing both, it opens after 4 s.
+- A node whose store is still opening drops the others' probes, and they waited a second before they asked again. Those
+  that cannot vote now ask after 0.2 s.
+- Rebooted nodes wait a second for the fifth. For one that is known to be down, that second now runs while the store
+  opens. Nor do they wait for one that has lost its disk (`3629457`), which the audit found them chasing as it filled.
 
 Four rebooted nodes, at 3,600 a second, with a compaction due, in turn:
 
@@ -38,15 +47,18 @@ Four rebooted nodes, at 3,600 a second, with a compaction due, in turn:
 | before | 5.1 | 6.8 | 8.0 |
 | after, twice | 1.8, 1.8 | 2.0, 2.1 | 2.8, 2.9 |
 
-The price: a store that has not compacted is larger, so a second start within those 10 s took 1.9 s, where it had taken 1.2.
+The price: a store that has not compacted is larger, so a second start within those 10 s took 1.9 s, where it had taken
+1.2.
 
-Not done: reading only the live part of each log would save about 35 operations by our estimate, and weaken the search for a gap. Loading the groups without touching every table needs a new format.
+Not done: reading only the live part of each log would save about 35 operations by our estimate, and weaken the search
+for a gap. Loading the groups without touching every table needs a new format.
 
 ## The crowd
 
-An HTTP call holds a connection, so a pool needs as many as its rate times the wait. When a majority returns, the node that made it is cold, and every call waits for that node.
-A survivor's pools had about 250 connections, and half a second's wait made them dial 1,900. If handshakes then lengthen the wait, there is no way back until the load falls.
-So what is scarce is *short waits*, and the cure is to bound the calls in flight before the wait has grown, not after.
+An HTTP call holds a connection, so a pool needs as many as its rate times the wait. When a majority returns, the node
+that made it is cold, and every call waits for that node. A survivor's pools had about 250 connections, and half a
+second's wait made them dial 1,900. If handshakes then lengthen the wait, there is no way back until the load falls. So
+what is scarce is *short waits*, and the cure is to bound the calls in flight before the wait has grown, not after.
 
 Two survive, and a third starts after 5 s of outage, having missed 6 s. At 4,500 a second, three returns each, in turn:
 
@@ -59,11 +71,14 @@ Two survive, and a third starts after 5 s of outage, having missed 6 s. At 4,500
 | that, and copying pauses while they queue | 3.1, 6.8+, 6.6 | 2.2, 3.5, 4.1 |
 | nothing, but the port opens 0.8 s later | 2.8, 4.2, 4.2 | 2.0, 2.8, 2.9 |
 
-A plus is a trial that ended before the refusals did. Each dead node had cost a waiting call up to 0.4 s, which is why the first two rows differ.
+A plus is a trial that ended before the refusals did. Each dead node had cost a waiting call up to 0.4 s, which is why
+the first two rows differ.
 
-Reacting to handshakes comes too late, and a window ends in a cliff: the backlog is let go at once, and the pools dial after all. Admission already knew how to end an overload gently, by an eighth
-each tenth of a second, more slowly under strain, and altogether once nothing is shed. So an outage or a restart now **puts the door into that state** (`Door.EaseIn`), at 64 calls for the Go client and
-192 for the rest. Three restart alone, at 3,800 a second, twice each in turn, as one recorder saw it:
+Reacting to handshakes comes too late, and a window ends in a cliff: the backlog is let go at once, and the pools dial
+after all. Admission already knew how to end an overload gently, by an eighth each tenth of a second, more slowly under
+strain, and altogether once nothing is shed. So an outage or a restart now **puts the door into that state**
+(`Door.EaseIn`), at 64 calls for the Go client and 192 for the rest. Three restart alone, at 3,800 a second, twice each
+in turn, as one recorder saw it:
 
 | | last refusal, s | last request that took over 0.5 s began at | such requests |
 |---|---|---|---|
@@ -72,21 +87,25 @@ each tenth of a second, more slowly under strain, and altogether once nothing is
 | easing in only the Go client | 1.6, 1.6 | 1.7, 1.8 | 84, 369 |
 | easing in, but taking every connection | 7.8+, 7.6+ | 7.3, 7.1 | 15,668, 12,184 |
 
-The third row is as good here, but in two returns it left survivors with waits of 1.7 and 2.5 s, where easing in all left 1.3 in one. The last shows that a restarted node must still close the connections that it has no time for.
-That is the one window left. It is the 4 s that a woken node has too, counted from the start of the process: from the opening of the port, as before, it outlasted the promise after a slow start.
+The third row is as good here, but in two returns it left survivors with waits of 1.7 and 2.5 s, where easing in all
+left 1.3 in one. The last shows that a restarted node must still close the connections that it has no time for. That is
+the one window left. It is the 4 s that a woken node has too, counted from the start of the process: from the opening of
+the port, as before, it outlasted the promise after a slow start.
 
-Since a later port had helped, a restarted node now gives its copying a head start, until it has caught up or for a second (`da33add`). All this applies only with TLS.
-It replaced the window, two clocks in the node, and a flag on every request.
+Since a later port had helped, a restarted node now gives its copying a head start, until it has caught up or for a
+second (`da33add`). All this applies only with TLS. It replaced the window, two clocks in the node, and a flag on every
+request.
 
-
-
-That first version had a flaw, found by reading. On six or more nodes some of a node's groups can lose their majority while others keep it. Each futile call then narrowed the door again, for
-the healthy groups too: 13,162 decisions of a possible 31,000. The door is now left alone while any group decides (`780c474`).
+That first version had a flaw, found by reading. On six or more nodes some of a node's groups can lose their majority
+while others keep it. Each futile call then narrowed the door again, for the healthy groups too: 13,162 decisions of a
+possible 31,000. The door is now left alone while any group decides (`780c474`).
 
 ## Where it stands
 
-`6a7f34e` against `780c474`, in turn, each with its own Go client. The later commit also has a [cheaper start](room-to-spare.md), new admission and a new client, so the gain is not this entry's alone.
-Seconds from the return until the last refusal, broken connection or late answer; a late answer counts from 2 s before it came. The limit is 5. Each figure is one return, by the worse recorder.
+`6a7f34e` against `780c474`, in turn, each with its own Go client. The later commit also has a
+[cheaper start](room-to-spare.md), new admission and a new client, so the gain is not this entry's alone. Seconds from
+the return until the last refusal, broken connection or late answer; a late answer counts from 2 s before it came. The
+limit is 5. Each figure is one return, by the worse recorder.
 
 | | the peak, before | after | 3,600 a second, before | after |
 |---|---|---|---|---|
@@ -100,23 +119,37 @@ Seconds from the return until the last refusal, broken connection or late answer
 
 With four rebooted and the fifth empty, at 3,600 a second, it was 7.1 s before easing in and `3629457`, and 3.9 s after.
 
-At the peak no request was late. The aim of 3 s is met for restarts on quick disks, and only about half of the time on slow ones. **At 3,600 a second neither run was clean:**
+At the peak no request was late. The aim of 3 s is met for restarts on quick disks, and only about half of the time on
+slow ones. **At 3,600 a second neither run was clean:**
 
-- In one return a survivor whose host throttled it stalled for a fifth of a second. Its pools dialled 2,000 times, and 381 requests took up to 2.8 s.
-- As an outage begins, calls wait for half a second before the node gives up on them, and pools dial for that too. Six refusals then took 2.04 s.
-- When three woke, 103 requests at the other two took up to 2.7 s, and once 478 were shed after the 5 s. The recorders ran out of sockets in that scene, even at the peak, so it is not a fair trial either way.
+- In one return a survivor whose host throttled it stalled for a fifth of a second. Its pools dialled 2,000 times, and
+  381 requests took up to 2.8 s.
+- As an outage begins, calls wait for half a second before the node gives up on them, and pools dial for that too. Six
+  refusals then took 2.04 s.
+- When three woke, 103 requests at the other two took up to 2.7 s, and once 478 were shed after the 5 s. The recorders
+  ran out of sockets in that scene, even at the peak, so it is not a fair trial either way.
 
-A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses) swamps the others. Easing in has a price: a store that opens after 3.5 s may still be shedding at 5.
-Twice, at 3,800 and 4,500 a second, killing two nodes a second after the load began set off a collapse that lasted over a minute, in every variant, with the recorders saturated too. The returns within those minutes are
-left out above, and the collapse was not traced ([one like it was, later](a-frozen-majority.md#the-collapse)). Not tried: keeping more connections in use during an outage, so that the first stall finds some spare.
+A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses) swamps the
+others. Easing in has a price: a store that opens after 3.5 s may still be shedding at 5. Twice, at 3,800 and 4,500 a
+second, killing two nodes a second after the load began set off a collapse that lasted over a minute, in every variant,
+with the recorders saturated too. The returns within those minutes are left out above, and the collapse was not traced
+([one like it was, later](a-frozen-majority.md#the-collapse)). Not tried: keeping more connections in use during an
+outage, so that the first stall finds some spare.
 
 ## Wrong guesses
 
-- *The flush of the replayed log is what makes a start slow.* It took 0.3 s at most, with up to 10 s of writes to replay.
-- *Copying should give way to calls.* It was a third of a returning node's work, so we held voters to 3,000 records a second while calls queued. A return that had been clean then refused for 7 s, though that was one run of each.
-  A replica that has not caught up needs two phases for its own slots, so slow copying is dear. The opposite, a head start, was right. That variant was not committed.
-- *Reading ahead should wait until the logs are read.* Loading the groups then fetched single blocks, and took a second in place of 0.3.
-- *Handshakes are most of the cost.* They were 8% of a returning node's profile, and look-ups on the disk 34%. A cheaper one had [been looked for](handshake-storms.md#can-a-handshake-be-made-several-times-cheaper) already, and tickets
-  that survive a restart would not help the audit's clients, which keep none.
+- *The flush of the replayed log is what makes a start slow.* It took 0.3 s at most, with up to 10 s of writes to
+  replay.
+- *Copying should give way to calls.* It was a third of a returning node's work, so we held voters to 3,000 records a
+  second while calls queued. A return that had been clean then refused for 7 s, though that was one run of each. A
+  replica that has not caught up needs two phases for its own slots, so slow copying is dear. The opposite, a head
+  start, was right. That variant was not committed.
+- *Reading ahead should wait until the logs are read.* Loading the groups then fetched single blocks, and took a second
+  in place of 0.3.
+- *Handshakes are most of the cost.* They were 8% of a returning node's profile, and look-ups on the disk 34%. A cheaper
+  one had [been looked for](handshake-storms.md#can-a-handshake-be-made-several-times-cheaper) already, and tickets that
+  survive a restart would not help the audit's clients, which keep none.
 
-One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's restored disks. Cut at the run's end, both its records broke no rule of safety, and the auditor's own check of one agreed.
+One run at 4,800 a second was judged to have changed decisions. Calls that were still pending had reached the next run's
+restored disks. Cut at the run's end, both its records broke no rule of safety, and the auditor's own check of one
+agreed.

@@ -11,36 +11,39 @@ cut manifest or last week's backup without an error. Commits can go missing in t
 
 ## The end: a mark
 
-The mark is a small file that counts the flushes, and names the *lineage* that they belong to (below). A node flushes, then moves the mark, and only then replies. The file is named by cluster and node, so a copy of the data
-that is started from another path meets the same mark, and it counts only within one boot unless it is synced.
+The mark is a small file that counts the flushes, and names the *lineage* that they belong to (below). A node flushes,
+then moves the mark, and only then replies. The file is named by cluster and node, so a copy of the data that is started
+from another path meets the same mark, and it counts only within one boot unless it is synced.
 
 A count alone is not enough. Restore a backup from flush 10, catch up and run to 15; then restore one from flush 20 of
-the abandoned history, and it has "reached the mark". So each opening of the store draws a random number, its lineage, and counts are compared only
-within one. That opens a gap: a crash between the opening commit and its mark would leave an honest disk with a lineage
-that the mark has never heard of. The opening commit therefore also records the mark that it was judged against, and a
-disk that names the very mark still standing is accepted. Nothing can have been confirmed since that mark.
+the abandoned history, and it has "reached the mark". So each opening of the store draws a random number, its lineage,
+and counts are compared only within one. That opens a gap: a crash between the opening commit and its mark would leave
+an honest disk with a lineage that the mark has never heard of. The opening commit therefore also records the mark that
+it was judged against, and a disk that names the very mark still standing is accepted. Nothing can have been confirmed
+since that mark.
 
-Opening the store moves the mark, and so destroys the evidence. If the disk was found old or doubtful, that finding goes into the opening commit. It is stored as a flush number, and applies to
-each group whose header is older. That is one write for all groups, and covers those that the old copy never heard of.
+Opening the store moves the mark, and so destroys the evidence. If the disk was found old or doubtful, that finding goes
+into the opening commit. It is stored as a flush number, and applies to each group whose header is older. That is one
+write for all groups, and covers those that the old copy never heard of.
 
-We use `pwrite` rather than `mmap`, which would add a way to die (SIGBUS); we did not measure the difference. A node that
-cannot write its mark does not start: running on would leave an old mark standing, to vouch for an old copy later.
+We use `pwrite` rather than `mmap`, which would add a way to die (SIGBUS); we did not measure the difference. A node
+that cannot write its mark does not start: running on would leave an old mark standing, to vouch for an old copy later.
 
 ## The middle: a tally
 
 A cut manifest can lose a table while the newest log survives, so the flush count matches and a third of the records are
 gone. Recounting each group would show it, but takes 4 to 6 s for 5 million records, more than a whole restart may.
 
-Instead each commit draws a random token. It writes the running sum, and hands the token to Pebble's merge operator, which
-sums the tokens that it really has. Tables and logs hold whole commits, so any loss makes the sums differ. That is two
-reads, whatever the size, and needs no mark.
+Instead each commit draws a random token. It writes the running sum, and hands the token to Pebble's merge operator,
+which sums the tokens that it really has. Tables and logs hold whole commits, so any loss makes the sums differ. That is
+two reads, whatever the size, and needs no mark.
 
 ## Do the tests notice?
 
 A property test kills the store at any write of Open or Commit, reboots it, and hands it any disk that it ever had. We
 broke the store in eight ways: no tally, one lineage for ever, no record of the judged mark, doubt not kept, mark not
-advanced, no sync, cursors matched without their digest, and a scan that ends at the head. Seven failed a test. The judged
-mark did not, because no failing write of the data directory falls in its gap; it now has a test of its own.
+advanced, no sync, cursors matched without their digest, and a scan that ends at the head. Seven failed a test. The
+judged mark did not, because no failing write of the data directory falls in its gap; it now has a test of its own.
 
 ## What this cannot see
 
@@ -51,4 +54,5 @@ mark did not, because no failing write of the data directory falls in its gap; i
 
 ## Wrong guesses
 
-None was recorded about the design. One about its tests is above: the property test could not reach the gap that the judged mark closes.
+None was recorded about the design. One about its tests is above: the property test could not reach the gap that the
+judged mark closes.

@@ -1,8 +1,8 @@
 # Testing the running system with faults
 
-The checker covers the pure core. It takes the store's word that a disk is current, and knows nothing of sockets, timers,
-the Go client or time. `verdict chaos` is for all that, and was written from the promises and the HTTP contract, by
-someone who wrote none of the service. [docs/failures.md](../docs/failures.md) lists what it judges.
+The checker covers the pure core. It takes the store's word that a disk is current, and knows nothing of sockets,
+timers, the Go client or time. `verdict chaos` is for all that, and was written from the promises and the HTTP contract,
+by someone who wrote none of the service. [docs/failures.md](../docs/failures.md) lists what it judges.
 
 ## Results
 
@@ -23,9 +23,10 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | the same | d0cc3f8 | eight times, 7.2 million requests | **one run broken**: [a read was refused](waiting-for-the-right-things.md#what-is-left) |
 | the same | 4112180 | 24 times, 21.7 million requests | no promise broken |
 
-The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every
-one that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a promise
-about time.** A seed does not fix the timing, so a clean run on code that another run has broken is luck, and no cure.
+The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every one
+that was started is listed. Of those judged, none gave a wrong answer or lost a decision; **until 0b48197 most broke a
+promise about time.** A seed does not fix the timing, so a clean run on code that another run has broken is luck, and no
+cure.
 
 | seed | commit | faults | decisions | broken |
 |---|---|---|---|---|
@@ -57,11 +58,12 @@ about time.** A seed does not fix the timing, so a clean run on code that anothe
 | 1001 | d0cc3f8 | 2,345 | 5,121,255 | none; 7,269 of 17.2 million requests could not be sent, none of them owed an answer |
 | 1002 | d0cc3f8 | 1,957 | 5,703,216 | none; held up for 0.3 s |
 
-From 0b48197 on, each was the only run of its seed on its commit. They are no proof of the times: 12a4785 missed deadlines in [the audit](auditing.md),
-which has TLS, smaller machines and slow disks, and both it and d0cc3f8 did in `far-outage`.
+From 0b48197 on, each was the only run of its seed on its commit. They are no proof of the times: 12a4785 missed
+deadlines in [the audit](auditing.md), which has TLS, smaller machines and slow disks, and both it and d0cc3f8 did in
+`far-outage`.
 
-Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their deadlines were judged.
-Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
+Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their
+deadlines were judged. Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
 
 | seeds | commit | minutes | broken |
 |---|---|---|---|
@@ -78,10 +80,11 @@ Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md
 Checking 17 million requests took about 20 s, and reading every decision back from every node four to eight minutes.
 The recorder had used 4.9 GB by then.
 
-**Real losses of power.** Five separate machines, with disks capped at 200 operations a second (at first a proposal then took
-about 50 ms), and `verdict chaos --endpoints ... --rate 3000 --duration 250s` on a sixth. There were 21 losses, 9 of them
-of all five at once: each killed the node and dropped what its disk had not synced, and most took its mark too. In the first
-pair of runs, two machines' clocks jumped by hours, forth and back. In the others, each of the two builds had its own five machines of two cores, and the same losses.
+**Real losses of power.** Five separate machines, with disks capped at 200 operations a second (at first a proposal then
+took about 50 ms), and `verdict chaos --endpoints ... --rate 3000 --duration 250s` on a sixth. There were 21 losses, 9
+of them of all five at once: each killed the node and dropped what its disk had not synced, and most took its mark too.
+In the first pair of runs, two machines' clocks jumped by hours, forth and back. In the others, each of the two builds
+had its own five machines of two cores, and the same losses.
 
 | build | decisions told | lost |
 |---|---|---|
@@ -92,10 +95,10 @@ pair of runs, two machines' clocks jumped by hours, forth and back. In the other
 | 3144f1d, whose store and flusher are those of 12a4785 | 675,849 | none |
 | the same, with `vote-before-flush` planted | 679,654 | 2 |
 
-Those are thin margins: the planted bug's window is only one flush wide, and the flush has grown cheaper. A next run should slow the disks further.
-These runs judge no deadline, but the first one's timeline
-shows waits of about 10 s for 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at
-once. The cause was [cold reads against the cap](a-cold-start.md).
+Those are thin margins: the planted bug's window is only one flush wide, and the flush has grown cheaper. A next run
+should slow the disks further. These runs judge no deadline, but the first one's timeline shows waits of about 10 s for
+7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at once. The cause was
+[cold reads against the cap](a-cold-start.md).
 
 ## What it found
 
@@ -121,28 +124,33 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | 11 refused at a node that was catching up, seed 1001 | For over a second no echo came back between it and one other node. **Why is not established**; eight returns of wiped nodes with three million records did not show it again. | None of its own. Such a link is now passed over like a deaf node's. |
 | One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](waiting-for-the-right-things.md#a-round-that-nobody-works-on). adb9f96 removed [the one that was left](room-before-the-deadline.md#a-replicas-own-vote). |
 
-For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its data, and replaying the one episode on it with each page
-logged showed the cause at the first try.
+For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its
+data, and replaying the one episode on it with each page logged showed the cause at the first try.
 
 For the 77 s, the first guess was slow copying, since the nodes' logs showed 10,000 records a second. `top` showed the
 nodes nearly idle.
 
 ### The refusals while members changed
 
-These outlasted two wrong guesses, both about admission, because the record did not tell a `429` from a `503` and we reasoned where we should have looked.
-One line of logging in admission showed it in a single run: a leaving node held 1,023 calls, and answered none of them for 1.5 s. Admission was right to shed.
+These outlasted two wrong guesses, both about admission, because the record did not tell a `429` from a `503` and we
+reasoned where we should have looked. One line of logging in admission showed it in a single run: a leaving node held
+1,023 calls, and answered none of them for 1.5 s. Admission was right to shed.
 
-The Go client asks a seat's new holder, which is still copying and refuses. The client took each such node for sick, and when a node is removed *every* other
-node is a new holder of something. So all calls went to the one node left, the leaving one, marked "do not forward". That node had a replica, so it did
-not forward; and the map no longer named it, so it did not ask its own replica either. Now neither end of a moving seat goes by that mark.
+The Go client asks a seat's new holder, which is still copying and refuses. The client took each such node for sick, and
+when a node is removed *every* other node is a new holder of something. So all calls went to the one node left, the
+leaving one, marked "do not forward". That node had a replica, so it did not forward; and the map no longer named it, so
+it did not ask its own replica either. Now neither end of a moving seat goes by that mark.
 
-With four additions and removals in 105 s over slow links, the leaving nodes that we looked at had each held over 1,000 stuck calls before. After, no node held 700.
-The first of those runs broke no promise, since the client retried in time: it takes a plain request at the same node in the same second to show it.
+With four additions and removals in 105 s over slow links, the leaving nodes that we looked at had each held over 1,000
+stuck calls before. After, no node held 700. The first of those runs broke no promise, since the client retried in time:
+it takes a plain request at the same node in the same second to show it.
 
 ### When only some groups are down
 
-No local scene stopped only some of the groups, and a local run judged all nodes as one group, so with three of seven down it thought that nothing was owed.
-Two changes made for five nodes had broken just that case, and the first was found by reading. Each group is now judged by its own five, and `verdict chaos some-groups-down --tls` fails without either mend:
+No local scene stopped only some of the groups, and a local run judged all nodes as one group, so with three of seven
+down it thought that nothing was owed. Two changes made for five nodes had broken just that case, and the first was
+found by reading. Each group is now judged by its own five, and `verdict chaos some-groups-down --tls` fails without
+either mend:
 
 | owed, and not answered in time, of about 265,000 | `3629457` | mended |
 |---|---|---|
@@ -165,8 +173,8 @@ are random inside for that reason, and no episode overlaps another. A third bug,
 before its runs ended and is not counted.
 
 Ordinary traffic was not expected to be enough either, as it shuns a failing node and seldom returns to an old slot.
-*Witnesses* ask every node ten times a second whatever its state, and at once ask another the same thing. They were there
-from the start, so what they add was not measured.
+*Witnesses* ask every node ten times a second whatever its state, and at once ask another the same thing. They were
+there from the start, so what they add was not measured.
 
 ## It can fail
 
@@ -193,9 +201,9 @@ Promises that only other tests guard: the form of errors, bad input, repair back
 ## Choices made by argument
 
 **Proxies, not packet filters,** so that it runs anywhere without privileges. A plain proxy is too kind: it resets where
-a network is silent, and heals at once. This one holds bytes through a cut, delivers them even after their sender has died,
-and only when TCP's doubling timer would have fired. That is what catches the bug that never redials. The proxies share
-a process with the load, which is a weakness, as the 77 s show.
+a network is silent, and heals at once. This one holds bytes through a cut, delivers them even after their sender has
+died, and only when TCP's doubling timer would have fired. That is what catches the bug that never redials. The proxies
+share a process with the load, which is a weakness, as the 77 s show.
 
 **A power loss on one machine.** SIGKILL keeps the page cache, so it cannot show a missing flush. The bad disk holds the
 log's unflushed bytes in the node's own memory and slows the last flushes, and they die with the process.
@@ -207,7 +215,8 @@ independent and a request is 48 bytes, so the whole record stays in memory.
 
 **Deadlines are judged from the faults, not from the nodes.** A node that said "I have no majority" could excuse
 anything. The one thing taken from a node is that it has caught up, and that has its own limit of a minute. On a busy
-machine a thread that sleeps 50 ms and flushes a byte marks the moments when nothing could run, and only those are excused.
+machine a thread that sleeps 50 ms and flushes a byte marks the moments when nothing could run, and only those are
+excused.
 
 ## Where the judge was wrong
 
@@ -217,12 +226,20 @@ had collected one reply from a node that then froze and another from one that th
 nodes throughout, with nothing passing either way. Both cases are in `chronicle_test.go`.
 
 At 3,000 a second the first long run used up its own 20,000 file descriptors, because in an outage every plain request
-holds a connection until it is refused. So the load got a cap of 15,000 connections, shared out at 1,500 to a node. A request beyond that is not sent,
-and is a breach if it was owed an answer.
+holds a connection until it is refused. So the load got a cap of 15,000 connections, shared out at 1,500 to a node. A
+request beyond that is not sent, and is a breach if it was owed an answer.
 
-That share was the cause of the 38 in seed 1001. We replayed its first 200 s with no share, counting the requests in flight. A frozen node held 2,712. When it was killed they
-all turned to the others in the same instant, and the next had 1,504 in flight, and answered them within 0.9 s. No node could have kept to the share.
-The 15,000 are now one budget for all nodes (c375f82), which also puts twice the backlog on them after an outage. It can still run out:
-about one request in a thousand of a plain run is not sent, so far only while no answer was owed.
+That share was the cause of the 38 in seed 1001. We replayed its first 200 s with no share, counting the requests in
+flight. A frozen node held 2,712. When it was killed they all turned to the others in the same instant, and the next had
+1,504 in flight, and answered them within 0.9 s. No node could have kept to the share. The 15,000 are now one budget for
+all nodes (c375f82), which also puts twice the backlog on them after an outage. It can still run out: about one request
+in a thousand of a plain run is not sent, so far only while no answer was owed.
 
-The load has a bound of its own, 50,000 requests in flight, which the Go client reaches in a long outage. What that holds back is not in the record.
+The load has a bound of its own, 50,000 requests in flight, which the Go client reaches in a long outage. What that
+holds back is not in the record.
+
+## Wrong guesses
+
+- *The refusals while members change come from admission.* We guessed that twice. Admission was right to shed, and the
+  cause was [a leaving node that asked nobody](#the-refusals-while-members-changed).
+- *The 77 s after a blackout were slow copying.* The nodes were nearly idle, and the Go client was starving the proxies.

@@ -1,7 +1,8 @@
 # Finding bugs beyond what a complete search reaches
 
-This entry is about the sampler, which tries random schedules where no complete search finishes. [docs/checker.md](../docs/checker.md) explains the *ladder*
-and its *rungs*, and [docs/planted-bugs.md](../docs/planted-bugs.md) the bugs that we put in on purpose to test it.
+This entry is about the sampler, which tries random schedules where no complete search finishes.
+[docs/checker.md](../docs/checker.md) explains the *ladder* and its *rungs*, and
+[docs/planted-bugs.md](../docs/planted-bugs.md) the bugs that we put in on purpose to test it.
 
 ## The problem
 
@@ -23,12 +24,14 @@ All times are from a shared, overloaded machine, so compare runs and processor t
 | The same over remembered handler calls (587279a) | 1,600 to 53,000 runs a second on a core, rising as the cache warms. |
 | The same, resuming nine runs in ten from a seldom-seen situation | For equal work on 15 hard bugs: 123 finds against 4 without. |
 
-The last was kept. The sampler keeps an archive of *situations*, which are rough descriptions of states, with a path to each; a run usually
-starts from a rare one. How to describe a state was the open question, and no answer won everywhere:
+The last was kept. The sampler keeps an archive of *situations*, which are rough descriptions of states, with a path to
+each; a run usually starts from a rare one. How to describe a state was the open question, and no answer won everywhere:
 
-- the exact messages of the last step found ballot bugs soonest (a reused ballot in 13,000 runs, against 180,000 or more);
+- the exact messages of the last step found ballot bugs soonest (a reused ballot in 13,000 runs, against 180,000 or
+  more);
 - the kind of the last step found a forgetful source soonest (13,000 runs against 153,000 and 222,000);
-- only each node's printed description, with the kinds of message that it had sent, regularly found bugs in the fence (which stops a forgetful replica's old votes from counting).
+- only each node's printed description, with the kinds of message that it had sent, regularly found bugs in the fence
+  (which stops a forgetful replica's old votes from counting).
 
 Those are single runs with one seed, and the spread between seeds is about tenfold. All three ways are kept.
 
@@ -41,15 +44,15 @@ Those are single runs with one seed, and the spread between seeds is about tenfo
 - **Keeping the shortest way to a situation for ever** (f9d41ee). We guessed that this explained a drop in finds, and
   went back to replacing it now and then. The finds did not clearly return, so that guess is unproven.
 - **Tuning.** Twelve settings moved the score by less than its noise, except for turning the archive off.
-- **Bugs in the fence stayed out of reliable reach**: found in 2 of 12 tries of 2.3 million runs. With three replicas they
-  cannot be seen at all in our scenarios, since a replica that catches up copies from the proposer too.
+- **Bugs in the fence stayed out of reliable reach**: found in 2 of 12 tries of 2.3 million runs. With three replicas
+  they cannot be seen at all in our scenarios, since a replica that catches up copies from the proposer too.
 
 ## What worked for those: a smaller model
 
-`--prompt` flushes each write in the step that makes it. That would hide every bug in which a reply leaves before its flush, but the small
-rungs of the ladder cover those. With it, and `--wipes`, 5 replicas with a read and a lost disk have 2,343 local
-states, and the merging search *completed* in 170 s of processor time. A complete rung does not depend on luck, so the
-ladder uses one wherever it costs under a minute or so, and samples only the rest.
+`--prompt` flushes each write in the step that makes it. That would hide every bug in which a reply leaves before its
+flush, but the small rungs of the ladder cover those. With it, and `--wipes`, 5 replicas with a read and a lost disk
+have 2,343 local states, and the merging search *completed* in 170 s of processor time. A complete rung does not depend
+on luck, so the ladder uses one wherever it costs under a minute or so, and samples only the rest.
 
 ## Found on the way
 
@@ -64,16 +67,16 @@ a safe order), and a home that looks only at its vote before it skips phase one 
 
 With the ladder finished, we wrote 14 more bugs and ran a plain `verdict check` on each. It found 10 at once.
 
-- One hung it. A claim that does not raise its count can make each flush call for another, and with `--prompt` that went on
-  for ever inside one step. The model now reports that as a violation, which makes 11.
+- One hung it. A claim that does not raise its count can make each flush call for another, and with `--prompt` that went
+  on for ever inside one step. The model now reports that as a violation, which makes 11.
 - Two are harmless, as far as we can argue: keeping the "no vote" of a life that has since been fenced (it was true
   after the read began), and letting a replica that does not vote run a round (its own acceptor still takes no part).
 - One is a blind spot: taking a page that was asked for in an earlier boot. It matters only through the digest of a
   disk, which the model leaves empty.
 
-Two proposers that outbid each other without backing off (a duel) taught the same lesson as the hang. It gives a node endless ballots, so the first complete rung
-with two proposers never ended, and the rung that shows it was never reached. Progress is now sampled before that rung,
-and no rung but the last may take more than a quarter of the budget.
+Two proposers that outbid each other without backing off (a duel) taught the same lesson as the hang. It gives a node
+endless ballots, so the first complete rung with two proposers never ended, and the rung that shows it was never
+reached. Progress is now sampled before that rung, and no rung but the last may take more than a quarter of the budget.
 
 The hardest test was a real bug, found by review: a life claimed after a plain restart could outrank the claim that
 followed the loss of that disk. It needs 5 replicas, a crash, a renewal and a lost disk, and 3 million samples of that
@@ -88,8 +91,9 @@ claimed, and the two that had been dropped. Two ideas were tried, neither of whi
 situation in which one is broken is preferred to all others, the more so the nearer the lemma is to agreement. The real
 bug breaks the second within the first thousand runs.
 
-**Revising.** Some steps show no effect until much later: a backup is restored twenty steps after it was taken, or a message
-was *not* delivered. They lead to no new situation, so the archive does not favour them. A run now often takes a known path, changes one thing in its past, and repeats the rest.
+**Revising.** Some steps show no effect until much later: a backup is restored twenty steps after it was taken, or a
+message was *not* delivered. They lead to no new situation, so the archive does not favour them. A run now often takes a
+known path, changes one thing in its past, and repeats the rest.
 
 Ten hard bugs, each in the scenario that suits it, with four seeds of 100,000 runs (and the first six of the lemmas):
 
@@ -103,27 +107,30 @@ Ten hard bugs, each in the scenario that suits it, with four seeds of 100,000 ru
 The four are one bug, which needs a crash before a stalled flush. A complete rung finds it.
 
 With six seeds of 50,000 runs, these found from 42 to 48 of 60 against 44 without, which is noise (cc81f6e): replaying
-by the kind of message when the exact one is gone, crossing two runs, delaying a step, dropping a node's steps, preferring
-situations that have spent little, and one way fewer of describing a situation. Inserting a whole phase into the past scored the 48, and only that was kept.
+by the kind of message when the exact one is gone, crossing two runs, delaying a step, dropping a node's steps,
+preferring situations that have spent little, and one way fewer of describing a situation. Inserting a whole phase into
+the past scored the 48, and only that was kept.
 
 One scenario with every fault at once cost 1 ms a run, against about 0.1 ms for narrow ones, because it seldom repeats a
-state. So the ladder has 27 narrow ones: each of nine kinds of trouble, added to each of three base scenarios. That replaced the hand-picked deep scenarios.
-All four bugs are found and planted. Three break agreement, and the one that was "safe on paper" breaks
-[progress](checking-progress.md).
+state. So the ladder has 27 narrow ones: each of nine kinds of trouble, added to each of three base scenarios. That
+replaced the hand-picked deep scenarios. All four bugs are found and planted. Three break agreement, and the one that
+was "safe on paper" breaks [progress](checking-progress.md).
 
-Of the 21 planted bugs that sampling finds first, another seed found 21, and a third only 20. So the ladder ends by sampling
-its cheapest setting again, five times as long, which a bug that was found earlier does not pay for.
+Of the 21 planted bugs that sampling finds first, another seed found 21, and a third only 20. So the ladder ends by
+sampling its cheapest setting again, five times as long, which a bug that was found earlier does not pay for.
 
 Two wrong guesses. The first form of "no ballot overrules one that could still choose" counted a *copied* vote as one
-that was cast, and accused the real code within 50,000 runs. The other concerns the longer samples that the ladder takes when a lemma breaks, to turn that into a
-broken promise. We spent them on the first three broken lemmas, and those all arose in broad scenarios, where sampling is slow. The real bug then showed only as
-a lemma, after 739 s of processor time. With them kept for narrow scenarios, it shows as two winners after 109 to 136 s, with three seeds.
+that was cast, and accused the real code within 50,000 runs. The other concerns the longer samples that the ladder takes
+when a lemma breaks, to turn that into a broken promise. We spent them on the first three broken lemmas, and those all
+arose in broad scenarios, where sampling is slow. The real bug then showed only as a lemma, after 739 s of processor
+time. With them kept for narrow scenarios, it shows as two winners after 109 to 136 s, with three seeds.
 
 ## Blind tests, again
 
-We wrote 30 mutants before the work above, and ran none until it was done. That is not wholly blind: we knew that the model
-lacked exports and empty values, and added those meanwhile. Three are harmless, as far as we can argue: taking a page
-out of turn within one boot, a renewal that keeps its copies, and a truthful vouch that outlasts being called behind.
+We wrote 30 mutants before the work above, and ran none until it was done. That is not wholly blind: we knew that the
+model lacked exports and empty values, and added those meanwhile. Three are harmless, as far as we can argue: taking a
+page out of turn within one boot, a renewal that keeps its copies, and a truthful vouch that outlasts being called
+behind.
 
 | of the other 27, a plain check found | a promise broken | only a lemma | missed |
 |---|--:|--:|--:|
@@ -131,35 +138,39 @@ out of turn within one boot, a renewal that keeps its copies, and a truthful vou
 | the new one, at first sight | 19 | 1 | 7 |
 | after mending those misses | 24 | 3 | 0 |
 
-- Three of the seven had one cause. **The fixed series of boot ids** gave a wiped replica a lower id than before, unless it
-  had shown the last one, so "same count, higher boot" was hardly ever tried. `--any-boot` tries both.
-- Two needed a scenario that the ladder lacked: a second read during a reader's round, and a reboot before a wipe, with summaries.
+- Three of the seven had one cause. **The fixed series of boot ids** gave a wiped replica a lower id than before, unless
+  it had shown the last one, so "same count, higher boot" was hardly ever tried. `--any-boot` tries both.
+- Two needed a scenario that the ladder lacked: a second read during a reader's round, and a reboot before a wipe, with
+  summaries.
 - Two needed a new lemma, that a disk is behind until it has caught up. It was written for them, so they prove little.
 
-Then 100 of the 501 mechanical mutants of the core (a statement removed, a condition fixed or weakened, a bound moved) were
-drawn at random. 30 break nothing that the model states: four passed the whole ladder, one made it vacuous (exit 1), and
-the rest were judged by reading once the small rungs had passed them. Three of those are in code that the model does not reach: salvage, a malformed
-message, and the report of a read error. Of the other 70, 57 were found with nothing aimed at them. The 13:
+Then 100 of the 501 mechanical mutants of the core (a statement removed, a condition fixed or weakened, a bound moved)
+were drawn at random. 30 break nothing that the model states: four passed the whole ladder, one made it vacuous (exit
+1), and the rest were judged by reading once the small rungs had passed them. Three of those are in code that the model
+does not reach: salvage, a malformed message, and the report of a read error. Of the other 70, 57 were found with
+nothing aimed at them. The 13:
 
 - Five stopped the checker itself, by a message to nobody or by a merging search whose result its verifier rejected. The
   first is now a violation. The second is not understood; the ladder goes on past it, and finds that mutant later.
-- Six made a vouch, an accepted loss or an export never take effect. The [check of progress](checking-progress.md) now requires that they do.
-- One put two writes for a slot in a batch, and one left a replica behind for ever when a forgotten claim turned up late.
+- Six made a vouch, an accepted loss or an export never take effect. The [check of progress](checking-progress.md) now
+  requires that they do.
+- One put two writes for a slot in a batch, and one left a replica behind for ever when a forgotten claim turned up
+  late.
 
 All 70 are found now. The mended figures are not blind; those at first sight are the ones to expect of the next bug.
 
 ## Found in the real code
 
-With a seat changing hands and all the other disks emptied without trace, the newcomer and the empty disks form the group
-anew, although the old holder still has its data (`--proposers 1 --crashes 0 --reads 1 --disk-losses 2 --move --prompt
---samples 600000`). It looked like the known case of all disks being emptied, reached with one disk fewer. We first listed it as
-undetectable. That was wrong, and it has [since been fixed](fences-instead-of-sealed-epochs.md#a-group-that-formed-twice).
+With a seat changing hands and all the other disks emptied without trace, the newcomer and the empty disks form the
+group anew, although the old holder still has its data
+(`--proposers 1 --crashes 0 --reads 1 --disk-losses 2 --move --prompt --samples 600000`). It looked like the known case
+of all disks being emptied, reached with one disk fewer. We first listed it as undetectable. That was wrong, and it has
+[since been fixed](fences-instead-of-sealed-epochs.md#a-group-that-formed-twice).
 
 ## etcd's Raft
 
 The same sampler, with nothing fitted to it, finds the stale read of etcd's Raft v3.6.0 from two elections and two
-reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 500,000 with two others; one later run took
-1.7 million. The merging
-search did not get there: it had expanded under 400 states after seven minutes. With all five kinds of event at once
-the sampler did not find it in 205,000 runs, which is why the example tries few kinds first.
+reads: after 103,000, 296,000 and 320,000 runs with three seeds, and not within 500,000 with two others; one later run
+took 1.7 million. The merging search did not get there: it had expanded under 400 states after seven minutes. With all
+five kinds of event at once the sampler did not find it in 205,000 runs, which is why the example tries few kinds first.
 With revising, five seeds of five find it, after 130,000 to 1.5 million runs and 10 to 35 s of processor time.

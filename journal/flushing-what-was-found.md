@@ -10,7 +10,8 @@ but neither has any after a reboot, and nobody knew what it costs to flush hundr
 ## What a clean file costs
 
 One request to the device, each. These are 300 clean files on ext4 on a loop device, once each, with writes capped in
-two ways. A cap *beneath* the device is like a slow disk. A cap *above* it is a cgroup's, as systemd or a container sets.
+two ways. A cap *beneath* the device is like a slow disk. A cap *above* it is a cgroup's, as systemd or a container
+sets.
 
 | seconds | no cap | beneath, 200 a second | beneath, 20 | above, 200 | above, 20 |
 |---|---|---|---|---|---|
@@ -82,7 +83,8 @@ We then read the whole package for other ways to lose or misreport a record, and
   restored copy would then bring its own mark and be taken for current (`db8840a`).
 - Salvage learnt a log's lineage from its first eight bytes. If those had rotted it read none of the log, where other
   rot costs one commit. It now takes the lineages that the tables name, too.
-- An export and a credential were synced and renamed, but the new name was not synced (`22df374`). No test shows that one.
+- An export and a credential were synced and renamed, but the new name was not synced (`22df374`). No test shows that
+  one.
 
 We found nothing in the stored filter, the cache of writes or the pause of compactions. That is by reading.
 

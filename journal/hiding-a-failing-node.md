@@ -1,6 +1,7 @@
 # Hiding a failing node from the Go client's callers
 
-> **Superseded in part.** The way that the client finds a failing node stands. What it does in an [overload](#overload) has [been replaced](the-go-clients-backlog.md).
+> **Superseded in part.** The way that the client finds a failing node stands. What it does in an [overload](#overload)
+> has [been replaced](the-go-clients-backlog.md).
 
 Four replicas of five can decide a slot without the fifth, so only the client stands between a failure and its callers.
 The first client (f97ba65) gave each node a second, and then shunned it for five. That hid a killed node, whose port
@@ -22,9 +23,9 @@ since each hedge is a rival ballot. So the client first finds out which case it 
 The hedge delay is three medians, and at least 5 ms. Two sick nodes of five would drag any higher quantile along.
 
 The peak workload for 13 s, with the fault at 2.5 s and its end at 7.8 s; five nodes and the load on 12 cores of a quiet
-virtual machine, with a second such cluster on 12 others. Both clients ran against the same nodes (51b4d88), alternately.
-Each cell is the proposals' p99 over the five seconds after the event, in ms, for three runs, and then the longest wait
-of any. `verdict bench peak-pause --go-client` and its siblings run these stories at greater length.
+virtual machine, with a second such cluster on 12 others. Both clients ran against the same nodes (51b4d88),
+alternately. Each cell is the proposals' p99 over the five seconds after the event, in ms, for three runs, and then the
+longest wait of any. `verdict bench peak-pause --go-client` and its siblings run these stories at greater length.
 
 | | first client | this one | this one, on the return |
 |---|---|---|---|
@@ -38,7 +39,8 @@ of any. `verdict bench peak-pause --go-client` and its siblings run these storie
 | two cut off | 1,008, 1,009, 1,008; 2,011 | 5.1, 4.4, 5.4; 17 | 4.5, 4.2, 4.7; 10 |
 
 The worst is 2.4 times the healthy p99, when two killed nodes return. No request was missed or wrong. The cuts send all
-peer traffic through proxies, which is part of their figures. [The comparison](../docs/comparison.md#each-way-for-nodes-to-fail) has this table for a later commit.
+peer traffic through proxies, which is part of their figures.
+[The comparison](../docs/comparison.md#each-way-for-nodes-to-fail) has this table for a later commit.
 
 **Wrong guess:** that a slow disk would need the client's help. The first draft's probe carried the node's flush time.
 But a proposer needs any three votes and not its own, so a home with a slow disk stays fast, and we dropped the field.
@@ -47,7 +49,8 @@ But a proposer needs any three votes and not its own, so a home with a slow disk
 
 - Replicas 30 ms apart, where a healthy proposal takes 32 ms: p99 was 64 ms in each run, against 1,065 with the first
   client. That is the two round trips of any replica but the home. The longest wait was 223-225 ms: a hedge delay, the
-  scout's round, and the moved call's own. **So "no wait over 100 ms" holds only where a decision takes under about 15 ms.**
+  scout's round, and the moved call's own. **So "no wait over 100 ms" holds only where a decision takes under about 15
+  ms.**
 - 256 callers in a closed loop: p99 was 9.0-9.5 ms, and the longest wait 22 ms. With 1,024 we did not measure a fault;
   there the longest wait is 56-65 ms with none.
 
@@ -93,26 +96,30 @@ The closed loop never reaches the limit, so we cannot explain why it was slower 
 the first row's closed loop, the limit keeps 86 to 96%.
 
 **Rationing retries** while a node refuses (aaea937) did less than we hoped. It raised useful answers in that overload
-from 4,800-7,400 a second to 6,400-10,400, of a possible 33,000. After six seconds without a majority, the backlog drained
-no sooner: the oldest proposals waited 6.8-7.2 s with it and 6.7-7.1 s without. It stays because it bounds what
-many clients together can send to a node that is in trouble, and it took the client from 3.1 cores to 2.3 in that outage.
+from 4,800-7,400 a second to 6,400-10,400, of a possible 33,000. After six seconds without a majority, the backlog
+drained no sooner: the oldest proposals waited 6.8-7.2 s with it and 6.7-7.1 s without. It stays because it bounds what
+many clients together can send to a node that is in trouble, and it took the client from 3.1 cores to 2.3 in that
+outage.
 
 **Found by the fault runs:** every failed dial woke every paused call, and each then looked at every link under its
-lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now wakes one call,
-and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000 dead endpoints it
-went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the whole cluster.
+lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now
+wakes one call, and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000
+dead endpoints it went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the
+whole cluster.
 
 ## A suspect that is also frozen
 
-On five one-core machines near their limit, one run of `peak-pause` in three had calls that waited 3.0 s, which is exactly when a silent connection is given up.
-By reading: a busy cluster makes suspects of healthy nodes too, calls then go to a suspect as a last resort, and a scout cannot convict a node twice. So those
-calls left one at a time. Now all late calls leave a node that has been silent for a second while others answer. A unit test shows the old behaviour and the
-new; the run was not repeated.
+On five one-core machines near their limit, one run of `peak-pause` in three had calls that waited 3.0 s, which is
+exactly when a silent connection is given up. By reading: a busy cluster makes suspects of healthy nodes too, calls then
+go to a suspect as a last resort, and a scout cannot convict a node twice. So those calls left one at a time. Now all
+late calls leave a node that has been silent for a second while others answer. A unit test shows the old behaviour and
+the new; the run was not repeated.
 
 ## Nodes that are only half sick
 
-A frozen node is easy to convict. We also tried nodes that keep answering: the peak for 14 s, five nodes and the load on one 8-core virtual machine with a
-fast disk, one run each, just before 4253347. Proposal p99 in ms over the whole run, and then the longest wait.
+A frozen node is easy to convict. We also tried nodes that keep answering: the peak for 14 s, five nodes and the load on
+one 8-core virtual machine with a fast disk, one run each, just before 4253347. Proposal p99 in ms over the whole run,
+and then the longest wait.
 
 | node 0 | Go client | plain HTTP, to a random node |
 |---|---|---|
@@ -124,5 +131,6 @@ fast disk, one run each, just before 4253347. Proposal p99 in ms over the whole 
 | killed, then replaced (`peak-replace`) | 1.4; 7 | 1.5; 6 |
 | replaced while it runs | 1.2; 7 | 1.4; 10 |
 
-The client hides them all. Plain HTTP cannot: a fifth of its requests enter by the sick node itself. With slow links, steering the other nodes' requests
-away from that home might halve the 22 ms. We did not build it, because rivals would then disagree about the home wherever replicas are far apart by design.
+The client hides them all. Plain HTTP cannot: a fifth of its requests enter by the sick node itself. With slow links,
+steering the other nodes' requests away from that home might halve the 22 ms. We did not build it, because rivals would
+then disagree about the home wherever replicas are far apart by design.

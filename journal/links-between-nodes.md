@@ -8,9 +8,9 @@ answer within seconds of a healed cut cannot be left to TCP, whose back-off grow
 The usual shape in Go is a writing goroutine for each connection (799f6fc). The other is for whoever flushes to call
 `write` on the non-blocking socket, and to start a goroutine only for what the kernel has no room for (fd73492).
 
-`go test ./internal/service/peer -run - -bench Quorum -benchtime 4000x` sends 120 bytes to four other processes, waits for two
-answers, and rests. All five processes were pinned to the cores shown, on a quiet 32-core virtual machine, and the two
-builds ran alternately. Times are in µs, for each of three runs; CPU is that of the asking process.
+`go test ./internal/service/peer -run - -bench Quorum -benchtime 4000x` sends 120 bytes to four other processes, waits
+for two answers, and rests. All five processes were pinned to the cores shown, on a quiet 32-core virtual machine, and
+the two builds ran alternately. Times are in µs, for each of three runs; CPU is that of the asking process.
 
 | cores | | p50 | p99 | CPU a round |
 |---|---|---|---|---|
@@ -34,13 +34,15 @@ The non-blocking write is a `net.Conn` (`socket/outlet.go`) beneath the framing,
 Hearing a node proves one direction. So every frame carries a stamp and echoes the last one received, and only an echo
 that advances is a sign of life. A one-way cut is then down at both ends, and traffic is its own heartbeat.
 
-- **Silence is counted in our own heartbeats, not in time.** A paused process sends none, so on waking it does not take the others for dead.
+- **Silence is counted in our own heartbeats, not in time.** A paused process sends none, so on waking it does not take
+  the others for dead.
 - **A closed connection is not a dead node**, since others hang up on a node that is paused. It dials again at once,
   and a killed process is found out within a round trip all the same, because its port refuses.
 - **The listener waits for a first frame** before it uses a connection. After a pause its queue is full of abandoned
   dials, any of which could otherwise displace the live one.
-- **Links to strangers send heartbeats only while something is unanswered.** A *neighbour* shares a group with this node, and any other node is a *stranger*. On paper, 1,000 nodes that forward three requests a
-  second each keep about 90,000 links open, and steady heartbeats on those would be 720,000 frames a second.
+- **Links to strangers send heartbeats only while something is unanswered.** A *neighbour* shares a group with this
+  node, and any other node is a *stranger*. On paper, 1,000 nodes that forward three requests a second each keep about
+  90,000 links open, and steady heartbeats on those would be 720,000 frames a second.
 
 At four beats a second, eight idle neighbours cost 0.5% of a core (`-bench Idle`), which rules out a faster beat. It
 takes 1 to 1.25 s to call a frozen node down; callers do not wait for that, as they ask another replica much sooner.

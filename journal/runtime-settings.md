@@ -1,12 +1,14 @@
 # What `serve` sets in Go's runtime
 
-All runs are of five node processes under `verdict bench`, alternating, on a machine that was running other work (load average
-50-90). Small differences mean nothing there. `GOMAXPROCS`, `GOGC` or `GOMEMLIMIT` in the environment override these settings.
+All runs are of five node processes under `verdict bench`, alternating, on a machine that was running other work (load
+average 50-90). Small differences mean nothing there. `GOMAXPROCS`, `GOGC` or `GOMEMLIMIT` in the environment override
+these settings.
 
 ## At least four threads, even on one core
 
-We were looking for fewer threads, since the scheduler's spinning was 30% of the profile. On 12 cores, 2 or 4 saved 4% of the processor
-time and no wait. But the run with one thread had a p99 of 119 ms, and one is what Go picks on a one-core machine.
+We were looking for fewer threads, since the scheduler's spinning was 30% of the profile. On 12 cores, 2 or 4 saved 4%
+of the processor time and no wait. But the run with one thread had a p99 of 119 ms, and one is what Go picks on a
+one-core machine.
 
 Each node pinned to a core of its own, `peak --duration 6s`, at 7bb25cb with `BATCH=1`:
 
@@ -17,42 +19,47 @@ Each node pinned to a core of its own, `peak --duration 6s`, at 7bb25cb with `BA
 | 2 | 11, 38, 14 | 1.89 | 351 |
 | 4 | 10, 13, 29 | 1.67 | 321 |
 
-The likely reason, which we did not isolate: with one thread, Go looks at the network only when it has nothing else to run, or every
-10 ms, and a flush holds the thread until it is taken back. With more, the kernel chooses. Four costs no more than two, and leaves a
-thread free when a flush and a compaction hold one each.
+The likely reason, which we did not isolate: with one thread, Go looks at the network only when it has nothing else to
+run, or every 10 ms, and a flush holds the thread until it is taken back. With more, the kernel chooses. Four costs no
+more than two, and leaves a thread free when a flush and a compaction hold one each.
 
 ## 64 MiB more room for garbage
 
-A node's live heap at peak was 17 MB, so Go collected every 1.3 s, for 2 to 15 ms (`GODEBUG=gctrace=1`). That is up to 1% of the
-time on each node that a proposal passes through. A *ballast*, one large allocation that is never touched, makes the heap look larger and collections rarer.
+A node's live heap at peak was 17 MB, so Go collected every 1.3 s, for 2 to 15 ms (`GODEBUG=gctrace=1`). That is up to
+1% of the time on each node that a proposal passes through. A *ballast*, one large allocation that is never touched,
+makes the heap look larger and collections rarer.
 
 | | collections in 20 s of peak | resident, MB | flat out on one core each: µs a decision |
 |---|---|---|---|
 | default | 20 | 94 | 188, 200 |
 | 64 MiB of ballast | 5 | 155 | 181, 182 |
 
-`GOGC=400` saved as much (149 µs against 165, in other runs) and was rejected, since it multiplies a heap that is large just when the
-node is in trouble. `GOMEMLIMIT` needs a figure for a machine that we do not know. **The gain in p99 is reasoned, not shown:** it
-was within this machine's noise (5.1 ms without, 6.0 with, one run each).
+`GOGC=400` saved as much (149 µs against 165, in other runs) and was rejected, since it multiplies a heap that is large
+just when the node is in trouble. `GOMEMLIMIT` needs a figure for a machine that we do not know. **The gain in p99 is
+reasoned, not shown:** it was within this machine's noise (5.1 ms without, 6.0 with, one run each).
 
 ## Memory that grew with the cluster
 
-An idle node had 35 MiB among 5 nodes and 43 among 1,000, in the mean. We put that down to the larger map. **Wrong:** the map of 1,000 nodes
-takes 0.2 MiB. There were three causes, and the mean hid the largest.
+An idle node had 35 MiB among 5 nodes and 43 among 1,000, in the mean. We put that down to the larger map. **Wrong:**
+the map of 1,000 nodes takes 0.2 MiB. There were three causes, and the mean hid the largest.
 
-1. **In some nodes the ballast was resident, all 64 MiB.** Parsing a large cluster file brings on a collection. If the ballast then begins in pages
-   that this has freed, Go clears the whole of it. Of 40 nodes with that file, 37 had 7 MiB of their own and three had 69. It is now set first (`b256bad`): none of 40.
-2. **A quiet node kept its garbage**, since with that much room it never collects. It now collects, and gives the pages back, after five seconds in which it has
-   allocated under a MiB. That took a fresh node among 1,000 from 8.1 MB of its own to 5.5, against 5.2 among five.
-3. **Links that close leave garbage and allocate nothing**, so that rule missed them: half a minute after a load, a node among 250 still had 1.7 MiB more than
-   one among five. A fall in the number of goroutines now counts too (`4e8cbe8`), and the two were within 0.1.
+1. **In some nodes the ballast was resident, all 64 MiB.** Parsing a large cluster file brings on a collection. If the
+   ballast then begins in pages that this has freed, Go clears the whole of it. Of 40 nodes with that file, 37 had 7 MiB
+   of their own and three had 69. It is now set first (`b256bad`): none of 40.
+2. **A quiet node kept its garbage**, since with that much room it never collects. It now collects, and gives the pages
+   back, after five seconds in which it has allocated under a MiB. That took a fresh node among 1,000 from 8.1 MB of its
+   own to 5.5, against 5.2 among five.
+3. **Links that close leave garbage and allocate nothing**, so that rule missed them: half a minute after a load, a node
+   among 250 still had 1.7 MiB more than one among five. A fall in the number of goroutines now counts too (`4e8cbe8`),
+   and the two were within 0.1.
 
 ## Room for descriptors
 
-Linux doubles a process's table of descriptors as it fills, and in a process with threads waits for a grace period each time. A loop of `dup`
-stalled for 16, 36, 24, 20 and 16 ms at descriptors 256, 512, 1024, 2048 and 4096. An open-loop client opens connections just when
-answers are late, so this would turn a small stall into a large one, once for each size. `socket.MakeRoom` grows the table at the start, in nodes and
-in the load generator. Its effect on p99 was not measured apart.
+Linux doubles a process's table of descriptors as it fills, and in a process with threads waits for a grace period each
+time. A loop of `dup` stalled for 16, 36, 24, 20 and 16 ms at descriptors 256, 512, 1024, 2048 and 4096. An open-loop
+client opens connections just when answers are late, so this would turn a small stall into a large one, once for each
+size. `socket.MakeRoom` grows the table at the start, in nodes and in the load generator. Its effect on p99 was not
+measured apart.
 
 ## Wrong guesses
 

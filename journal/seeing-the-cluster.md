@@ -35,4 +35,5 @@ quarter of the screen. Healthy cells are pale, so a single failure stands out.
 
 ## Wrong guesses
 
-- *A replica that is stuck catching up copies nothing.* It copies the promises of refused proposals, so the alert never fired.
+- *A replica that is stuck catching up copies nothing.* It copies the promises of refused proposals, so the alert never
+  fired.

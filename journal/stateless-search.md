@@ -1,7 +1,8 @@
 # The stateless search: which DPOR
 
-DPOR is dynamic partial-order reduction: of the schedules that differ only in the order of independent steps, run one. This entry assumes its
-usual terms. A *sleep set* holds steps that another branch has already covered, and a *source set* the steps that a branch must still try.
+DPOR is dynamic partial-order reduction: of the schedules that differ only in the order of independent steps, run one.
+This entry assumes its usual terms. A *sleep set* holds steps that another branch has already covered, and a *source
+set* the steps that a branch must still try.
 
 ## The problem
 
@@ -52,8 +53,9 @@ then fall out of one rule, and "wait for a later message" is just the empty burs
 
 Why no outcome is lost:
 
-- Take any run, and a node that has something new to react to. The longest prefix of that node's steps which needs only the messages it has
-  now is a burst, and can be moved to the front, since it takes nothing from the others. So one node's bursts suffice.
+- Take any run, and a node that has something new to react to. The longest prefix of that node's steps which needs only
+  the messages it has now is a burst, and can be moved to the front, since it takes nothing from the others. So one
+  node's bursts suffice.
 - If a sleeping or longer burst ends in the same state, having sent no less and spent no more, swap it in. The rest of
   the run still works. Each swap makes an earlier burst longer, so the swapping ends, at a run that is explored.
 - A burst that has an event stays asleep only while that event commutes, on the real monitor, with each one since.
@@ -104,7 +106,8 @@ It did not finish 5 x 3: we stopped it after 32 million runs and 17 minutes of p
 
 ## Testing the tests
 
-Each of these was planted in the search itself, and run against about 1,400 random programs and the *traps*, which are programs written by hand around known pitfalls:
+Each of these was planted in the search itself, and run against about 1,400 random programs and the *traps*, which are
+programs written by hand around known pitfalls:
 
 | Mistake | Programs that caught it | Traps that caught it |
 |---|--:|--:|

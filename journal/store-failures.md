@@ -2,50 +2,60 @@
 
 ## Pebble is never told
 
-Pebble answers a failed write with `Logger.Fatalf`, a tight loop of retries, or a panic, depending on the file. If `Fatalf`
-returns, a failed commit reports success. Recovering the panic does not work either: when a log is rotated it is raised with
-a mutex released, and the deferred unlock is a fatal error of the runtime (read in `db.go`; we did not provoke it).
+Pebble answers a failed write with `Logger.Fatalf`, a tight loop of retries, or a panic, depending on the file. If
+`Fatalf` returns, a failed commit reports success. Recovering the panic does not work either: when a log is rotated it
+is raised with a mutex released, and the deferred unlock is a fatal error of the runtime (read in `db.go`; we did not
+provoke it).
 
-So the store gives Pebble a file system that cuts out, like a fuse. The first failure is recorded; after that every write is dropped and
-reported as done, and every call of the store returns the failure. The disk stays as a crash would have left it, no sync is
-tried twice, and the database can be closed. Blocking the failed call for ever would do the first two, but not the third.
+So the store gives Pebble a file system that cuts out, like a fuse. The first failure is recorded; after that every
+write is dropped and reported as done, and every call of the store returns the failure. The disk stays as a crash would
+have left it, no sync is tried twice, and the database can be closed. Blocking the failed call for ever would do the
+first two, but not the third.
 
-A test fails each of a store's writes in turn, from opening to closing, with EIO and with ENOSPC, and cuts the power. It found two faults, both of which
-had a sound store treated as damaged:
+A test fails each of a store's writes in turn, from opening to closing, with EIO and with ENOSPC, and cuts the power. It
+found two faults, both of which had a sound store treated as damaged:
 
 - EIO from creating Pebble's directory or lock was taken for damage.
-- Pebble creates a new manifest and the marker that names it, and only then syncs the directory. A power loss can keep the
-  marker alone. The fuse now syncs in between.
+- Pebble creates a new manifest and the marker that names it, and only then syncs the directory. A power loss can keep
+  the marker alone. The fuse now syncs in between.
 
 ## Damage
 
-Each file of a small store is deleted, cut at 600 lengths and flipped at 600 bits (12 and 12 without the tag `long`). The store
-must either hold every record, or say ErrDamaged, or report that it is an old copy.
+Each file of a small store is deleted, cut at 600 lengths and flipped at 600 bits (12 and 12 without the tag `long`).
+The store must either hold every record, or say ErrDamaged, or report that it is an old copy.
 
-Pebble's Open deletes the tables that a cut manifest no longer names. At first we opened read-only, checked, and opened again,
-which replays the logs twice: with 16 MiB memtables a restart took 0.9 to 3.1 s on a busy machine. Now removals are put off until the
-store is known to be whole, and the same restart took 0.5 to 1.8 s.
+Pebble's Open deletes the tables that a cut manifest no longer names. At first we opened read-only, checked, and opened
+again, which replays the logs twice: with 16 MiB memtables a restart took 0.9 to 3.1 s on a busy machine. Now removals
+are put off until the store is known to be whole, and the same restart took 0.5 to 1.8 s.
 
-Format and owner are in the database directory's name. In a file, a flipped bit would leave a choice between refusing our own data
-and taking another node's.
+Format and owner are in the database directory's name. In a file, a flipped bit would leave a choice between refusing
+our own data and taking another node's.
 
 ## Salvage
 
-One flipped bit on each of three nodes should not lose a group. Records merge in any order, so salvage needs no manifest: it reads
-every table from both ends up to a bad block, and every log up to its first error. Headers are dropped, since their cursors vouch
-for records that may be gone. A group whose records contradict its digest is not salvaged: there the checksums were wrong too.
+One flipped bit on each of three nodes should not lose a group. Records merge in any order, so salvage needs no
+manifest: it reads every table from both ends up to a bad block, and every log up to its first error. Headers are
+dropped, since their cursors vouch for records that may be gone. A group whose records contradict its digest is not
+salvaged: there the checksums were wrong too.
 
-At first it ran inside Open, where it took 19 s for 5 million records, and we accepted that for the sake of the data. Wrongly: in a
-30-minute fault run a node kept its port closed for 30 s, refused 1,130 requests that it should have passed on, and then copied
-everything from its peers anyway. Now Open starts empty, and the node salvages in the background only when a majority of some group
-has lost its disks, or an operator accepts a loss, which then waits for the salvage (`internal/service/node/host/salvage.go`).
+At first it ran inside Open, where it took 19 s for 5 million records, and we accepted that for the sake of the data.
+Wrongly: in a 30-minute fault run a node kept its port closed for 30 s, refused 1,130 requests that it should have
+passed on, and then copied everything from its peers anyway. Now Open starts empty, and the node salvages in the
+background only when a majority of some group has lost its disks, or an operator accepts a loss, which then waits for
+the salvage (`internal/service/node/host/salvage.go`).
 
 ## A full disk
 
-Commit refuses when less than 256 MiB (or a quarter of a small disk) is free. If others take the rest, background writes wait and try
-again every 100 ms. We kept no ballast file: waiting does the same job without costing each of a thousand nodes its size.
+Commit refuses when less than 256 MiB (or a quarter of a small disk) is free. If others take the rest, background writes
+wait and try again every 100 ms. We kept no ballast file: waiting does the same job without costing each of a thousand
+nodes its size.
 
-We first let ENOSPC in the middle of a commit stop the node, thinking it too rare to matter. A run of random faults hit it in about
-one of forty fills. It now ends that opening of the store with ErrFull, which to the protocol is a crash, and the node opens it again
-when there is room. On a real 128 MiB file system that another writer filled and emptied for 25 s, 2,760 commits were refused and
-all 79,560 confirmed records were there afterwards.
+We first let ENOSPC in the middle of a commit stop the node, thinking it too rare to matter. A run of random faults hit
+it in about one of forty fills. It now ends that opening of the store with ErrFull, which to the protocol is a crash,
+and the node opens it again when there is room. On a real 128 MiB file system that another writer filled and emptied for
+25 s, 2,760 commits were refused and all 79,560 confirmed records were there afterwards.
+
+## Wrong guesses
+
+- *A disk that fills in the middle of a commit is too rare to matter.* It happened in about one fill of forty.
+- *Salvage is worth 19 s at the start.* It kept a node's port closed, for data that its peers had anyway.

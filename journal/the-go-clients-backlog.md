@@ -2,34 +2,44 @@
 
 ## The problem
 
-In two [audits](auditing.md), calls through the Go client took up to 10 s after a majority had returned, while HTTP callers were served in time.
-And at twice a cluster's capacity, the client got only 56 to 86% of that capacity out of it.
+In two [audits](auditing.md), calls through the Go client took up to 10 s after a majority had returned, while HTTP
+callers were served in time. And at twice a cluster's capacity, the client got only 56 to 86% of that capacity out of
+it.
 
-We ran the audit's recorder against five two-core machines with TLS. A throwaway build printed each link's state four times a second, and the course of late calls.
+We ran the audit's recorder against five two-core machines with TLS. A throwaway build printed each link's state four
+times a second, and the course of late calls.
 
 ## What the traces showed
 
-- **The first node to be reached got the whole backlog.** Its opening woke every paused call, and they all queued there: 12,288 in one trace, while the other three
-  links had none. A queued call could leave only for a link whose window was back at 1,024. After a return that window began at 64 and grew by four in a round trip, so none ever was.
-  In another return, two links had queues of 3,398 and 2,002 behind windows of about 50, and three were idle.
-- **The client lost the race to connect.** A node that has just started [hangs up on most of its crowd](slow-is-not-overloaded.md#three-of-five). HTTP pools dial thousands of times a second,
+- **The first node to be reached got the whole backlog.** Its opening woke every paused call, and they all queued there:
+  12,288 in one trace, while the other three links had none. A queued call could leave only for a link whose window was
+  back at 1,024. After a return that window began at 64 and grew by four in a round trip, so none ever was. In another
+  return, two links had queues of 3,398 and 2,002 behind windows of about 50, and three were idle.
+- **The client lost the race to connect.** A node that has just started
+  [hangs up on most of its crowd](slow-is-not-overloaded.md#three-of-five). HTTP pools dial thousands of times a second,
   and the client five times. It reached some nodes two seconds after they had begun to serve.
-- **In an overload the window was far too wide.** Calls spent 300 to 600 ms of their one second inside the nodes, and a slot took 1.17 ballots.
+- **In an overload the window was far too wide.** Calls spent 300 to 600 ms of their one second inside the nodes, and a
+  slot took 1.17 ballots.
 
-By reading, too: a call that was refused, shed or moved went to the back, or drew lots for one of 100 retries a second. Nothing favoured the old.
+By reading, too: a call that was refused, shed or moved went to the back, or drew lots for one of 100 retries a second.
+Nothing favoured the old.
 
 ## The design
 
-- **One order.** Each link has a line, sorted by when the calls began (`line.go`). A call keeps that rank wherever it goes. A line sends calls home when their
-  home is back, and hands its oldest to any replica with room.
-- **No retries of their own.** A call that all nodes refuse waits with its group until some call shows that the group is back (`outage.go`). The pauses and the ration of retries are gone.
-- **A window in time, not in calls** (`window.go`): what the node answers in 80 ms, and 128 more. So a backlog of any size delays other callers by about that much.
+- **One order.** Each link has a line, sorted by when the calls began (`line.go`). A call keeps that rank wherever it
+  goes. A line sends calls home when their home is back, and hands its oldest to any replica with room.
+- **No retries of their own.** A call that all nodes refuse waits with its group until some call shows that the group is
+  back (`outage.go`). The pauses and the ration of retries are gone.
+- **A window in time, not in calls** (`window.go`): what the node answers in 80 ms, and 128 more. So a backlog of any
+  size delays other callers by about that much.
 - A client with many calls waiting dials a node that hangs up every 20 ms, and a machine that is silent every 250 ms.
 
 ## How wide a window
 
-The 80 ms are the window's *span*. The hard part is to tell a queue for processors, which a wider window only lengthens, from distance or slow disks, which need one.
-Five nodes on two cores of a busy machine; `verdict bench flat-out --go-client`, and then `no-racers --timeout 1s` at twice its rate. One run each, unless more are given.
+The 80 ms are the window's *span*. The hard part is to tell a queue for processors, which a wider window only lengthens,
+from distance or slow disks, which need one. Five nodes on two cores of a busy machine;
+`verdict bench flat-out --go-client`, and then `no-racers --timeout 1s` at twice its rate. One run each, unless more are
+given.
 
 | window | of the closed loop's rate | ballots a slot | |
 |---|---|---|---|
@@ -40,28 +50,36 @@ Five nodes on two cores of a busy machine; `verdict bench flat-out --go-client`,
 | rate x (50 ms + recent probes and syncs) | 83% | 1.08 | reached 4,400 |
 | **rate x the greater of 80 ms and the least of eight probes and syncs** | 95% | 1.02 | stayed at about 300 to 500 |
 
-**Wrong guess: a link can tell by itself whether more at once are slower.** Five links share the same processors. Each took the queue that the others had made for its own usual wait, and they raised each other.
+**Wrong guess: a link can tell by itself whether more at once are slower.** Five links share the same processors. Each
+took the queue that the others had made for its own usual wait, and they raised each other.
 
-**Wrong guess: a probe meets the queue.** It needs no flush, and that is where the queue is. With calls waiting 500 ms, many probes still came back in 20.
-So the probe is now used for the opposite: to learn the wait *without* the queue. Only the least of several will do, for a starved node finds its disk slow too.
+**Wrong guess: a probe meets the queue.** It needs no flush, and that is where the queue is. With calls waiting 500 ms,
+many probes still came back in 20. So the probe is now used for the opposite: to learn the wait *without* the queue.
+Only the least of several will do, for a starved node finds its disk slow too.
 
-**Slow disks broke the new window twice** (`verdict bench slow-disks --go-client --patience 3s`, whose longest wait had been 1.0 s).
-First 2.8 s: a rate measured through a narrow window rises once in a round trip, here 0.9 s. A long span now presumes a rate. Then 2.7 s: the first link
-to open its window was handed the others' lines, and each of those calls needed two phases. Now all open together, and a call waits a whole span for its home.
-That left 1.3 s. With nodes also reporting a sync that is still running, it was 0.94 s in each of three runs, against 0.93 to 0.96 for the old client.
+**Slow disks broke the new window twice** (`verdict bench slow-disks --go-client --patience 3s`, whose longest wait had
+been 1.0 s). First 2.8 s: a rate measured through a narrow window rises once in a round trip, here 0.9 s. A long span
+now presumes a rate. Then 2.7 s: the first link to open its window was handed the others' lines, and each of those calls
+needed two phases. Now all open together, and a call waits a whole span for its home. That left 1.3 s. With nodes also
+reporting a sync that is still running, it was 0.94 s in each of three runs, against 0.93 to 0.96 for the old client.
 
-**A node in a storm of handshakes passed for a distant one on a slow disk.** Its probes took 700 ms and more, and the span grew to 3.5 s. A probe now counts for 150 ms at most, and is taken off the sync.
+**A node in a storm of handshakes passed for a distant one on a slow disk.** Its probes took 700 ms and more, and the
+span grew to 3.5 s. A probe now counts for 150 ms at most, and is taken off the sync.
 
-**Found by a simulated test:** a lone call never left a node that shed everything, since it was sent again before it could be handed over.
+**Found by a simulated test:** a lone call never left a node that shed everything, since it was sent again before it
+could be handed over.
 
-**Groups without a majority held up the others.** We had tried only five nodes, where all groups fail together. With three of seven killed, a call that its replicas had refused went on to the
-other endpoints, each of which took 1.5 s to refuse it too. Those calls filled the narrow windows, and the median wait went from 3.7 ms to 1.7 s. Such an attempt now takes no place in a window, and the median is 2.4 ms.
-The first mend knew it by the call's own refusals, which a client behind a load balancer has none of. So the client remembers each group's last refusal. That case was only simulated.
+**Groups without a majority held up the others.** We had tried only five nodes, where all groups fail together. With
+three of seven killed, a call that its replicas had refused went on to the other endpoints, each of which took 1.5 s to
+refuse it too. Those calls filled the narrow windows, and the median wait went from 3.7 ms to 1.7 s. Such an attempt now
+takes no place in a window, and the median is 2.4 ms. The first mend knew it by the call's own refusals, which a client
+behind a load balancer has none of. So the client remembers each group's last refusal. That case was only simulated.
 
 ## What it gained
 
-Seconds from the majority's return until the last call that had waited was answered; seven are allowed. The peak times 1.2, disks held to 200 operations a second,
-and the two clients in turn against the same nodes (about `8c7597c`). One run each, and the worse of its two recorders. None broke a promise.
+Seconds from the majority's return until the last call that had waited was answered; seven are allowed. The peak times
+1.2, disks held to 200 operations a second, and the two clients in turn against the same nodes (about `8c7597c`). One
+run each, and the worse of its two recorders. None broke a promise.
 
 | outage | old client | new |
 |---|---|---|
@@ -71,10 +89,12 @@ and the two clients in turn against the same nodes (about `8c7597c`). One run ea
 | all killed, and four boot after 3 s without their marks | 5.1 | 4.0 |
 | three run, one of them on an old disk, and two rejoin after 13 s | 4.3 | 3.8 |
 
-Little of that was the client's any more. Those nodes held it to some 16 calls each for 2.5 s after an outage, and the backlog then went in about a second.
-Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to 3.0 s. The rule has since been [replaced](coming-back.md).
+Little of that was the client's any more. Those nodes held it to some 16 calls each for 2.5 s after an outage, and the
+backlog then went in about a second. Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to
+3.0 s. The rule has since been [replaced](coming-back.md).
 
-**At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two of them and [their new admission](twice-capacity.md), in thousands a second:
+**At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two
+of them and [their new admission](twice-capacity.md), in thousands a second:
 
 | | closed loop | then twice that, with 1 s to wait |
 |---|---|---|
@@ -84,14 +104,18 @@ Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1
 | the same with a span of 200 ms | 24.0, 24.5, 21.4 | 21.6, 22.4, 24.7 |
 | a second closed loop in place of the overload | 23.7, 24.5, 23.1 | 21.9, 24.3, 23.9 |
 
-So the new client keeps 79 to 101% of the closed loop before it, and 90% in the mean; of a closed loop in the same place, 98%. Runs of 4 and 6 s on nodes that had just started gave
-as little as 68%. Those nodes put off their compactions for ten seconds, and the bill came during the overload.
+So the new client keeps 79 to 101% of the closed loop before it, and 90% in the mean; of a closed loop in the same
+place, 98%. Runs of 4 and 6 s on nodes that had just started gave as little as 68%. Those nodes put off their
+compactions for ten seconds, and the bill came during the overload.
 
-With no overload we could not tell the clients apart, on a machine whose speed wandered. The closed loop gave 57, 89 and 57 thousand against 74, 86 and 50; p99 with a node frozen was 4.2, 4.7 and 5.6 ms
-against 3.9, 5.3 and 10.3, and with one killed 9.5, 6.1 and 6.1 against 5.4, 4.9 and 11.3.
+With no overload we could not tell the clients apart, on a machine whose speed wandered. The closed loop gave 57, 89 and
+57 thousand against 74, 86 and 50; p99 with a node frozen was 4.2, 4.7 and 5.6 ms against 3.9, 5.3 and 10.3, and with
+one killed 9.5, 6.1 and 6.1 against 5.4, 4.9 and 11.3.
 
 ## What is left
 
-- **Three of five frozen for 8 s, with TLS, broke promise 4 with either client,** over HTTP too. The recorders ran out of sockets, so the runs prove little. One trace did show that the client, which gives up
-  a silent connection after 3 s, needed 6 s to get a new one through the crowd at the woken nodes. Keeping the old one until then should help, and was [built later](a-frozen-majority.md).
+- **Three of five frozen for 8 s, with TLS, broke promise 4 with either client,** over HTTP too. The recorders ran out
+  of sockets, so the runs prove little. One trace did show that the client, which gives up a silent connection after 3
+  s, needed 6 s to get a new one through the crowd at the woken nodes. Keeping the old one until then should help, and
+  was [built later](a-frozen-majority.md).
 - The design is not smaller. Pauses, the ration and two modes of the window went; the line and the outage came.

@@ -1,8 +1,9 @@
 # The main job, step by step
 
-Each step has an entry of its own; this one puts them in a row, and records the attempts on throughput that belong to no other.
-Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 5 to 12 s a run. Every run is
-shown. Only the rows of one block ran in turn on one machine, and machines differ by a third, so compare within a block.
+Each step has an entry of its own; this one puts them in a row, and records the attempts on throughput that belong to no
+other. Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 5 to 12
+s a run. Every run is shown. Only the rows of one block ran in turn on one machine, and machines differ by a third, so
+compare within a block.
 
 | commit | what it added | peak p99, HTTP (ms) | peak p99, Go client | flat out, HTTP (thousands a second) | flat out, Go client |
 |---|---|---|---|---|---|
@@ -47,8 +48,8 @@ shown. Only the rows of one block ran in turn on one machine, and machines diffe
 
 ## What stands between 3 and 4 times etcd
 
-Flat out, the 12 cores are 93% busy, so the limit is processor time: about 25 µs a decision on each node. It would have to fall by a fifth,
-and the profile has no peak left to take that from.
+Flat out, the 12 cores are 93% busy, so the limit is processor time: about 25 µs a decision on each node. It would have
+to fall by a fifth, and the profile has no peak left to take that from.
 
 | share of a node | |
 |---|---|
@@ -60,15 +61,20 @@ and the profile has no peak left to take that from.
 
 Tried, after the store had been halved:
 
-- **Asking only a majority for its votes** (`8b6874f`, removed by `c7f4046`). It spares a third of the messages and a fifth of the writes, so the
-  guess was 15% more. It gave nothing that three runs could show. It did raise the p99 at peak by a third, and with one disk at 200 ms from
-  2.3, 2.6, 2.4 ms to 356, 330, 342. The two spare votes are what hides a failing machine.
-- **Probes from memory**, and **a stage's memory used again**. Background repair was 8% of a saturated node's profile, and staging was most of its
-  garbage. Both are kept, but the first showed no gain beyond the noise, and the second was not timed by itself.
-- **Never storing a vote that is soon overwritten.** A mock-up bounded the gain at 6 to 13% of the store's share ([store-speed.md](store-speed.md)).
-- **Staging one batch while the last one syncs** was not built. The guess had been that the one flusher was the limit; the idle time says it is not.
+- **Asking only a majority for its votes** (`8b6874f`, removed by `c7f4046`). It spares a third of the messages and a
+  fifth of the writes, so the guess was 15% more. It gave nothing that three runs could show. It did raise the p99 at
+  peak by a third, and with one disk at 200 ms from 2.3, 2.6, 2.4 ms to 356, 330, 342. The two spare votes are what
+  hides a failing machine.
+- **Probes from memory**, and **a stage's memory used again**. Background repair was 8% of a saturated node's profile,
+  and staging was most of its garbage. Both are kept, but the first showed no gain beyond the noise, and the second was
+  not timed by itself.
+- **Never storing a vote that is soon overwritten.** A mock-up bounded the gain at 6 to 13% of the store's share
+  ([store-speed.md](store-speed.md)).
+- **Staging one batch while the last one syncs** was not built. The guess had been that the one flusher was the limit;
+  the idle time says it is not.
 
-What is left is a store that appends records in order and keeps only a hash of each name in an index. That replaces Pebble's part, and its recovery with it.
+What is left is a store that appends records in order and keeps only a hash of each name in an index. That replaces
+Pebble's part, and its recovery with it.
 
 ## Wrong guesses
 

@@ -10,12 +10,14 @@ bypasses net/http, so a middleware would have left the busiest path open. All si
 those now take the caller as an argument, so a seventh cannot be written without one. Other routes name their audience
 in the route table, where the zero value is "administrators". The test walks that table and the gRPC descriptor.
 
-Credentials are checked for every request and not once a connection, since a stream lives for days and a revocation
-must reach it. A token costs a SHA-256 and a map look-up. A chain's verification is kept until the files change or it expires.
+Credentials are checked for every request and not once a connection, since a stream lives for days and a revocation must
+reach it. A token costs a SHA-256 and a map look-up. A chain's verification is kept until the files change or it
+expires.
 
 ## Whose key
 
-The decided pair is key and value, and the value can be read. So whoever guessed a key such as `run-7` was told "you won" too.
+The decided pair is key and value, and the value can be read. So whoever guessed a key such as `run-7` was told "you
+won" too.
 
 | option | |
 |---|---|
@@ -33,16 +35,20 @@ The price: a win from before TLS was turned on has no identity, and its retry is
 - **The client port finishes the handshake with any certificate**, and judges it afterwards. A TLS alert says "bad
   certificate"; a 401 can say what is wrong, and what to do. The peer port refuses in the handshake.
 - **The server prefers `http/1.1` to `h2`.** HTTP/2 on this port means gRPC, and curl and browsers offer both.
-- **TLS sits on top of `socket.Outlet`**, the connection that links between nodes already used, whose `Write` never blocks. The goroutine that learns a decision writes the
-  answer itself, and `tls.Conn` cannot resume a partial write; the alternative was a goroutine's wake-up for each answer.
+- **TLS sits on top of `socket.Outlet`**, the connection that links between nodes already used, whose `Write` never
+  blocks. The goroutine that learns a decision writes the answer itself, and `tls.Conn` cannot resume a partial write;
+  the alternative was a goroutine's wake-up for each answer.
 
 ## What went wrong
 
-- The Go client judged a node by reading an unused slot under `probe/`. With rights, that is refused at once, so
-  a node cut off from its peers would have looked quick and well. A probe is now a call of its own, which needs no right and tells nothing.
+- The Go client judged a node by reading an unused slot under `probe/`. With rights, that is refused at once, so a node
+  cut off from its peers would have looked quick and well. A probe is now a call of its own, which needs no right and
+  tells nothing.
 - The first listener answered a hello before it refused the certificate, as it does for other mismatches. The test of a
-  node that speaks as another showed the impostor logging "peer is up". A removed node would have flapped in the same way.
-- The fault proxies learn who dialled from the hello, which TLS hides. The dialler now puts its id where the server's name goes.
+  node that speaks as another showed the impostor logging "peer is up". A removed node would have flapped in the same
+  way.
+- The fault proxies learn who dialled from the hello, which TLS hides. The dialler now puts its id where the server's
+  name goes.
 
 ## What it costs
 
@@ -55,8 +61,9 @@ p99 in ms, as the median and range of three alternating runs:
 | Go client | 2.57 (2.56-2.57) | 2.49 (2.47-2.50) | 2.72 (2.71-2.75) | 9% |
 
 The median wait rises by about 0.1 ms. We expected the handshakes of the growing HTTP pool to fill the first second's
-tail, but that second's p99 was 2.9-3.1 ms, much like the others. Connections are kept here; a caller that opens one for each
-request pays for a handshake each time. That, client certificates, throughput and one-core machines were not measured.
+tail, but that second's p99 was 2.9-3.1 ms, much like the others. Connections are kept here; a caller that opens one for
+each request pays for a handshake each time. That, client certificates, throughput and one-core machines were not
+measured.
 
 ## Wrong guesses
 
