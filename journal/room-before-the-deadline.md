@@ -79,6 +79,27 @@ busy machine, had a median of 3.8 ms (2.1 to 26) at 6a7f34e and of 3.9 (2.0 to 1
 **Wrong guess:** that the client's first window, cut from 1,024 calls to 128, held the rivals back. With 1,024 the
 median was 6.9 (2.4 to 15).
 
+## Which scenes can run in CI
+
+One spurious failure stops every change, so a pass is not enough. A throwaway judge also printed how near each run came
+to a limit. On 0981198, two at a time on six cores of a busy machine, all 46 runs kept every promise. The worst of each:
+
+| | runs | an answer that was owed; refused from 1,500 ms | any answer or refusal; limit 2,000 | last refusal after a return; limit 5,000 |
+|---|---|---|---|---|
+| `three-return` | 8 | 219 | 280 | 293 |
+| `far-outage` | 7 | 576 | 1,156 | 983 |
+| `far-slow-reads` | 7 | **1,212** | 1,212 | 317 |
+| `deaf` | 8 | **1,398** | 1,502 | 273 |
+| `some-groups-down` | 8 | 434 | **1,859** | 455 |
+| `slow-disks` | 8 | 235 | **1,890** | |
+
+So only the first two are in the job `scenes`. The last two came that near only in the later runs. We suppose that other
+programs had then slowed the machine's disk, so that calls ran to the longer deadline of 1.85 s.
+
+**`some-groups-down --tls` over HTTP does not fit on six cores.** It collapsed in all three runs of 241a7a3 and all
+three with the changes above, at least once before its first fault, and five of the six broke a promise about time.
+Through the Go client it was clean, once on each.
+
 ## What is left
 
 - **A new proposal overtakes a round at work,** unless that has a vote which waits for its flush. Only callers that pick

@@ -1,0 +1,11 @@
+# Two outages at the planned peak. Each keeps three or four cores busy, and is given ten. The other
+# scenes at that rate come too near a deadline on a busy machine: see journal/room-before-the-deadline.md.
+# A failure names a directory that holds its timeline, logs and data.
+# cores: 8
+out=$(mktemp -d)
+go build -o "$out/verdict" ./cmd/verdict
+
+for workload in far-outage three-return; do
+	echo "$out/verdict chaos $workload --out $out/$workload"
+done | .ci/together $(($(nproc) / 10))
+rm -rf "$out"
