@@ -53,7 +53,7 @@ Three of five start on 2.5 million records, under load. These are seconds 5 to 1
 | 3,000 | `6a7f34e` | 49, 46 | 69 + 1, 66 + 0 | 30, 20 |
 | | `84ba5b8` | 30, 31 | 55 + 0, 57 + 1 | 18, 30 |
 
-Seconds 1 to 5 include the store's opening, and did not gain at the lower rate: 207 and 333 ms before, 372 and 885 after. We did not find out why. At the higher they had 2.7 s before and 1.8 after.
+Seconds 1 to 5 include the store's opening, and did not gain at the lower rate: 207 and 333 ms before, 372 and 885 after. That turned out to be [the moment at which the backlog ends](shedding-sooner.md#the-first-seconds-after-a-start). At the higher they had 2.7 s before and 1.8 after.
 
 ## Writes grow dear as cores run short
 

@@ -3,6 +3,7 @@
 The aim: offered twice what it can serve, a cluster keeps 90% of its capacity and says `429` promptly. Admission had been made
 [patient with slow disks](slow-is-not-overloaded.md), and kept 56 to 86% through the Go client and 9 to 27% over HTTP.
 **The Go client now meets the aim. HTTP still misses it:** its worst run is far better, but its typical run is several times better on one machine and hardly better on another.
+The door has [since been made to shed sooner](shedding-sooner.md), and the tests that were loosened here are restored.
 
 Unless a row says otherwise, five nodes shared two cores. Capacity is `verdict bench flat-out` for 3 s, and the overload is
 `no-racers --rate R --timeout 1s` for 6 s straight after. The machines' speed moved by half from minute to minute, so only runs made in turn can be compared.
