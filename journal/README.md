@@ -63,13 +63,13 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Shedding load](shedding-load.md) (*superseded*) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
 | [Slow is not overloaded](slow-is-not-overloaded.md) (*partly superseded*) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
-| [At twice capacity](twice-capacity.md) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
+| [At twice capacity](twice-capacity.md) (*partly superseded*) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
 | [Shedding sooner](shedding-sooner.md) | A line that still grows under strain is shed at once, and then kept short; plain HTTP keeps about 90%. TLS needs other rules | What holds in plain text holds with TLS. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, and each node gets only as many as it answers in 80 ms | A link can tell by itself whether more calls at once are slower. |
 | [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
-| [A frozen majority](a-frozen-majority.md) | With TLS an overloaded node still lets 1,024 calls in, and the Go client keeps a silent connection; a long freeze at the peak still misses the times | In an overload, a narrower door is the safe side. |
+| [A frozen majority](a-frozen-majority.md) | With TLS a node that is recovering lets 1,024 calls in even while overloaded, and the Go client keeps a silent connection; a long freeze at the peak still misses the times | In an overload, a narrower door is the safe side. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size

@@ -42,9 +42,9 @@ slow disks reach with no overload, so we left that gain to promise 4.
   with the strain. A hiccup never gets there, and nor does a closed loop.
 - **Once it sheds, the door aims at 150 ms** more than its best wait. A burst may still wait 300, and so may the backlog
   in the 5 s after an outage. Without the best wait in it, simulated slow disks lost a fifth of their answers.
-- **Strain does not count for 250 ms after a pause of the process** (`185cede`). With eight stalls of 0.3 to 1.4 s at the
-  peak, the first rule alone had refused 4,316 requests, where the old door refused 2,087. With this one it refused 3, 0
-  and 0, against 2,592, 498 and 17.
+- **Strain does not count for 250 ms after a pause of the process** (`185cede`). With eight stalls of 0.3 to 1.4 s at
+  the peak, the first rule alone had refused 4,316 requests, where the old door refused 2,087. With this one it refused
+  3, 0 and 0, against 2,592, 498 and 17.
 
 | | `241a7a3` | `185cede` |
 |---|---|---|
