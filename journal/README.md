@@ -102,6 +102,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Following the docs found faults: of 60,000 waiting reads, 44,000 were refused, and now 1,000 | A documented limit need not be tested. |
 | [Making the folders show the architecture](making-it-readable.md) | Packages split by role, at no cost in allocations; 14 of 24 deliberate bugs had passed the tests | Coverage will show what is untested. |
 | [Tests on slow machines](tests-on-slow-machines.md) | Starving the tests found a panic in the store, and a test that held 27 GB | A story that waits for every event cannot depend on speed. |
+| [Tests that fail by chance](tests-that-fail-by-chance.md) | Some 3,300 runs found three flaky causes in tests, and a dial that lost a page | The simulations with thresholds will be the worst. |
 
 ## Operating it
 

@@ -31,7 +31,7 @@ So we looked for the others under far worse conditions.
 
 ## What was left
 
-A second reader checked each change to a story about faults. These we did not touch.
+A second reader checked each change to a story about faults. These we did not touch. [A later hunt](tests-that-fail-by-chance.md) took some up.
 
 - `TestWhenAllDisksGrowSlowNoRoundIsRivalled` failed with freezes of up to 0.6 and 1 s, and never with up to 0.4. A frozen node is rightly rivalled.
 - On the slow disk, `slow-reads` once refused 3 of 58,633 requests that were [owed an answer](waiting-for-the-right-things.md#what-is-left).
