@@ -45,6 +45,28 @@ compare within a block.
 | | | | | | |
 | `6a7f34e` | before those three changes | 3.2, 2.8, 3.0, 2.8, 2.5 | 2.7, 2.5, 2.9, 2.4, 2.2 | 41, 44, 52, 59, 54 | 69, 68, 78, 86, 79 |
 | `d0cc3f8` | no faster and no slower here | 3.1, 3.0, 3.5, 2.5, 2.6 | 2.5, 3.0, 2.7, 2.3, 2.3 | 45, 43, 60, 53, 52 | 73, 56, 86, 81, 76 |
+| | | | | | |
+| `1b129bd` | | 7.4, 7.0, 7.5 | | 21, 20, 22 | |
+| `611dcb3` | [shedding sooner](shedding-sooner.md), [new deadlines](room-before-the-deadline.md), [a frozen majority](a-frozen-majority.md); etcd had 10.2, 8.8, 9.1 and 28, 34, 33 | 2.5, 2.5, 2.8 | 2.4, 2.4, 2.5 | 56, 58, 59 | 90, 88, 88 |
+| | | | | | |
+| `241a7a3` | before those three changes | 3.2, 2.6, 2.8, 2.5 | 2.6, 2.5, 2.3, 2.4 | 56, 57, 58, 44 | 85, 83, 85, 71 |
+| `611dcb3` | | 3.0, 2.8, 2.8, 2.8 | 2.6, 2.6, 2.4, 2.5 | 57, 58, 47, 50 | 85, 86, 71, 67 |
+| | | | | | |
+| `241a7a3` | on a host that was short of processors during `peak` | 38, 5.0, 4.7, 2.8 | 15, 4.3, 4.1, 2.5 | 50, 50, 45, 50 | 78, 83, 65, 74 |
+| `fe4c2cb` | with TLS, shedding as before | 26, 23, 5.3, 2.6 | 12, 18, 3.8, 3.9 | 55, 53, 47, 48 | 82, 80, 72, 76 |
+| | | | | | |
+| `1b129bd` | | 15.0, 8.7, 7.2 | | 21, 21, 21 | |
+| `9c82caa` | the same service; etcd had 11.1, 9.7, 10.1 and 29, 30, 30 | 3.1, 3.0, 2.5 | 2.7, 2.5, 2.3 | 50, 55, 54 | 81, 82, 87 |
+
+The changes since `241a7a3` were for overloads and outages. In the two blocks that set them against it the ranges
+overlap in every column, so they show neither a cost nor a gain. The second block's `peak` says little: its first six
+runs, four of them the new build's, had 12 to 38 ms, and the rest 2.5 to 5.3. In the first block the new build's median
+p99 is about 0.1 ms higher, which four runs cannot tell from chance. No run of these four blocks missed a request.
+
+Under faults `611dcb3` had a median p99 of 3.0 ms over HTTP and 2.8 through the Go client on `peak-kill`, and 4.4 and
+2.9 on `peak-pause`; etcd had 1,008 and 1,014. That is a little better than `9c82caa` in
+[the comparison](../docs/comparison.md), which ran on another machine, where etcd and the baseline were slower at the
+peak too.
 
 ## What stands between 3 and 4 times etcd
 
