@@ -2,10 +2,11 @@
 
 ## The problem
 
-Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then
-204 chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the outcome;
-this is what each way of looking was worth. There were four audits, each by someone else: one on a single machine, whose tools were not kept, and
-[a second](#the-second-audit), [a third](#the-third-audit) and [a fourth](#the-fourth-audit) on separate machines.
+Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then 204
+chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the
+outcome; this is what each way of looking was worth. There were five audits, each by someone else: one on a single
+machine, whose tools were not kept, and [a second](#the-second-audit), [a third](#the-third-audit), [a
+fourth](#the-fourth-audit) and [a fifth](#the-fifth-audit) on separate machines.
 
 ## The first audit
 
@@ -26,33 +27,36 @@ The recorder can fail: on a build that ignores the evidence of an old disk, 20 s
 **Two winners.** The argument for the fence assumes that a new claim outranks every life that has voted. Asking of each
 caller of `claim` whether that holds found two where it did not. See [the fence](fences-instead-of-sealed-epochs.md).
 
-**A voter that gave up its seat.** A replica that takes back a seat starts afresh, if the others are a majority. It asked its links,
-which take a second to notice a frozen node. Freezing two nodes just before the change turned a failure that would not recur
-into one that came in both of two runs. It now asks the nodes themselves.
+**A voter that gave up its seat.** A replica that takes back a seat starts afresh, if the others are a majority. It
+asked its links, which take a second to notice a frozen node. Freezing two nodes just before the change turned a failure
+that would not recur into one that came in both of two runs. It now asks the nodes themselves.
 
-**Late refusals.** 37 of 3.2 million requests took 2.0 to 2.16 s, all just after every node had restarted, on a machine with
-six times more threads than cores. A node gave up after 1.5 s, counted from the request, and hundreds of handshakes came before that.
-A lower limit for all would refuse rounds that slow disks can finish, so it is 1 s only where no majority is known to vote.
-The same seed then had none in 3.1 million, at a similar load. That is one run each, on a busy machine.
+**Late refusals.** 37 of 3.2 million requests took 2.0 to 2.16 s, all just after every node had restarted, on a machine
+with six times more threads than cores. A node gave up after 1.5 s, counted from the request, and hundreds of handshakes
+came before that. A lower limit for all would refuse rounds that slow disks can finish, so it is 1 s only where no
+majority is known to vote. The same seed then had none in 3.1 million, at a similar load. That is one run each, on a
+busy machine.
 
-**Gaps in the ladder.** No rung combined a read error with a copy, a repair with rival votes, or a cancelled round with a
-proposer other than the home, and the one with a renewal was too broad to hit. Each now has a rung and a planted bug.
+**Gaps in the ladder.** No rung combined a read error with a copy, a repair with rival votes, or a cancelled round with
+a proposer other than the home, and the one with a renewal was too broad to hit. Each now has a rung and a planted bug.
 The fifth, in founding, is caught by `lives_test.go` only.
 
 ### Wrong guesses
 
 - *The hand-written HTTP path is where the bugs will be.* It leaves whatever is odd to `net/http`, and had none.
-- *Once the scenario is known, sampling will find the two winners.* Three million runs did not, nor did 400,000 of a sampler
-  written for it, with partitions and a check of every majority. Checking the broken assumption instead, the same sampler hit it once in 72.
+- *Once the scenario is known, sampling will find the two winners.* Three million runs did not, nor did 400,000 of a
+  sampler written for it, with partitions and a check of every majority. Checking the broken assumption instead, the
+  same sampler hit it once in 72.
 - *A bug that keeps `sources` across an epoch needs five replicas and two lost disks.* Those samples missed it, and the
   smallest search with a change of members found it in two seconds.
 
 ## The second audit
 
-Its [recorder and judge](../audit) were written from the promises and the API, before its author had read `internal/lab`. They are harsher than
-`verdict chaos` in four ways: no node is asked whether it has caught up, no stall of a machine is excused, clients do not shun a failing
-node, and there is no cap on connections. The machines had two virtual cores, of which their network took up to half of one; at the peak
-they were 60 to 85% busy with no fault at all, and one was clearly slower than the rest.
+Its [recorder and judge](../audit) were written from the promises and the API, before its author had read
+`internal/lab`. They are harsher than `verdict chaos` in four ways: no node is asked whether it has caught up, no stall
+of a machine is excused, clients do not shun a failing node, and there is no cap on connections. The machines had two
+virtual cores, of which their network took up to half of one; at the peak they were 60 to 85% busy with no fault at all,
+and one was clearly slower than the rest.
 
 | run | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent |
 |---|---|---|---|---|---|
@@ -63,49 +67,60 @@ they were 60 to 85% busy with no fault at all, and one was clearly slower than t
 | Whole, on `83f35c7` | 2,562,330 | 0 | 0 of 23.3M | 888 | 0 |
 | [Repeated](#the-repeat-on-2b9fe4e) by someone else, on `2b9fe4e` | 2,629,447 | 0 | 52,836 of 24.1M | 6 | 0 |
 
-The fixes, and the four short trials between these runs, are in [the crowd after an outage](after-an-outage.md). Two runs of 12 s came first: in one
-a mistake in the script had started no node, and the other showed that HTTP/2 serves only gRPC.
+The fixes, and the four short trials between these runs, are in [the crowd after an outage](after-an-outage.md). Two
+runs of 12 s came first: in one a mistake in the script had started no node, and the other showed that HTTP/2 serves
+only gRPC.
 
-The recorder changed twice after the first run, and neither changed the load, the faults or a deadline. It had closed its idle connections
-to a node whenever a request timed out, which no sensible client does. And it was spread over two machines, since one had too few
-files and ports to send everything. The runs from `b02c7ef` on have one more loss of power than the others, and those from `83f35c7` on a start on a hung disk.
+The recorder changed twice after the first run, and neither changed the load, the faults or a deadline. It had closed
+its idle connections to a node whenever a request timed out, which no sensible client does. And it was spread over two
+machines, since one had too few files and ports to send everything. The runs from `b02c7ef` on have one more loss of
+power than the others, and those from `83f35c7` on a start on a hung disk.
 
-**The run on `83f35c7` is not a cure for the one before.** It was made because the service had changed, in how it starts on a slow disk, and that has no
-bearing on what had failed. The destroyed machine is also a new one in each run, and their speeds differ. Most of the 53,228 came when three nodes
-restarted alone under the whole load. For two seconds they answered almost nothing, and then swung between shedding and a backlog for eight more.
-The same step passed in the whole runs before and after, and three trials. We did not find what tips it; cold caches and the handshakes are suspects.
+**The run on `83f35c7` is not a cure for the one before.** It was made because the service had changed, in how it starts
+on a slow disk, and that has no bearing on what had failed. The destroyed machine is also a new one in each run, and
+their speeds differ. Most of the 53,228 came when three nodes restarted alone under the whole load. For two seconds they
+answered almost nothing, and then swung between shedding and a backlog for eight more. The same step passed in the whole
+runs before and after, and three trials. We did not find what tips it; cold caches and the handshakes are suspects.
 [docs/promises.md](../docs/promises.md#not-always-kept) lists what is open.
 
-**The run on `b02c7ef` also reported 31 guesses, which were the timeline's fault.** All were answers of two nodes at the edges of a pause of 0.1 s,
-and a frozen node answers nothing. The record shows their silences 25 ms earlier and 50 ms later than their own clocks had logged. Since then a
-node counts as surely down only from 0.1 s after its own note until 0.1 s before the next, which moves no deadline. Judged so, that record has no guess, and as many late requests as before.
+**The run on `b02c7ef` also reported 31 guesses, which were the timeline's fault.** All were answers of two nodes at the
+edges of a pause of 0.1 s, and a frozen node answers nothing. The record shows their silences 25 ms earlier and 50 ms
+later than their own clocks had logged. Since then a node counts as surely down only from 0.1 s after its own note until
+0.1 s before the next, which moves no deadline. Judged so, that record has no guess, and as many late requests as
+before.
 
 ### The repeat on 2b9fe4e
 
-One run on new machines, judged once. The earlier scripts and timeline had not been kept, so the schedule was rebuilt from the logs of the runs before. It has
-every fault that they show, but the cuts and all that follows came 20 s later. The recorders' seeds (1 and 2), the bytes damaged and which of two clocks jumped which way
-were chosen anew. The probes were not repeated. Promise 4 broke in two spells:
+One run on new machines, judged once. The earlier scripts and timeline had not been kept, so the schedule was rebuilt
+from the logs of the runs before. It has every fault that they show, but the cuts and all that follows came 20 s later.
+The recorders' seeds (1 and 2), the bytes damaged and which of two clocks jumped which way were chosen anew. The probes
+were not repeated. Promise 4 broke in two spells:
 
-- **50,156 in the 8 s for which all five disks were held to 20 operations a second,** before the harsh loss of power. Most were `429`. This timeline calls that a slow disk,
-  which excuses nothing. The earlier one may have called it `stuck`, which excuses everything, so this figure cannot be compared with the 0 above.
-- **2,680 at one node that had been frozen for 12 s,** all over HTTP, begun from 5 s before it woke until 2 s after. Nearly all ended as broken connections. The cause is not established.
+- **50,156 in the 8 s for which all five disks were held to 20 operations a second,** before the harsh loss of power.
+  Most were `429`. This timeline calls that a slow disk, which excuses nothing. The earlier one may have called it
+  `stuck`, which excuses everything, so this figure cannot be compared with the 0 above.
+- **2,680 at one node that had been frozen for 12 s,** all over HTTP, begun from 5 s before it woke until 2 s after.
+  Nearly all ended as broken connections. The cause is not established.
 
 The six that were neither answered nor refused in time took at most 2.3 s.
 
 ### Can it fail?
 
-The build was `vote-before-flush`, and the fault one loss of power to all five. With a flush taking about 45 ms, the audit found **nothing**
-in 141,186 decisions. The machines do not stop at the same instant, presumably, and one vote that reaches a disk is enough. With a flush taking
-450 ms it found 21 decisions lost, 101 stale "undecided" and six answers that made a second winner. So the gentler losses of power in the schedule
-say little about this bug, and the harsh one was added from `b02c7ef` on.
+The build was `vote-before-flush`, and the fault one loss of power to all five. With a flush taking about 45 ms, the
+audit found **nothing** in 141,186 decisions. The machines do not stop at the same instant, presumably, and one vote
+that reaches a disk is enough. With a flush taking 450 ms it found 21 decisions lost, 101 stale "undecided" and six
+answers that made a second winner. So the gentler losses of power in the schedule say little about this bug, and the
+harsh one was added from `b02c7ef` on.
 
 ### Altered certificates
 
-`verify` had accepted 4 of 60 certificates with one bit changed. Those four were not kept, so the experiment was repeated: it accepted 26 of
-1,000 for the real 3 x 2, and 381 of 20,000 for the tests' small Paxos. A proof means that its boxes hold every state of every run. That was
-checked for each accepted one, from the definition and with none of the verifier's code, on the states of 200 random runs, and all held. The
-same check does expose rejected ones. So they are proofs as far as sampling can tell: a certificate has slack.
-`TestACertificateThatHoldsWithABitChangedStillCoversEveryRun` keeps a small version. The certificates of the other two searches were not examined.
+`verify` had accepted 4 of 60 certificates with one bit changed. Those four were not kept, so the experiment was
+repeated: it accepted 26 of 1,000 for the real 3 x 2, and 381 of 20,000 for the tests' small Paxos. A proof means that
+its boxes hold every state of every run. That was checked for each accepted one, from the definition and with none of
+the verifier's code, on the states of 200 random runs, and all held. The same check does expose rejected ones. So they
+are proofs as far as sampling can tell: a certificate has slack.
+`TestACertificateThatHoldsWithABitChangedStillCoversEveryRun` keeps a small version. The certificates of the other two
+searches were not examined.
 
 ### Tests that their own authors had eased
 
@@ -121,25 +136,28 @@ same check does expose rejected ones. So they are proofs as far as sampling can 
 
 ### Reading
 
-The sketches, the discarding of handed-over records, admission and the client's window were read for wrong answers and lost data, and none was found. A
-test that failed once showed that a replica was called a full copy before its copy was flushed; that was mended. The reading missed a
-fetch that never ended, which a 30-minute `verdict chaos` found.
+The sketches, the discarding of handed-over records, admission and the client's window were read for wrong answers and
+lost data, and none was found. A test that failed once showed that a replica was called a full copy before its copy was
+flushed; that was mended. The reading missed a fetch that never ended, which a 30-minute `verdict chaos` found.
 
 ### Wrong guesses
 
-- *Separate machines will matter for lost writes.* They mattered for processor time. One large machine lends a node idle cores in a storm of handshakes.
+- *Separate machines will matter for lost writes.* They mattered for processor time. One large machine lends a node idle
+  cores in a storm of handshakes.
 - *Slowed disks make any loss of power a test of the flush.* See above.
 
 ### A second reader on the audit's own changes
 
-Two of them made it **less strict**. Keeping idle connections after a timeout spares the nodes handshakes, which are the very load that had failed, and it
-came in the same commit as the first fixes. So the gain from the first run to the second is partly the recorder's. It drops them again now, but every run above
-except the first was made with the gentler one. And with 0.1 s allowed for clocks, a pause under 0.2 s is not judged for guessing.
+Two of them made it **less strict**. Keeping idle connections after a timeout spares the nodes handshakes, which are the
+very load that had failed, and it came in the same commit as the first fixes. So the gain from the first run to the
+second is partly the recorder's. It drops them again now, but every run above except the first was made with the gentler
+one. And with 0.1 s allowed for clocks, a pause under 0.2 s is not judged for guessing.
 
 ## The third audit
 
-A third person took over the recorder and the judge, and this time wrote none of the fixes. The schedule had twice been lost with the
-scripts that held it, so it was rebuilt from the last timeline, fault for fault, and is now [a file](../audit/round/schedule). Every round is here, and no commit had two.
+A third person took over the recorder and the judge, and this time wrote none of the fixes. The schedule had twice been
+lost with the scripts that held it, so it was rebuilt from the last timeline, fault for fault, and is now [a
+file](../audit/round/schedule). Every round is here, and no commit had two.
 
 | commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
 |---|---|---|---|---|---|---|
@@ -153,58 +171,76 @@ varied by the hour: the last column is of four servers, which were the same four
 do not show that the fixes suffice on slower machines. The [trials on starved ones](slow-is-not-overloaded.md#where-it-stands) say more about that.
 In the first round everything from the first cut on came 2 s late, and in the second 8 s. In the last the nodes first started 5 s late, just before the load.
 
-Of the 262, 219 came while all five disks were held to 20 operations a second. Most proposals then took 0.2 to 0.6 s, but a few slots
-were refused at 1.5 s at every node, and with them their reads. See [slow is not overloaded](slow-is-not-overloaded.md) and [the cheapest flush](the-cheapest-flush.md).
+Of the 262, 219 came while all five disks were held to 20 operations a second. Most proposals then took 0.2 to 0.6 s,
+but a few slots were refused at 1.5 s at every node, and with them their reads. See [slow is not
+overloaded](slow-is-not-overloaded.md) and [the cheapest flush](the-cheapest-flush.md).
 
-The other 43 were held by one node at the instant that it lost power. Their connections vanished without a reset, and the recorder waited
-10 s on them, by when the node had been back for seven. No server can answer those, so the recorder was changed: it sends a TCP keep-alive after 4 s of silence, not 15.
-A frozen node's kernel answers that, so it hides nothing that a node could have done. A real client suffers the same wait, and [clients.md](../docs/clients.md) now says when to give up.
+The other 43 were held by one node at the instant that it lost power. Their connections vanished without a reset, and
+the recorder waited 10 s on them, by when the node had been back for seven. No server can answer those, so the recorder
+was changed: it sends a TCP keep-alive after 4 s of silence, not 15. A frozen node's kernel answers that, so it hides
+nothing that a node could have done. A real client suffers the same wait, and [clients.md](../docs/clients.md) now says
+when to give up.
 
 ### The round on 12a4785
 
-All but eight of its breaches came after the loss of power from which only four machines return, on disks of 200 operations a second. Rebooted
-nodes need four to vote, so each was needed. Three opened their stores within 1.5 s, as all four had in the two rounds before, or nearly. The fourth had not after 2.5 s, and so
-began to pass requests on, as it should on a hung disk. From 4 s on it had no idle time, with a fifth of it taken by its host, and its store opened after 6.6 s.
+All but eight of its breaches came after the loss of power from which only four machines return, on disks of 200
+operations a second. Rebooted nodes need four to vote, so each was needed. Three opened their stores within 1.5 s, as
+all four had in the two rounds before, or nearly. The fourth had not after 2.5 s, and so began to pass requests on, as
+it should on a hung disk. From 4 s on it had no idle time, with a fifth of it taken by its host, and its store opened
+after 6.6 s.
 
 | seconds after the start | 0 to 7 | 8 | 9 | 10 | 11 | 12 | 13 | 14 | 15 |
 |---|---|---|---|---|---|---|---|---|---|
 | requests to those four that were answered within 2 s, at one recorder, without the Go client | 0% | 32% | 74% | 85% | 89% | 85% | 84% | 91% | 100% |
 
-Our guess is that serving a crowd which it could only refuse took the processor from the opening of the store, and that the 3.5 s in which a restarted node closes
-surplus connections had then run out before its backlog came. If so, a node should hold the crowd off until it votes, and not for a fixed time. Why the store was
-slow in its first 4 s is not known: for two of them the machine was a third idle, and hardly waited for its disk. The cause turned out to be [a compaction](coming-back.md#the-slow-start).
+Our guess is that serving a crowd which it could only refuse took the processor from the opening of the store, and that
+the 3.5 s in which a restarted node closes surplus connections had then run out before its backlog came. If so, a node
+should hold the crowd off until it votes, and not for a fixed time. Why the store was slow in its first 4 s is not
+known: for two of them the machine was a third idle, and hardly waited for its disk. The cause turned out to be [a
+compaction](coming-back.md#the-slow-start).
 
 ### The round on 26da93d
 
-It was made because the cutting off of a revoked node had been mended, which has no bearing on deadlines. So its smaller count is no cure.
-4,033 came as two nodes rejoined the three that had restarted 12 s before: about half were refusals at one of the two, mostly `429`, and half were slow calls of the Go client. 642 more of those came after
-the same loss of power as above. In both rounds a few refusals by the same node took just over 2 s, about 1.5 s into the cut into three parts. It was [traced later](#what-the-old-logs-still-told).
+It was made because the cutting off of a revoked node had been mended, which has no bearing on deadlines. So its smaller
+count is no cure. 4,033 came as two nodes rejoined the three that had restarted 12 s before: about half were refusals at
+one of the two, mostly `429`, and half were slow calls of the Go client. 642 more of those came after the same loss of
+power as above. In both rounds a few refusals by the same node took just over 2 s, about 1.5 s into the cut into three
+parts. It was [traced later](#what-the-old-logs-still-told).
 
 ### Can it still fail?
 
-With [the cheaper flush](the-cheapest-flush.md), the schedule's harsh loss of power **no longer finds `vote-before-flush`**: one such loss, at 20 operations a second, lost none of 182,253 decisions.
-Three losses at 10 a second did: 160 of 243,389 decisions were lost, 826 answers were a stale "undecided", and slots got second winners.
-The real `12a4785` lost none of 247,280 under those same three, and was late with ten requests while its disks were held. Those three are
-[now part of the round](#losses-of-power-and-a-frozen-majority).
+With [the cheaper flush](the-cheapest-flush.md), the schedule's harsh loss of power **no longer finds
+`vote-before-flush`**: one such loss, at 20 operations a second, lost none of 182,253 decisions. Three losses at 10 a
+second did: 160 of 243,389 decisions were lost, 826 answers were a stale "undecided", and slots got second winners. The
+real `12a4785` lost none of 247,280 under those same three, and was late with ten requests while its disks were held.
+Those three are [now part of the round](#losses-of-power-and-a-frozen-majority).
 
 ### Clocks
 
-The second audit allowed a flat 0.1 s for the machines' clocks. Measuring their offsets would not do, since two of them jump during a round.
-Now a machine tells each recorder what it is about to do, waits for the reply, does it, and hangs up. The action lies between two readings of the very clock that times
-the requests. For a start those are a few milliseconds apart, so the pause of 0.2 s for a snapshot is judged too. Cuts, caps and losses of power are still timed by whoever makes them, here
-to a tenth of a second, and were widened by 0.06 s for that rounding and for the clocks, which at rest were within 0.01 s.
+The second audit allowed a flat 0.1 s for the machines' clocks. Measuring their offsets would not do, since two of them
+jump during a round. Now a machine tells each recorder what it is about to do, waits for the reply, does it, and hangs
+up. The action lies between two readings of the very clock that times the requests. For a start those are a few
+milliseconds apart, so the pause of 0.2 s for a snapshot is judged too. Cuts, caps and losses of power are still timed
+by whoever makes them, here to a tenth of a second, and were widened by 0.06 s for that rounding and for the clocks,
+which at rest were within 0.01 s.
 
 ### New probes
 
-Thirteen more stories try what had been marked "not audited": changes of members under load, groups of three, odd HTTP, the limits, the two flags for reboots
-(with the kernel's boot id replaced), a failing `fsync` (injected by `strace`) and the README's first steps.
+Thirteen more stories try what had been marked "not audited": changes of members under load, groups of three, odd HTTP,
+the limits, the two flags for reboots (with the kernel's boot id replaced), a failing `fsync` (injected by `strace`) and
+the README's first steps.
 
-- **A request could be smuggled.** One with both a `Content-Length` and chunks was served by its chunks, and its connection stayed open. What followed the last chunk
-  decided a slot that a proxy going by the length would never have seen. `net/http` drops the length silently, and the fuzz target only asks that the two parsers agree. It is now a `400`.
-- Of 65,536 reads that waited for one slot, only 17,000 to 21,000 were told its decision, and the rest got `429`. The docs allowed that. All are told now.
-- **A revoked node could still be told a decision.** An old probe failed on a loaded machine, and we blamed it for not waiting until the other nodes had logged `reloaded`. With that wait it failed again:
-  an open connection outlived the line by up to 250 ms. It is now closed first (`26da93d`).
-- Three failures were the probes' own. Two guessed a status that nothing promises (`431` and `413`, where `400` is said). One stopped its cluster while an answer was on its way.
+- **A request could be smuggled.** One with both a `Content-Length` and chunks was served by its chunks, and its
+  connection stayed open. What followed the last chunk decided a slot that a proxy going by the length would never have
+  seen. `net/http` drops the length silently, and the fuzz target only asks that the two parsers agree. It is now a
+  `400`.
+- Of 65,536 reads that waited for one slot, only 17,000 to 21,000 were told its decision, and the rest got `429`. The
+  docs allowed that. All are told now.
+- **A revoked node could still be told a decision.** An old probe failed on a loaded machine, and we blamed it for not
+  waiting until the other nodes had logged `reloaded`. With that wait it failed again: an open connection outlived the
+  line by up to 250 ms. It is now closed first (`26da93d`).
+- Three failures were the probes' own. Two guessed a status that nothing promises (`431` and `413`, where `400` is
+  said). One stopped its cluster while an answer was on its way.
 
 ### Second readings
 
@@ -221,12 +257,13 @@ Thirteen more stories try what had been marked "not audited": changes of members
 | CI runs long tests side by side, and the cross-check in ten processes | Yes. All are still run. |
 | This audit's schedule, clocks, keep-alive and two mended probes, read by someone else | Yes. The timeline took a record of four nodes for a group of three; it no longer does. |
 
-Every change to an existing test, workload or job since `ddfa012` was read for an eased limit, timing or seed, and none was found.
+Every change to an existing test, workload or job since `ddfa012` was read for an eased limit, timing or seed, and none
+was found.
 
 ## The fourth audit
 
-A fourth person, who wrote none of the fixes, first traced the last two rounds from their logs, and then ran the round four times. It is the same but for three more
-losses of power, on nearly hung disks, before the machine is replaced.
+A fourth person, who wrote none of the fixes, first traced the last two rounds from their logs, and then ran the round
+four times. It is the same but for three more losses of power, on nearly hung disks, before the machine is replaced.
 
 | commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
 |---|---|---|---|---|---|---|
@@ -235,51 +272,70 @@ losses of power, on nearly hung disks, before the machine is replaced.
 | `d0cc3f8` | 2,861,988 | 0 | 0 of 25.8M | 0 | 0 | 52 to 65% |
 | the same, [slowed](#the-round-that-stopped) | 1,671,084 | 0 | **6,980,555** of 12.3M | 501,309 | 8,200 | 59 to 67% |
 
-**These machines had as much to spare as those on which the older code passed too.** So three clean rounds do not show by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stands) do, and so
-does the slack: in the second and third every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
+**These machines had as much to spare as those on which the older code passed too.** So three clean rounds do not show
+by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stands) do, and so does the slack:
+in the second and third every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
 
-The programs of the last two were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were those of the trials of it below. The probes were run on `d0cc3f8` alone.
+The programs of the last two were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were
+those of the trials of it below. The probes were run on `d0cc3f8` alone.
 
 ### What the old logs still told
 
 The records had not been kept, only each server's log and its processor time by the second.
 
-- **The "two nodes that rejoined" on `26da93d` were a returning majority.** One of the three before them had an old disk, so nothing had been decided for 15 s. The node that shed load was
-  at once taking a backlog, its handshakes, and the copying of three others. It had no idle time for nine seconds, while they had 10 to 35% for most of those.
-- **The 642 late calls were the Go client's own.** One recorder had 21 and the other 621, from the same cluster. See [its backlog](the-go-clients-backlog.md).
+- **The "two nodes that rejoined" on `26da93d` were a returning majority.** One of the three before them had an old
+  disk, so nothing had been decided for 15 s. The node that shed load was at once taking a backlog, its handshakes, and
+  the copying of three others. It had no idle time for nine seconds, while they had 10 to 35% for most of those.
+- **The 642 late calls were the Go client's own.** One recorder had 21 and the other 621, from the same cluster. See
+  [its backlog](the-go-clients-backlog.md).
 - **The refusals after 2.0 s** began a tenth of a second before their node noticed the cut, while it had no idle time.
 - **Stolen time was no noise.** It was near 0 whenever a server had much idle time, and 13 to 22% when it had none.
 
 ### A clean round that hid a breach
 
-Since a verdict says nothing of slack, we also tallied each record by the second. In the first round, one reboot of all five went on refusing for 4.3 s, and each node had copied
-260,000 to 385,000 records where it usually copies a few thousand at most.
+Since a verdict says nothing of slack, we also tallied each record by the second. In the first round, one reboot of all
+five went on refusing for 4.3 s, and each node had copied 260,000 to 385,000 records where it usually copies a few
+thousand at most.
 
-**Wrong guess:** that the day's changes to the pace of probes had left cursors stale. The log of the fifth node, which earlier audits had lost with its machine, said otherwise. It had come back *damaged*.
-The schedule restores its disk with `cp`, nothing ever flushed one of those tables, and the loss of power 236 s later emptied it. The node noticed, and started afresh.
+**Wrong guess:** that the day's changes to the pace of probes had left cursors stale. The log of the fifth node, which
+earlier audits had lost with its machine, said otherwise. It had come back *damaged*. The schedule restores its disk
+with `cp`, nothing ever flushed one of those tables, and the loss of power 236 s later emptied it. The node noticed, and
+started afresh.
 
-So this was four rebooted nodes and an empty one. The four could have vouched for each other at once. But they waited for the fifth since it answered, and copied it while it was being filled from them.
-Repeated at 3,600 decisions a second, that broke promise 4 for 30,000 requests. It was mended in `3629457`. The same accident recurred in the next two rounds, and the four then decided within about a second. We left it in the schedule.
+So this was four rebooted nodes and an empty one. The four could have vouched for each other at once. But they waited
+for the fifth since it answered, and copied it while it was being filled from them. Repeated at 3,600 decisions a
+second, that broke promise 4 for 30,000 requests. It was mended in `3629457`. The same accident recurred in the next two
+rounds, and the four then decided within about a second. We left it in the schedule.
 
 ### The round that stopped
 
-To stand in for slower machines, a last round had a real-time thread take 2 ms in every 10 on each core of the servers. By a slip, one server had two such threads for four minutes.
-No rule was broken in its first 608 s, with 5.3 million answers owed. The slowest return there stopped refusing within 2 s, and the Go client's backlog was gone within 4.
+To stand in for slower machines, a last round had a real-time thread take 2 ms in every 10 on each core of the servers.
+By a slip, one server had two such threads for four minutes. No rule was broken in its first 608 s, with 5.3 million
+answers owed. The slowest return there stopped refusing within 2 s, and the Go client's backlog was gone within 4.
 
-Then all five lost power, and the accident above befell **both** disks that the schedule had restored, one of them 440 s before. Three rebooted nodes cannot vouch for each other, so they refused, and named `verdict node vouch`.
-Nobody ran it, and they went on refusing until the round ended. The timeline knew of no lost disk, so all of that counts as owed. The replacement could not be decided either, and its node never ran, which is the
-whole of the next column. The recorders ran out of ports on the destroyed machine. We do not know why the second table had outlived compaction in this round alone.
+Then all five lost power, and the accident above befell **both** disks that the schedule had restored, one of them 440 s
+before. Three rebooted nodes cannot vouch for each other, so they refused, and named `verdict node vouch`. Nobody ran
+it, and they went on refusing until the round ended. The timeline knew of no lost disk, so all of that counts as owed.
+The replacement could not be decided either, and its node never ran, which is the whole of the next column. The
+recorders ran out of ports on the destroyed machine. We do not know why the second table had outlived compaction in this
+round alone.
 
-Afterwards we vouched for the three, and a proposal was decided within a second. An export then held every one of the 1,671,084 decisions that a client had been told, unchanged.
-Against a record cut at the stop it had shown 18 mismatches; against the whole record, with the calls that ended later, none. They were not read back from every node.
+Afterwards we vouched for the three, and a proposal was decided within a second. An export then held every one of the
+1,671,084 decisions that a client had been told, unchanged. Against a record cut at the stop it had shown 18 mismatches;
+against the whole record, with the calls that ended later, none. They were not read back from every node.
 
-**Wrong guess:** that a table which was never flushed is the schedule's slip, and harmless since it is noticed. We had seen it three times, and let it pass. But a node that opens a directory, catches up and votes
-has promised all that is in it, whoever wrote the files. These machines keep unflushed data for minutes, and Linux as a rule for 30 s, so the window is short in practice. With three such disks it could lose decisions.
-We asked that `Open` flush every file that it finds. The round was not repeated.
+**Wrong guess:** that a table which was never flushed is the schedule's slip, and harmless since it is noticed. We had
+seen it three times, and let it pass. But a node that opens a directory, catches up and votes has promised all that is
+in it, whoever wrote the files. These machines keep unflushed data for minutes, and Linux as a rule for 30 s, so the
+window is short in practice. With three such disks it could lose decisions. We asked that `Open` flush every file that
+it finds. The round was not repeated.
 
-Part of that was built afterwards, in `96955f4`, by another hand: `Open` then flushed a store that the mark showed to be old (`TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened`).
-One machine ran a cluster of each build, restored a directory in each with `cp`, let it catch up, and lost power. The old build's table came back damaged, and the new build's store whole. On that commit `old-disk` and seeds 1 to 205 were clean.
-A store with no mark was left out, since every reboot looks like that. Since `ab4190e` [every store is flushed](flushing-what-was-found.md), whatever its mark says.
+Part of that was built afterwards, in `96955f4`, by another hand: `Open` then flushed a store that the mark showed to be
+old (`TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened`). One machine ran a cluster of each build,
+restored a directory in each with `cp`, let it catch up, and lost power. The old build's table came back damaged, and
+the new build's store whole. On that commit `old-disk` and seeds 1 to 205 were clean. A store with no mark was left out,
+since every reboot looks like that. Since `ab4190e` [every store is flushed](flushing-what-was-found.md), whatever its
+mark says.
 
 ### Losses of power, and a frozen majority
 
@@ -290,18 +346,23 @@ A store with no mark was left out, since every reboot looks like that. Since `ab
 | the same | `d0cc3f8` with `vote-before-flush` | 558,947 | 288 lost or changed, 1,467 stale "undecided", and slots with a second winner |
 | [frozen](../audit/round/frozen): three of five for 6 s, three times | `d0cc3f8` | 265,186 | No promise broken. The last refusal came 3 s after they woke. |
 
-All six losses on nearly hung disks found the planted bug, and one of the eighteen on quick disks did. The last trial was run because others had seen that fault miss the times, with recorders that ran out of sockets.
+All six losses on nearly hung disks found the planted bug, and one of the eighteen on quick disks did. The last trial
+was run because others had seen that fault miss the times, with recorders that ran out of sockets.
 
 ### Reading, and what the round cannot see
 
-The log and its replay, the replica's memory, the look-ups and the flusher were read for ways to lose a vote, and so was every change to the store, the host, turns and links since `6a7f34e`. None was found.
+The log and its replay, the replica's memory, the look-ups and the flusher were read for ways to lose a vote, and so was
+every change to the store, the host, turns and links since `6a7f34e`. None was found.
 
 - A new waiting read could make two slow reads in a row, and so take 3 s beyond a short wait. Mended in `13db1ce`.
-- Rebooted nodes now wait less for a fifth that is down. That shortens the time in which it can outvote a second rolled-back machine, and [failures.md](../docs/failures.md#cannot-be-detected) now says so.
-- **The round could not have found two breaches that others found** in `3629457`, by reading and then with seven nodes: groups without a majority held up those that had one, in the node and in the Go client.
-  With five nodes every group has the same fate. `verdict chaos some-groups-down` now covers that.
-- One trial by the authors had been judged to change decisions. We checked its record with a script of our own. The 142,318 answers before all five disks were put back for the next trial agree among
-  themselves, and so do the 235,795 after. Every violation spans that moment.
+- Rebooted nodes now wait less for a fifth that is down. That shortens the time in which it can outvote a second
+  rolled-back machine, and [failures.md](../docs/failures.md#cannot-be-detected) now says so.
+- **The round could not have found two breaches that others found** in `3629457`, by reading and then with seven nodes:
+  groups without a majority held up those that had one, in the node and in the Go client. With five nodes every group
+  has the same fate. `verdict chaos some-groups-down` now covers that.
+- One trial by the authors had been judged to change decisions. We checked its record with a script of our own. The
+  142,318 answers before all five disks were put back for the next trial agree among themselves, and so do the 235,795
+  after. Every violation spans that moment.
 
 | the change | as strict as before? |
 |---|---|
@@ -313,4 +374,114 @@ The log and its replay, the replica's memory, the look-ups and the flusher were 
 | The one-way cut between two links lasts 3 s before it heals | The old story demanded more than links promise. The assertions are the same; an earlier heal is left to `verdict chaos`. |
 | CI runs fewer clusters at once | The seeds, lengths and rules are the same, and each cluster has more of the machine. |
 
-Listing the promises afresh showed four that [promises.md](../docs/promises.md#the-other-pages) had left out. Three of them now have probes: repair, damaged files that are kept, and two machines rolled back whole.
+Listing the promises afresh showed four that [promises.md](../docs/promises.md#the-other-pages) had left out. Three of
+them now have probes: repair, damaged files that are kept, and two machines rolled back whole.
+
+## The fifth audit
+
+A fifth person, who again wrote none of the service, added two schedules and fourteen probes. The round, its load and
+the judge's rules are unchanged. `0981198` was audited first, so that breaches could still be mended, and then
+`9c82caa`, whose service is that of `fe4c2cb`. Between the two only the shedding of load with TLS changed. Every run is
+here, but for two of `241a7a3` [below](#a-trial-that-could-not-fail).
+
+| schedule | service | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | busy with no fault |
+|---|---|---|---|---|---|---|
+| the round, slowed | `0981198` | 2,858,675 | 0 | **184** of 25.7M | 87 | 59 to 68% |
+| copied, as first written | `0981198` | 369,669 | 0 | 0 | 0 | |
+| long-frozen | `0981198` | 334,916 | 0 | **16,818** of 2.8M | 0 | 40 to 54% |
+| the round | `fe4c2cb` | 2,850,540 | 0 | **751** of 25.7M | 22 | 56 to 67% |
+| power | `fe4c2cb` | 546,936 | 0 | 0 of 4.3M | 0 | 52 to 69% |
+| copied | `fe4c2cb` | 367,889 | 0 | 0 of 3.2M | 0 | 50 to 68% |
+| frozen | `fe4c2cb` | 253,813 | 0 | **10,882** of 2.1M | 2,422 | 54 to 68% |
+| the same machines | `241a7a3` | 250,645 | 0 | **13,249** of 2.1M | 2,007 | 59 to 69% |
+| two that reboot, five times | `241a7a3` | 305,361 | 0 | 0 of 2.8M | 0 | 48 to 65% |
+| the same machines | `fe4c2cb` | 305,445 | 0 | 0 of 2.8M | 0 | 54 to 67% |
+| long-frozen, on four cores | `fe4c2cb` | 347,564 | 0 | 0 of 2.8M | **207** | 56 to 65% |
+| long-frozen | `fe4c2cb` | 282,128 | 0 | **404,997** of 2.8M | 47,047 | 63 to 66% |
+| the same machines; callers wait 3 s | `fe4c2cb` | 289,866 | 0 | **21,215** of 2.5M | 7,811 | 61 to 65% |
+| the same machines; callers wait 10 s | `0981198` | 258,089 | 0 | **575,459** of 2.8M | 60,503 | 62 to 68% |
+
+Every decision was read back from every node. Every request was sent, but for 7,950 and 9,362 in the two runs of frozen,
+whose two recorders ran out of sockets. That schedule was clean in the fourth audit, and fails here with the older
+service too. There was no machine time left to play the slowed round on `fe4c2cb`.
+
+### Two that reboot
+
+Both rounds failed at second 757, where b and d reboot after 6 s away and the other three are a bare majority. The
+longest waits at those three jumped from about 0.1 s to 1.5 s in the slowed round, and to 0.9 s in the other. One node
+gave 103 `429`s, and 749. In both, one of the three had no idle time. In two rounds of the fourth audit the same moment
+had cost at most 140 ms, and the one that we looked at had a fifth of each machine to spare.
+
+To learn whether a change had done it, we killed and rebooted those two five times, with each service in turn. Both were
+clean. The longest waits after each reboot were 170 to 390 ms for `241a7a3`, and 179 to 400 for `fe4c2cb`.
+
+That acquits nobody. The trial had a seventh of the round's records or fewer, and the node that had failed was on
+another machine by then. Also, in the round the command to reboot is run on every server, where it does nothing on the
+survivors but costs them some processor time; the trial had no such command. Our guess is that two nodes which copy at
+once can take what little a bare majority has to spare.
+
+### A long freeze
+
+A frozen majority collects some 100,000 waiting requests, and one process may have 20,000 sockets. So
+[long-frozen](../audit/round/long-frozen) shares the same load among eight processes on four machines. That also makes
+eight Go clients, where the round has two.
+
+`0981198` missed the five seconds by about one. Seven in ten of those requests were connections that the woken nodes
+were still sending away. Then `fe4c2cb` missed 24 times as many, on new machines of the same size.
+
+**Wrong guess:** that the change in between had done it. On those same five machines `0981198` was worse still. So it is
+the machines: about half busy at rest gave a near miss, and two thirds a collapse of 9 to 17 s.
+
+On four cores the last refusal came within 2 s of each waking. The 207 slow answers all began within a second of one
+waking, at one recorder. It began calls up to 1.3 s late in that run, and the other three saw none. We suspect the
+recorder, and cannot show it, so they count.
+
+### The slowed round
+
+This time it ran to its end, and lost no disk. It missed the times in three moments.
+
+- 2.5 s after one node woke from 12 s, 81 answers over HTTP and in batches took up to 2.5 s at another. That machine's
+  host was taking 35 to 42% of its time, on top of our fifth.
+- As two nodes rebooted, [as above](#two-that-reboot).
+- With all five disks at 10 operations a second, six requests took 2.01 to 2.06 s.
+
+### A trial that could not fail
+
+[copied](../audit/round/copied) has three directories copied while they are current, and three moved as to other
+machines, each followed by a loss of power to all. It was clean on `0981198`. To see that it can fail we played it on
+`241a7a3`, which flushes neither kind. The second half lost three disks there, and the cluster stopped. **The first half
+passed.**
+
+The power went 13 s after the start. Compactions resume after 10, and one that was due had rewritten the copied tables,
+and flushed them; a run on one machine showed that. With the power cut after 8 s, the first half loses three disks on
+`241a7a3` too. Only that form was played on `fe4c2cb`, which set nothing aside.
+
+### More probes
+
+Fourteen probes try what had been marked "not audited", and what a fresh list of the promises added. A hung flush or
+read is a system call that `strace` holds for half an hour, so no probe depends on a machine's speed. All but the five
+minutes' wait for an idle connection were run 50 times before the audit, half of them on one shared core, with the one
+failure below.
+
+- **A node whose log was blocked never exited.** It voted, as promised, but its last empty write to standard error
+  waited behind the log. Mended in `3f05b4e`.
+- Holding every `pread` froze a node entirely. That was the probe's fault: Go's scheduler reads its share of the
+  processor in the same way, from no disk.
+- One probe failed once, when a node that had lost its disk could not tell the last decision by itself. As far as we can
+  tell only that disk had known that the slot was decided, and the others held votes. Nothing promises more, so the
+  probe now asks with a majority.
+- The probe of groups without a majority fails on `3629457`, which had that bug.
+
+### Second readings
+
+Every change to a test, a workload, a job or the service since `241a7a3` was read. We found no way to lose a vote or to
+give a wrong answer.
+
+| the change | as strict as before? |
+|---|---|
+| Admission's tests have two limits and a closed loop of 1,000 calls again, as at `6a7f34e` | Stricter. The last audit had not noticed that the loop was halved. |
+| A new test that kills a start half way was given 20 records in place of 1,200 | No. Few kills could fall between two tables. Restored in `6d34d6b`. |
+| Bits are flipped in a certificate that is always the same, as well as in one that is not | Yes. |
+| The one-way cut between two links heals at once, and also after 3 s | Stricter. |
+| Ballots on slow disks are counted with no other cluster in the process, and once no node is suspected | The limit, load and timing are the same. The test has quieter surroundings. |
+| A stand-in numbers its pings; a test of repair waits for its first refill; a planted bug follows its file | Yes. |
