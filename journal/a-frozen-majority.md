@@ -105,7 +105,12 @@ None of these was committed.
 
 - **With 10 s of patience, a long freeze leaves about 100,000 callers,** by the recorder's rates. By our estimate each
   well node gets 25,000 of their retries within four seconds, which is about all that it can refuse. No order of service
-  cures that. Larger machines should, and were not tried; nor was a freeze of over 20 s with that patience.
+  cures that. Larger machines should: [the audit](../docs/promises.md#a-majority-that-wakes-from-a-freeze) later missed
+  no owed answer on four cores, in one run.
+- **Every attempt so far has managed the handshakes, and none has avoided them.** They come from HTTP/1, where a call
+  that waits holds a connection. The port prefers it even for clients that offer HTTP/2, as curl and Go's do. Serving
+  the slots over HTTP/2 would give such a client one connection a node. It was not built. It would need a path as cheap
+  as that for HTTP/1, and stale calls would pile up in a freeze as gRPC's do.
 - **After a cut that includes the clients, no hello has waited at the node,** so its spell begins 3 s late and outlasts
   the 5 s. A silent loss of power was not tried.
 - **On a machine that is about two thirds busy without a fault,** an overload can still outlast its cause. For how long

@@ -469,7 +469,8 @@ failure below.
   processor in the same way, from no disk.
 - One probe failed once, when a node that had lost its disk could not tell the last decision by itself. As far as we can
   tell only that disk had known that the slot was decided, and the others held votes. Nothing promises more, so the
-  probe now asks with a majority.
+  probe now asks with a majority. A second reader found that replacement too weak, since a slot that was forgotten
+  would also let its old proposal win. So it now counts the node's records, reads each slot, and has a rival lose.
 - The probe of groups without a majority fails on `3629457`, which had that bug.
 
 ### Second readings

@@ -2,7 +2,7 @@
 
 Twice in a row the checks passed by hand and then failed in a fresh clone, each time in one test. With hundreds of tests,
 one failure in 500 runs of each is enough for that. [Starving the tests](tests-on-slow-machines.md) had found those that
-depend on speed. This time we looked for those that depend on order and luck, in everything but the checker and the core.
+depend on speed. This time we looked for those that depend on order and luck. [The checker's tests](#the-checker) come last.
 
 ## How
 
@@ -46,6 +46,17 @@ Failures of runs of a whole package. The last column counts further repeats of c
 Five of the six failures of `lab/chaos` were the planted diff. The small packages that are not listed never failed.
 The runs of the job `chaos` were all clean, four clusters at a time: its 24 seeds four times, and 18 scripted runs.
 Counts like these rule out one failure in 50 for most packages. **They do not rule out one in 500.**
+
+## The checker
+
+The second of the two failures was `TestACertificateThatHoldsWithABitChangedStillCoversEveryRun`. It flips 400 seeded
+bits in a certificate, and requires that some flip be seen to do harm. But the seed fixed only the flips: 200 searches
+with 32 workers wrote 200 different files, and in 3 of 40 no flip did harm. One worker wrote the same file 200 times.
+So the test now flips bits in both, checks the meaning of each as before, and requires the harm in the fixed one.
+
+Then the packages ran on four cores, with 2, 8 or 32 threads, and none failed: `proof` 170 times, `crosscheck` 52,
+`internal/model` 114, `replica` 33, and each of the others from 171 to 6,038. The searches under the tag `long` ran only
+as part of `.ci/run`.
 
 ## What was left
 

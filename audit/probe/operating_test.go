@@ -5,6 +5,8 @@ package probe
 import (
 	"crypto/tls"
 	"encoding/binary"
+	"encoding/json"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"os"
@@ -88,7 +90,49 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 		c.start(node)
 	}
 	c.awaitAllWell()
+	if held := c.recordsAt("e"); held < decisions {
+		t.Errorf("all is well, but e holds %d records of %d", held, decisions)
+	}
 	c.stop("ab", syscall.SIGKILL)
+	c.keepsAll('e')
 	c.decideMany('e') // the same proposals win again
 	c.expect(0, "propose", asApp, "--timeout=30s", "t", "v")
+}
+
+// recordsAt returns how many slots a node stores, by its own account.
+func (c *cluster) recordsAt(name string) (records int) {
+	var status struct {
+		Nodes []struct {
+			Name    string
+			Records int
+		}
+	}
+	if err := json.Unmarshal([]byte(c.expect(0, "status", "--json")), &status); err != nil {
+		c.Fatal(err)
+	}
+	for _, node := range status.Nodes {
+		if node.Name == name {
+			records = node.Records
+		}
+	}
+	return records
+}
+
+// keepsAll wants each slot of decideMany read back at a node, and a rival to lose it.
+// A refusal is asked again, but any other answer stands.
+func (c *cluster) keepsAll(at rune) {
+	app := c.as("client-app.pem")
+	for i := range decisions {
+		for _, request := range []struct{ method, key, body string }{{"GET", "", ""}, {"PUT", "rival", "another"}} {
+			var status int
+			var answer string
+			c.eventually("the node answers", func() bool {
+				status, answer = app.send(at, request.method, fmt.Sprint("/v1/slots/s", i), request.key, request.body)
+				return status != 0 && status != 429 && status != 503
+			})
+			if status != 200 || answer != "kept" {
+				c.Fatalf("%s of s%d at %c: %d %s", request.method, i, at, status, answer)
+			}
+		}
+	}
 }
