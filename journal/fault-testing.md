@@ -57,6 +57,8 @@ cure.
 | 1001, 1002 | 3629457 | | | stopped at 25 min for a later commit; no deadline had been missed, and nothing else was judged |
 | 1001 | d0cc3f8 | 2,345 | 5,121,255 | none; 7,269 of 17.2 million requests could not be sent, none of them owed an answer |
 | 1002 | d0cc3f8 | 1,957 | 5,703,216 | none; held up for 0.3 s |
+| 1001 | fe4c2cb | 2,320 | 5,051,513 | none; 7,299 requests could not be sent, none of them owed an answer; held up for 0.3 s |
+| 1002 | fe4c2cb | 1,919 | 5,716,209 | none; held up for 0.3 s |
 
 From 0b48197 on, each was the only run of its seed on its commit. They are no proof of the times: 12a4785 missed
 deadlines in [the audit](auditing.md), which has TLS, smaller machines and slow disks, and both it and d0cc3f8 did in
