@@ -10,7 +10,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,7 +87,8 @@ type File struct {
 	// Found is the mark that Open found, or nil if there was none that counts.
 	Found *Mark
 
-	file *os.File
+	path string
+	file vfs.File
 	lock io.Closer
 	own  Mark
 	buf  [markSize]byte
@@ -106,14 +106,14 @@ func Open(opts Options) (*File, error) {
 		return nil, err
 	}
 	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
-	m := &File{own: Mark{format: opts.Format, boot: fingerprint(opts.Boot), dataDir: fingerprint(dataDir)}}
+	m := &File{path: path, own: Mark{format: opts.Format, boot: fingerprint(opts.Boot), dataDir: fingerprint(dataDir)}}
 	if opts.Sync {
 		m.own.boot = anyBoot
 	}
 	if m.lock, err = vfs.Default.Lock(path + ".lock"); err != nil {
 		return nil, fmt.Errorf("cannot lock %s (%w): if node %q is already running on this machine, stop it first", path, err, opts.NodeName)
 	}
-	if err := m.load(path, opts); err != nil {
+	if err := m.load(opts); err != nil {
 		return nil, errors.Join(markError(err), m.lock.Close())
 	}
 	return m, nil
@@ -122,8 +122,8 @@ func Open(opts Options) (*File, error) {
 // Elsewhere reports whether the mark that was found is that of another data directory.
 func (m *File) Elsewhere() bool { return m.Found.dataDir != m.own.dataDir }
 
-func (m *File) load(path string, opts Options) (err error) {
-	if m.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+func (m *File) load(opts Options) (err error) {
+	if m.file, err = vfs.Default.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	n, err := m.file.ReadAt(m.buf[:], 0)
@@ -140,7 +140,7 @@ func (m *File) Begin(at Stamp) error {
 	if err := m.Advance(at); err != nil {
 		return err
 	}
-	return markError(errors.Join(m.file.Sync(), files.SyncDir(vfs.Default, filepath.Dir(m.file.Name()))))
+	return markError(errors.Join(m.file.Sync(), files.SyncDir(vfs.Default, filepath.Dir(m.path))))
 }
 
 // Advance marks a commit. It must succeed before anything in that commit is confirmed.
