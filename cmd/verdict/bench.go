@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,9 @@ type benchCommand struct {
 	overrides workload.Overrides
 	local     local.Config
 	startAt   int64
-	json      bool
+	callers   string
+	deployed  bool
+	pin, json bool
 }
 
 const benchHelp = `Run a workload, check every answer, and report how long callers waited.
@@ -41,6 +44,11 @@ A wait counts from the request's planned start. Over plain HTTP a request goes
 to a random endpoint, and on to another if the connection fails or is silent for
 --patience. A refusal or a timeout is a miss, and counts as a wait of --timeout.
 
+--callers persistent retries refusals too, waits 3 s for a node and 15 s in all,
+and has at most 8,000 requests in flight; patient waits 10 s, with 16,000.
+--deployed stands for --pin --http 2 --callers persistent and, on a local
+cluster, mutual TLS. Flags given beside it take precedence.
+
 Exit 0: no wrong answer. Exit 3: a wrong answer. Exit 4: --read-back or
 --revisit got no answer for some slot.`
 
@@ -51,6 +59,7 @@ func newBenchCommand() *cobra.Command {
 		Short: "Measure a cluster under a workload, and check every answer",
 		Long:  fmt.Sprintf(benchHelp, wrapList(workload.BuiltIn())),
 		Example: `  verdict bench                                  # the planned peak, on five local nodes
+  verdict bench surge --deployed --http 1.1      # mutual TLS, a core for each node, a stock client
   verdict bench peak-kill --go-client            # the same while a node dies and returns
   verdict bench flat-out --endpoints a:7400,b:7400,c:7400 --read-back`,
 		Args: cobra.MaximumNArgs(1),
@@ -64,6 +73,10 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&b.endpoints.timeout, "timeout", load.DefaultTimeout, "how long a request may take before it is a miss")
 	flags.DurationVar(&b.config.Policy.Patience, "patience", load.DefaultPatience, "how long a plain HTTP request waits for one node")
 	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
+	flags.StringVar(&b.config.HTTP, "http", "", "go through Go's stock HTTP client, offering `VERSION` 2 or only 1.1")
+	flags.StringVar(&b.callers, "callers", "balancer", "how requests are retried: balancer, persistent or patient")
+	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
+	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
 	flags.StringVar(&b.config.Prefix, "prefix", "", "start every slot's name with this (default a random one)")
 	flags.BoolVar(&b.overrides.Revisit, "revisit", false, "check the slots of the earlier run with this --prefix: all, or some at --rate")
@@ -90,8 +103,10 @@ func (b *benchCommand) run(name string) error {
 	if err != nil {
 		return exit(exitUsage, err)
 	}
-	b.config.Workload, b.config.Policy.Timeout = w, b.endpoints.timeout
-	b.config.Start = time.Unix(b.startAt, 0)
+	if err := b.chooseConditions(); err != nil {
+		return err
+	}
+	b.config.Workload, b.config.Start = w, time.Unix(b.startAt, 0)
 
 	run := b.runLocal
 	if b.endpoints.flag != "" {
@@ -105,6 +120,33 @@ func (b *benchCommand) run(name string) error {
 		return err
 	}
 	return b.conclude(report, err)
+}
+
+// chooseConditions expands --deployed and --callers.
+func (b *benchCommand) chooseConditions() error {
+	given := b.Flags().Changed
+	if b.deployed {
+		b.local.TLS, b.local.Mutual = true, true
+		b.pin, b.config.HTTP = b.pin || !given("pin"), cmp.Or(b.config.HTTP, "2")
+		if !given("callers") {
+			b.callers = "persistent"
+		}
+	}
+	if !slices.Contains([]string{"", "2", "1.1"}, b.config.HTTP) {
+		return usagef("--http is 2 or 1.1, not %q", b.config.HTTP)
+	}
+	policy, known := load.Callers[b.callers]
+	if !known {
+		return usagef("--callers is balancer, persistent or patient, not %q", b.callers)
+	}
+	if given("timeout") {
+		policy.Timeout = b.endpoints.timeout
+	}
+	if given("patience") {
+		policy.Patience = b.config.Policy.Patience
+	}
+	b.config.Policy = policy
+	return nil
 }
 
 // conclude prints the report, and chooses the exit code.
@@ -125,6 +167,11 @@ func (b *benchCommand) conclude(report *load.Report, err error) error {
 func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err error) {
 	if b.local.Binary == "" {
 		if b.local.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	if b.pin {
+		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -24,7 +26,7 @@ type chaosOptions struct {
 	cluster        endpoints
 	out, faultLog  string
 	goClient, json bool
-	tls            bool
+	tls, pin       bool
 }
 
 func newChaosCommand() *cobra.Command {
@@ -67,6 +69,7 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
 	flags.BoolVar(&o.tls, "tls", false, "give a local cluster TLS, and use a token")
+	flags.BoolVar(&o.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")
 	o.cluster.addCredentialFlags(cmd)
 	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
@@ -83,6 +86,15 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	workloads, err := o.workloads(cmd, args)
 	if err != nil {
 		return nil, exit(exitUsage, err)
+	}
+	if o.pin {
+		if o.parallel > 1 {
+			return nil, usagef("--pin gives the nodes cores of their own, so runs cannot be --parallel")
+		}
+		largest := slices.MaxFunc(workloads, func(a, b *workload.Workload) int { return a.Nodes - b.Nodes })
+		if target.Cores, err = local.SetAsideCores(largest.Nodes); err != nil {
+			return nil, err
+		}
 	}
 	if o.out == "" {
 		o.out, err = os.MkdirTemp("", "verdict-chaos-")

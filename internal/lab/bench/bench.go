@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -25,6 +26,9 @@ type Config struct {
 	// GoClient sends the requests through the Go client, and not over plain
 	// HTTP to a random endpoint.
 	GoClient bool
+	// HTTP, if it is "2" or "1.1", sends them through Go's stock HTTP client, which
+	// offers that version at most. The default is a lean client of HTTP/1.1.
+	HTTP string
 	// Client says whether to use TLS, and as whom. RunLocal supplies its own.
 	Client access.Client
 }
@@ -40,6 +44,12 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 		}
 		defer c.Close()
 		cfg.Targets = []load.Target{load.Client(c)}
+	} else if cfg.HTTP != "" {
+		for _, endpoint := range endpoints {
+			target := load.NewStock(endpoint, cfg.Client, cfg.HTTP == "2")
+			defer target.Close()
+			cfg.Targets = append(cfg.Targets, target)
+		}
 	} else {
 		for _, endpoint := range endpoints {
 			target := load.NewHTTP(endpoint)
@@ -55,16 +65,23 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 		_, seated := layout.SeatOf(layout.Locate(slot).Group, layout.Nodes[node].ID)
 		return seated
 	}
-	ballots, inject := startCounting(layout, cfg.Client), cfg.Inject
+	state := fault.Healthy(len(layout.Nodes), cfg.Workload.Faults)
+	cfg.Outage = func() bool { return state.Impaired() > (min(len(layout.Nodes), paxos.MaxSeats)-1)/2 }
+	var addresses []string
+	for _, node := range layout.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	counters, inject := StartCounting(addresses, cfg.Client), cfg.Inject
 	cfg.Inject = func(f workload.Fault) error {
-		if ballots.before(f); inject == nil {
+		state = state.After(f)
+		if counters.Before(f); inject == nil {
 			return nil
 		}
 		return inject(f)
 	}
 	report, err := load.Run(ctx, cfg.Config)
-	if total, whole := ballots.finish(); err == nil && whole && report.Decisions > 0 {
-		report.BallotsPerSlot = total / float64(report.Decisions)
+	if err == nil {
+		counters.Finish(report)
 	}
 	return report, err
 }

@@ -37,6 +37,8 @@ type Config struct {
 	Binary string
 	// TLS has them require TLS and credentials.
 	TLS bool
+	// Cores confines each of them to one of these cores.
+	Cores []int
 	// Endpoints, in place of Binary, names a cluster that is already running, and
 	// whose faults come from elsewhere.
 	Endpoints []string
@@ -107,7 +109,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 	if _, err := os.Stat(dir); err == nil {
 		return nil, fmt.Errorf("%s is left from an earlier run: remove it, or choose another directory", dir)
 	}
-	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes, TLS: r.TLS}); err != nil {
+	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes, TLS: r.TLS, Cores: r.Cores}); err != nil {
 		return nil, err
 	}
 	defer r.cluster.Close()

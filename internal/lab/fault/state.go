@@ -53,6 +53,24 @@ func (s State) Members() (nodes []int) {
 	return nodes
 }
 
+// Impaired counts the members that cannot vote: those that do not run, whose disks
+// take no writes, or that are cut off from more than half of the others.
+func (s State) Impaired() (count int) {
+	members := s.Members()
+	for _, i := range members {
+		cut := 0
+		for _, j := range members {
+			if s[i].Links[j].Cut || s[j].Links[i].Cut {
+				cut++
+			}
+		}
+		if n := s[i]; n.Process != Running || n.Disk.Stalled || n.Disk.Full || 2*cut > len(members)-1 {
+			count++
+		}
+	}
+	return count
+}
+
 // After returns the state that a valid fault leaves.
 func (s State) After(f workload.Fault) State {
 	next := slices.Clone(s)

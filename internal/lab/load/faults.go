@@ -33,6 +33,9 @@ func (r *run) injectAll(ctx, traffic context.Context) error {
 		if err := r.Inject(f); err != nil {
 			return fmt.Errorf("%s at %.1f s: %w", f.Do, f.AtSeconds, err)
 		}
+		if r.Outage != nil {
+			r.score.setOutage(r.Outage(), time.Since(r.start))
+		}
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 type targetFunc func(context.Context, *workload.Request) load.Answer
@@ -231,5 +232,25 @@ func TestAFrozenClusterDelaysNoRequestAndShowsInItsGroupsOnly(t *testing.T) {
 	if !slices.Equal(struck, []int{3, 3}) || after.Proposals.Count > r.Proposals.Count/9 ||
 		min(after.LongestStall, after.Proposals.P99, after.WorstSecond.Proposals.P99, r.Proposals.Max) < 300 {
 		t.Fatalf("struck %v in\n%v", struck, r)
+	}
+}
+
+func TestAPersistentCallerWithAStockClientOutlastsRefusals(t *testing.T) {
+	var truth honest
+	var requests atomic.Int64
+	server, _ := serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if requests.Add(1)%3 == 0 {
+			http.Error(w, "overloaded", http.StatusTooManyRequests)
+			return
+		}
+		truth.ServeHTTP(w, r)
+	}))
+	target := load.NewStock(server.Listener.Addr().String(), access.Client{}, false)
+	defer target.Close()
+	policy := patient
+	policy.Persistent, policy.InFlight = true, 50
+	r := run(t, openLoop, load.Config{Targets: []load.Target{target}, Policy: policy})
+	if r.Decisions != 200 || r.Wrong.Count+r.Missed.Count > 0 || r.Retries == 0 {
+		t.Fatal(r)
 	}
 }

@@ -3,8 +3,11 @@ package load
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -18,10 +21,25 @@ import (
 // on until Timeout. A refusal is not retried: like a timeout, it is a miss.
 // A node that was silent or unavailable gets only one request a second until it
 // answers one, unless all nodes are in that state.
+//
+// A Persistent caller is an application's own loop instead. It remembers nothing
+// about nodes, draws one for each attempt, and also retries a refusal.
 type Policy struct {
 	Patience time.Duration // default DefaultPatience; a lone Target gets all of Timeout
 	Timeout  time.Duration // from the request's planned start; default DefaultTimeout
 	Attempts int           // the most for one request; by default there is no limit
+
+	Persistent bool
+	// InFlight is the most requests under way at once. The others wait for their
+	// turn, and that counts as part of their wait. By default none waits.
+	InFlight int
+}
+
+// Callers holds the policies that are known by name.
+var Callers = map[string]Policy{
+	"balancer":   {Patience: DefaultPatience, Timeout: DefaultTimeout},
+	"persistent": {Patience: 3 * time.Second, Timeout: 15 * time.Second, Persistent: true, InFlight: 8000},
+	"patient":    {Patience: 10 * time.Second, Timeout: 15 * time.Second, Persistent: true, InFlight: 16000},
 }
 
 // The defaults of a Policy.
@@ -32,8 +50,10 @@ const (
 
 const (
 	probeInterval = time.Second
-	roundPause    = 20 * time.Millisecond // after as many failures as there are nodes
+	roundPause    = 20 * time.Millisecond // after as many failures as there are nodes, or each of a Persistent caller
 )
+
+var errNoTurn = errors.New("not sent: it timed out behind the requests in flight")
 
 // Attempt is one exchange with one Target, as the caller saw it.
 type Attempt struct {
@@ -51,7 +71,9 @@ type caller struct {
 
 	origin  time.Time
 	shunned []atomic.Int64 // for each target, its next probe in ns from origin; 0 if it is well
-	retries atomic.Int64
+	turns   chan struct{}  // holds a token for each request in flight; nil without a limit
+
+	retries, ownErrors atomic.Int64
 }
 
 func newCaller(cfg Config) *caller {
@@ -59,6 +81,9 @@ func newCaller(cfg Config) *caller {
 	c.shunned = make([]atomic.Int64, len(c.targets))
 	c.Timeout = cmp.Or(c.Timeout, DefaultTimeout)
 	c.Patience = cmp.Or(c.Patience, DefaultPatience)
+	if c.InFlight > 0 {
+		c.turns = make(chan struct{}, c.InFlight)
+	}
 	if len(c.targets) == 1 {
 		c.Patience = c.Timeout
 	}
@@ -68,17 +93,27 @@ func newCaller(cfg Config) *caller {
 // call returns the request's last answer.
 func (c *caller) call(r *workload.Request, planned time.Time) Answer {
 	deadline := planned.Add(c.Timeout + r.Wait)
+	if c.turns != nil {
+		c.turns <- struct{}{}
+		defer func() { <-c.turns }()
+		if time.Now().After(deadline) {
+			return Answer{Outcome: Silent, Err: errNoTurn}
+		}
+	}
 	next := int(r.Pick % uint32(len(c.targets)))
 	for tries := 1; ; tries++ {
 		a := c.attempt(r, next, planned, deadline)
-		if a.Answer.Outcome != Silent || tries == c.Attempts || !a.Ended.Before(deadline) {
+		retry := a.Answer.Outcome == Silent || c.Persistent && a.Answer.Outcome == Refused
+		if !retry || tries == c.Attempts || !a.Ended.Before(deadline) {
 			return a.Answer
 		}
-		if tries%len(c.targets) == 0 {
+		if c.Persistent || tries%len(c.targets) == 0 {
 			time.Sleep(roundPause)
 		}
 		c.retries.Add(1)
-		next = a.Target + 1
+		if next = a.Target + 1; c.Persistent {
+			next += rand.N(max(1, len(c.targets)-1))
+		}
 	}
 }
 
@@ -91,8 +126,11 @@ func (c *caller) attempt(r *workload.Request, from int, planned, deadline time.T
 	a.Ended = time.Now()
 	cancel()
 
+	if err := a.Answer.Err; errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		c.ownErrors.Add(1)
+	}
 	state := &c.shunned[a.Target]
-	if a.Answer.Outcome == Silent || a.Answer.Status == http.StatusServiceUnavailable {
+	if !c.Persistent && (a.Answer.Outcome == Silent || a.Answer.Status == http.StatusServiceUnavailable) {
 		state.Store(int64(a.Ended.Sub(c.origin) + probeInterval))
 	} else if state.Load() != 0 {
 		state.Store(0)

@@ -23,10 +23,15 @@ type Report struct {
 	Wrong   Problems `json:"wrong"`
 	Missed  Problems `json:"missed"`
 	Retries int      `json:"retries"` // attempts after a request's first
+	// Late counts the proposals that broke promise 4, as their callers saw it.
+	// Those that were given up are Proposals.Missed.
+	Late int `json:"late"`
 
-	// BallotsPerSlot is for whoever can read the cluster's metrics to fill in.
+	// These are for whoever can read the cluster's metrics to fill in.
+	CPUPerThousand float64 `json:"cpu_s_per_1000,omitempty"` // the nodes' processor seconds for 1,000 decisions
 	BallotsPerSlot float64 `json:"ballots_per_slot,omitempty"`
 
+	Phases    []PhaseReport `json:"phases,omitempty"` // if there are several
 	Faults    []FaultReport `json:"faults,omitempty"`
 	ReadBack  *ReadBack     `json:"read_back,omitempty"`
 	Generator Generator     `json:"generator"`
@@ -60,6 +65,16 @@ type Second struct {
 	Proposals Waits   `json:"proposals"`
 }
 
+// PhaseReport covers one phase of the traffic.
+type PhaseReport struct {
+	AtSeconds float64 `json:"at_s"`
+	Offered   float64 `json:"offered_per_second"`
+	Decided   float64 `json:"decided_per_second"`
+	Proposals Waits   `json:"proposals"`
+	// NormalAfter is how far into the phase proposals were last slow or missed.
+	NormalAfter float64 `json:"normal_after_s"`
+}
+
 // FaultReport covers the requests that were in flight at any time in a fault's
 // Aftermath, on the groups of the nodes that it struck.
 type FaultReport struct {
@@ -77,6 +92,7 @@ type ReadBack struct {
 type Generator struct {
 	Lateness Waits   `json:"lateness"` // from planned start to real start; part of every wait
 	Cores    float64 `json:"cores"`    // how many its process kept busy
+	Errors   int     `json:"errors"`   // attempts that failed for want of its own files, ports or memory
 }
 
 // Problems counts wrong answers or misses, and keeps the first few.
@@ -117,16 +133,27 @@ func (r *Report) String() string {
 	if r.BallotsPerSlot > 0 {
 		fmt.Fprintf(&out, ", %.2f ballots a slot", r.BallotsPerSlot)
 	}
+	if r.CPUPerThousand > 0 {
+		fmt.Fprintf(&out, ", %.2f processor seconds for 1,000", r.CPUPerThousand)
+	}
 	out.WriteString("\n\n")
 	r.writeTable(&out)
 	if len(r.Faults) > 0 {
 		fmt.Fprintf(&out, "A fault's rows cover the next %v, on the groups of its nodes.\n", Aftermath)
+	}
+	for _, p := range r.Phases {
+		fmt.Fprintf(&out, "From %.0f s: %.0f offered and %.0f decided a second, p99 %v ms, %d missed, normal after %.1f s.\n",
+			p.AtSeconds, p.Offered, p.Decided, p.Proposals.P99, p.Proposals.Missed, p.NormalAfter)
 	}
 	fmt.Fprintf(&out, "\nThe load generator used %.1f cores", r.Generator.Cores)
 	if late := r.Generator.Lateness; r.Clients == 0 {
 		fmt.Fprintf(&out, ", and was itself late by %v ms at p50 and %v ms at p99", late.P50, late.P99)
 	}
 	fmt.Fprintf(&out, ". It retried %d times.\n", r.Retries)
+	if r.Generator.Errors > 0 {
+		fmt.Fprintf(&out, "It failed %d attempts by itself, so the figures are not the cluster's alone.\n", r.Generator.Errors)
+	}
+	fmt.Fprintf(&out, "Proposals late for promise 4: %d\n", r.Late)
 	if r.ReadBack != nil {
 		fmt.Fprintf(&out, "Read back unchanged: %d of %d slots.\n", r.ReadBack.Unchanged, r.ReadBack.Slots)
 	}

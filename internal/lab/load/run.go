@@ -39,6 +39,9 @@ type Config struct {
 	Leader func(context.Context) (int, error)
 	// Holds reports whether a node holds a replica of a slot. By default all do.
 	Holds func(node int, slot string) bool
+	// Outage reports whether the faults so far leave some group without a majority.
+	// By default none does.
+	Outage func() bool
 
 	// Record gets every attempt when it ends, from many goroutines at once.
 	Record func(Attempt)
@@ -54,7 +57,7 @@ type Progress struct {
 
 const (
 	// maxInFlight bounds an open loop's memory and sockets. A request beyond it
-	// is not sent, and is a miss.
+	// is not sent, and is a miss, unless the Policy has it wait.
 	maxInFlight = 50000
 	// longestSleep bounds how long an open loop takes to see its context end.
 	longestSleep = 100 * time.Millisecond
@@ -88,7 +91,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	if err := r.warmUp(); err != nil {
 		return nil, err
 	}
-	r.score = newScore(r.caller.Timeout)
+	r.score = newScore(r.Workload, r.caller.Timeout)
 	sleep(ctx, time.Until(cfg.Start))
 	busy := processTime()
 	r.start = time.Now()
@@ -100,6 +103,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	report.Workload, report.Prefix, report.Clients = cfg.Workload.Name, cfg.Prefix, cfg.Workload.Clients
 	report.Started = r.start
 	report.Retries = int(r.caller.retries.Load())
+	report.Generator.Errors = int(r.caller.ownErrors.Load())
 	report.Generator.Cores = float64(processTime()-busy) / float64(elapsed)
 	if cfg.ReadBack {
 		report.ReadBack = r.readBack(ctx, report.Decisions)
@@ -178,7 +182,7 @@ func (r *run) openLoop(ctx context.Context) error {
 		if err := r.sleepUntil(ctx, alarm, request.At); err != nil || ctx.Err() != nil {
 			return err
 		}
-		admitted := inFlight.Add(1) <= maxInFlight
+		admitted := inFlight.Add(1) <= maxInFlight || r.Policy.InFlight > 0
 		wg.Go(func() {
 			defer inFlight.Add(-1)
 			r.perform(&request, admitted)
@@ -221,6 +225,8 @@ func (r *run) perform(request *workload.Request, admitted bool) {
 	o.answer = Answer{Outcome: Silent, Err: errTooManyInFlight}
 	if admitted {
 		o.answer = r.caller.call(request, r.start.Add(request.At))
+	} else {
+		r.caller.ownErrors.Add(1)
 	}
 	o.ended = time.Since(r.start)
 	o.first, o.wrong = r.ledger.end(request, ticket, o.answer)

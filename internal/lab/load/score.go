@@ -27,6 +27,9 @@ type score struct {
 	mu            sync.Mutex
 	whole         *tally
 	faults        []*watchedFault
+	phases        []*phase
+	majorities    majorities
+	late          int
 	lateness      *histogram
 	wrong, missed Problems
 }
@@ -37,8 +40,18 @@ type watchedFault struct {
 	*tally
 }
 
-func newScore(timeout time.Duration) *score {
-	return &score{whole: newTally(0, timeout), lateness: newHistogram(3)}
+func newScore(w *workload.Workload, timeout time.Duration) *score {
+	s := &score{whole: newTally(0, timeout), majorities: newMajorities(), lateness: newHistogram(3)}
+	if len(w.Phases) > 1 {
+		s.phases = newPhases(w)
+	}
+	return s
+}
+
+func (s *score) setOutage(outage bool, at time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.majorities.set(outage, at)
 }
 
 // watch starts counting the requests that a fault may affect.
@@ -68,6 +81,12 @@ func (s *score) add(o outcome) {
 	s.lateness.add(o.begun - o.request.At)
 	s.whole.add(o)
 	s.whole.stall.observe(o)
+	if o.request.Kind != workload.Read && s.majorities.late(o) {
+		s.late++
+	}
+	for _, p := range s.phases {
+		p.add(o, s.whole.timeout)
+	}
 	for _, f := range s.faults {
 		// What was in flight when the fault struck counts too: it suffers most.
 		counts := o.ended >= f.At() && o.request.At < f.At()+Aftermath
@@ -105,7 +124,10 @@ func (s *score) progress(elapsed time.Duration) Progress {
 func (s *score) report(elapsed time.Duration) *Report {
 	r := &Report{Seconds: elapsed.Seconds(), Figures: s.whole.figures(elapsed), Timeline: s.whole.timeline()}
 	r.DecisionsPerSecond = float64(r.Decisions) / r.Seconds
-	r.Generator.Lateness = s.lateness.waits()
+	r.Late, r.Generator.Lateness = s.late, s.lateness.waits()
+	for _, p := range s.phases {
+		r.Phases = append(r.Phases, p.report())
+	}
 	for _, f := range s.faults {
 		r.Faults = append(r.Faults, FaultReport{f.Fault, f.figures(elapsed)})
 	}

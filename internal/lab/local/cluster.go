@@ -37,6 +37,11 @@ type Config struct {
 	FirstPort int
 
 	TLS bool // makes the nodes require TLS and credentials
+	// Mutual makes the credential of Cluster.Client a certificate, and not a token.
+	Mutual bool
+
+	// Cores confines node i to the core Cores[i], going round if there are too few.
+	Cores []int
 }
 
 // Cluster is a set of nodes on this machine.
@@ -90,6 +95,9 @@ func (c *Cluster) Add() (*Node, error) {
 		// With a thread for every core, a thousand nodes could use up the machine's
 		// process ids. Even a second one costs a fifth more, in waking and spinning.
 		n.Env = []string{"GOMAXPROCS=1"}
+	}
+	if cores := c.cfg.Cores; len(cores) > 0 {
+		n.cores = []int{cores[len(c.Nodes)%len(cores)]}
 	}
 	port := c.cfg.FirstPort + 2*len(c.Nodes)
 	if c.cfg.FirstPort == 0 {

@@ -34,6 +34,7 @@ type Node struct {
 	Command []string
 	Env     []string
 
+	cores  []int // to which it is confined; nil for any
 	ports  *Ports
 	client access.Client
 
@@ -63,7 +64,7 @@ func (n *Node) Start() error {
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
 	cmd.Env = append(os.Environ(), n.Env...)
 	cmd.Stdout, cmd.Stderr = log, log
-	if err := spawn(cmd); err != nil {
+	if err := spawn(cmd, n.cores); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)
 	}
 	p := &process{Process: cmd.Process, exited: make(chan struct{})}

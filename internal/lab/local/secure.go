@@ -10,7 +10,7 @@ import (
 
 const credentialLife = 365 * 24 * time.Hour
 
-// secure makes the cluster's authority, and a token that may do anything.
+// secure makes the cluster's authority, and a credential that may do anything.
 func (c *Cluster) secure() error {
 	m, err := topology.Load(c.File)
 	if err != nil {
@@ -19,13 +19,17 @@ func (c *Cluster) secure() error {
 	if c.authority, err = access.OpenAuthority(c.certs(), m.Cluster); err != nil {
 		return err
 	}
-	token, err := c.authority.IssueToken("lab", access.Rights{Admin: true, Propose: []string{""}}, time.Now().Add(credentialLife))
+	issue := c.authority.IssueToken
+	if c.cfg.Mutual {
+		issue = c.authority.IssueClient
+	}
+	credential, err := issue("lab", access.Rights{Admin: true, Propose: []string{""}}, time.Now().Add(credentialLife))
 	if err != nil {
 		return err
 	}
 	ca := filepath.Join(c.certs(), access.CAFile)
-	c.Flags = []string{"--ca", ca, "--credential", token.Path}
-	if c.Client, err = access.LoadClient(ca, token.Path); err != nil {
+	c.Flags = []string{"--ca", ca, "--credential", credential.Path}
+	if c.Client, err = access.LoadClient(ca, credential.Path); err != nil {
 		return err
 	}
 	return each(c.Nodes, c.certify)

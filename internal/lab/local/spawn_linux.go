@@ -24,10 +24,10 @@ var spawner = sync.OnceValue(func() chan<- func() {
 
 // spawn starts a child that cannot outlive this process. The child has its own
 // process group, so that Ctrl-C reaches only the parent, which then stops it.
-func spawn(cmd *exec.Cmd) error {
+func spawn(cmd *exec.Cmd, cores []int) error {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	started := make(chan error)
-	spawner() <- func() { started <- cmd.Start() }
+	spawner() <- func() { started <- onCores(cores, cmd.Start) }
 	return <-started
 }
 

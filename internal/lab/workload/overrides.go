@@ -12,7 +12,7 @@ import (
 // field changes nothing.
 type Overrides struct {
 	Duration              time.Duration
-	Rate                  float64
+	Rate, SurgeRate       float64
 	Clients, Slots, Nodes int
 	Seed                  uint64
 	Revisit               bool // visit the slots that the workload decided in an earlier run
@@ -22,6 +22,7 @@ type Overrides struct {
 func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Duration, "duration", 0, "stretch the workload, with the times of its faults, to this length")
 	flags.Float64Var(&o.Rate, "rate", 0, "scale the workload to this many new slots a second, in its busiest phase")
+	flags.Float64Var(&o.SurgeRate, "surge-rate", 0, "give only the busiest phase this many new slots a second")
 	flags.IntVar(&o.Clients, "clients", 0, "run a closed loop of this many clients")
 	flags.IntVar(&o.Slots, "slots", 0, "stop after this many new slots, if the time is not up first")
 	flags.IntVar(&o.Nodes, "nodes", 0, "how many nodes a local cluster has (default the workload's)")
@@ -45,6 +46,9 @@ func (o Overrides) Apply(w *Workload) error {
 	case o.Rate != 0:
 		w.setRate(o.Rate)
 	}
+	if o.SurgeRate != 0 {
+		w.busiest().Rate = o.SurgeRate
+	}
 	return w.Validate()
 }
 
@@ -59,11 +63,18 @@ func (w *Workload) Stretch(d time.Duration) {
 	}
 }
 
-func (w *Workload) setRate(rate float64) {
-	highest := 0.0
-	for _, p := range w.Phases {
-		highest = max(highest, p.Rate)
+func (w *Workload) busiest() *Phase {
+	busiest := &w.Phases[0]
+	for i, p := range w.Phases {
+		if p.Rate > busiest.Rate {
+			busiest = &w.Phases[i]
+		}
 	}
+	return busiest
+}
+
+func (w *Workload) setRate(rate float64) {
+	highest := w.busiest().Rate
 	for i, p := range w.Phases {
 		if p.Rate > 0 {
 			w.Phases[i].Rate = rate * p.Rate / highest

@@ -1,0 +1,33 @@
+package load
+
+import (
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+func TestAProposalIsLateOnlyIfAMajorityOwedItAnAnswer(t *testing.T) {
+	m := newMajorities()
+	m.set(true, 10*time.Second)
+	m.set(false, 20*time.Second)
+	for _, c := range []struct {
+		planned, ended time.Duration // in seconds
+		outcome        Outcome
+		late           bool
+	}{
+		{1, 3, Won, false},
+		{1, 4, Won, true},
+		{1, 1, Refused, true},
+		{9, 27, Won, false}, // the outage began before it was due
+		{9, 28, Won, true},
+		{12, 24, Silent, false}, // given up before the majority had settled
+		{26, 26, Refused, true},
+		{26, 28, Won, false},
+	} {
+		o := outcome{request: &workload.Request{At: c.planned * time.Second}, ended: c.ended * time.Second, answer: Answer{Outcome: c.outcome}}
+		if m.late(o) != c.late {
+			t.Errorf("%+v: got the opposite", c)
+		}
+	}
+}
