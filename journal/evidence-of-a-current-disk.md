@@ -54,5 +54,12 @@ judged mark did not, because no failing write of the data directory falls in its
 
 ## Wrong guesses
 
-None was recorded about the design. One about its tests is above: the property test could not reach the gap that the
-judged mark closes.
+- **"An empty directory at another path is a new node."** The mark holds the path, and an empty store elsewhere was
+  called new, so that one cluster file could be run again from scratch. A mistyped `--data` in a unit shared by all five
+  therefore founded the cluster again, and a decided slot gave a second `201`. A test even pinned the exception. Now an
+  empty store is new only where no mark shows an earlier run. Refusing to start would be kinder, since the mark would not
+  move and the real directory would stay current; but the same command line must serve after the loss of a disk.
+- **"A mark from before a reboot says nothing."** It may have slipped back, so it cannot show a disk to be current. But it
+  cannot have run ahead, so a disk that has not reached it is old. Ignoring it left the same hole open for a volume that
+  is not mounted after a reboot. The same goes for a mark of another disk format.
+- About the tests, see above: the property test could not reach the gap that the judged mark closes.

@@ -37,18 +37,22 @@ type finding struct {
 	reason   string
 }
 
+// judge calls an empty store new only if no mark shows that the node has run before, in
+// whatever directory. New stores found their groups, and would decide every slot again.
 func judge(p position, blank bool, marked *mark.File) finding {
-	switch found := marked.Found; {
+	found := marked.Found
+	reached := found == nil || p.judged == found.Stamp || p.Lineage == found.Lineage && p.Flushes >= found.Flushes
+	switch {
 	case p.Lineage == 0 && p.doubts.behindAt > 0:
 		return finding{replica.Behind, "it replaces damaged files"}
-	case found == nil && blank:
+	case reached && blank:
 		return finding{replica.Current, "it is new"}
-	case found == nil:
+	case reached && (found == nil || marked.Expired):
 		return finding{replica.Unknown, "there is no mark to compare it with, as after a reboot"}
-	case p.judged == found.Stamp, p.Lineage == found.Lineage && p.Flushes >= found.Flushes:
+	case reached:
 		return finding{replica.Current, "it has reached its mark"}
 	case blank && marked.Elsewhere():
-		return finding{replica.Current, "it is new"}
+		return finding{replica.Behind, "it is empty, and this node last ran in another directory: check --data"}
 	case blank:
 		return finding{replica.Behind, "it is empty, and was not before"}
 	case p.Lineage == found.Lineage:

@@ -47,12 +47,26 @@ func TestACopyFromAnAbandonedHistoryIsBehindThoughItIsLonger(t *testing.T) {
 	n.swap(long).open().expectEvidence(0, replica.Behind)
 }
 
-func TestAnEmptyDirectoryIsBehindOnlyWhereTheNodeRanBefore(t *testing.T) {
-	n := workingNode(t)
-	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+func TestAnEmptyDirectoryIsBehindIfTheNodeRanBefore(t *testing.T) {
+	for name, meanwhile := range map[string]func(*node){
+		"in the same directory": func(*node) {},
+		"in another directory":  func(n *node) { n.opts.Dir = "/mistyped" },
+		"before a reboot":       func(n *node) { store.Reboot(t) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := workingNode(t)
+			meanwhile(n)
+			n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
 
-	n.opts.Dir = "/elsewhere"
-	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Current)
+func TestAMarkFromBeforeARebootStillExposesAnOldCopy(t *testing.T) {
+	n := workingNode(t)
+	old := n.backup()
+	n.decide(10, 11)
+	store.Reboot(t)
+	n.swap(old).open().expectEvidence(0, replica.Behind)
 }
 
 func TestAfterARebootOnlyASyncedMarkCounts(t *testing.T) {

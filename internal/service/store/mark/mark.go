@@ -31,7 +31,7 @@ type Mark struct {
 	Stamp
 	format uint64
 	// boot is the fingerprint of the kernel's boot id, or anyBoot. An unsynced
-	// mark may have slipped back in a reboot, so it counts only until then.
+	// mark may have slipped back in a reboot, so it expires then.
 	boot    uint64
 	dataDir uint64 // fingerprint of the path
 }
@@ -48,17 +48,19 @@ func (m Mark) append(b []byte) []byte {
 	return wire.AppendWord(b, uint64(crc32.ChecksumIEEE(b)))
 }
 
-// decodeMark returns nil unless b is a mark that counts in this format and boot.
-func decodeMark(b []byte, opts Options) *Mark {
+// decodeMark returns nil unless b is an intact mark.
+func decodeMark(b []byte) *Mark {
 	r := wire.NewReader(b)
 	m := Mark{format: r.Word(), Stamp: Stamp{Lineage: r.Word(), Flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
-	if m.format != opts.Format || string(m.append(nil)) != string(b) { // which compares the checksum
-		return nil
-	}
-	if m.boot != anyBoot && (opts.Boot == "" || m.boot != fingerprint(opts.Boot)) {
+	if string(m.append(nil)) != string(b) { // which compares the checksum
 		return nil
 	}
 	return &m
+}
+
+// expired reports whether the mark is of another format, or may have slipped back in a reboot.
+func (m *Mark) expired(opts Options) bool {
+	return m.format != opts.Format || m.boot != anyBoot && (opts.Boot == "" || m.boot != fingerprint(opts.Boot))
 }
 
 func fingerprint(s string) uint64 {
@@ -84,8 +86,11 @@ type Options struct {
 // File is a node's mark. It is named by cluster and node, not by data
 // directory, so that a copy started from another path meets the same mark.
 type File struct {
-	// Found is the mark that Open found, or nil if there was none that counts.
+	// Found is the mark that Open found, or nil if there was no intact one.
 	Found *Mark
+	// Expired is set if commits may have been confirmed after Found. A store that has not
+	// reached such a mark is still known to be old, but one that has is not known to be current.
+	Expired bool
 
 	path string
 	file vfs.File
@@ -130,7 +135,8 @@ func (m *File) load(opts Options) (err error) {
 	if err != nil && err != io.EOF {
 		return errors.Join(err, m.file.Close())
 	}
-	m.Found = decodeMark(m.buf[:n], opts)
+	m.Found = decodeMark(m.buf[:n])
+	m.Expired = m.Found != nil && m.Found.expired(opts)
 	return nil
 }
 

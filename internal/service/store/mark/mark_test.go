@@ -73,7 +73,7 @@ func TestAMarkCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
 		story.meanwhile(&opts)
 		file, err = Open(opts)
 		must(t, err)
-		if found := file.Found; (found != nil) != story.counts || found != nil && found.Stamp != last {
+		if found := file.Found; (found != nil && !file.Expired) != story.counts || found != nil && found.Stamp != last {
 			t.Errorf("after %s, found %+v", name, found)
 		}
 		must(t, file.Close())
