@@ -39,6 +39,7 @@ paths:
           description: |
             Names the proposal. A retry with the winner's key and value gets 201 again, from any node, for ever;
             the winner's key with another value gets 200. A request without a key is a proposal of its own.
+            Draw a new key for each attempt, and reuse it only to retry that attempt: all who share a key and value get 201.
             With TLS, each identity has keys of its own.
           schema: {type: string, maxLength: 128}
       requestBody:
@@ -242,7 +243,12 @@ paths:
     post:
       operationId: import
       summary: Propose exported decisions, with their keys and times
-      description: It overwrites nothing, and is safe to repeat.
+      description: |
+        It overwrites nothing, and is safe to repeat. With TLS each key must be IDENTITY:KEY for an identity that exists,
+        or the batch is refused, since the winner's retry would lose.
+      parameters:
+        - {name: identity, in: query, description: The identity to put before every key., schema: {type: string}}
+        - {name: verbatim, in: query, description: Accept keys that begin with no identity., schema: {type: boolean}}
       requestBody:
         required: true
         description: At most 4 MiB.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log"
@@ -34,7 +35,8 @@ func Example() {
 	// proposed refund, decided capture, won false
 }
 
-// A worker that keeps its key can crash, ask again, and learn that it had won.
+// A worker that stores its attempt's key can crash, ask again, and learn that it had won.
+// Whoever sends that key and value is told the same, so each attempt draws its own.
 func ExampleWithKey() {
 	c, err := client.New(endpoints)
 	if err != nil {
@@ -42,17 +44,18 @@ func ExampleWithKey() {
 	}
 	defer c.Close()
 
-	for _, worker := range []string{"worker-1", "worker-2", "worker-1"} {
-		decision, err := c.Propose(context.Background(), "batch/2025-03-14", []byte("retry"), client.WithKey(worker))
+	first, second := rand.Text(), rand.Text()
+	for _, key := range []string{first, second, first} {
+		decision, err := c.Propose(context.Background(), "batch/2025-03-14", []byte("retry"), client.WithKey(key))
 		if err != nil {
 			log.Fatal(err)
 		}
-		fmt.Println(worker, decision.Won)
+		fmt.Println(decision.Won)
 	}
 	// Output:
-	// worker-1 true
-	// worker-2 false
-	// worker-1 true
+	// true
+	// false
+	// true
 }
 
 // A proposal that got no answer may still win. Its key finds out.

@@ -29,7 +29,8 @@ type ProposeOption func(*stream.Call)
 
 // WithKey names the proposal, in up to 128 bytes. The winner's key and value win
 // again whenever they are proposed, so a worker that keeps its key across a
-// crash can learn that it had won. Rivals must not share a key. Without one, or
+// crash can learn that it had won. A key must name one attempt, and not a worker:
+// processes that share a key and a value are all told that they won. Without one, or
 // with an empty one, each call of Propose draws its own at random.
 func WithKey(key string) ProposeOption {
 	return func(r *stream.Call) { r.Key = key }

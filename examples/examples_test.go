@@ -31,14 +31,20 @@ func TestExamples(t *testing.T) {
 		t.Run("one worker owns a batch, also after a crash/"+language, func(t *testing.T) {
 			batch := language + " 100%"
 			owner := p.race(t, batch, "WORKER settles batch "+batch, "WORKER leaves batch "+batch+" to WINNER")
-			expect(t, p.run(t, batch, owner), owner+" settles")
+			expect(t, p.run(t, batch, owner), owner+" leaves") // another attempt, though by the same worker
+			for range 2 {
+				expect(t, p.run(t, batch+" resumed", "a", "logged-key"), "a settles")
+			}
 			expect(t, inGo("batch-owner").run(t, batch, "latecomer"), "to "+owner)
 		})
 	}
 	for language, p := range map[string]program{"go": inGo("retry-or-void"), "python": {"python3", "retry-or-void/main.py"}} {
 		t.Run("all say retry, and one does it/"+language, func(t *testing.T) {
-			p = append(p, language)
-			p.race(t, "retry", "WORKER will retry payment "+language, "WORKER does nothing: another will retry payment "+language)
+			winner := append(p, language).race(t, "retry", "WORKER will retry payment "+language, "WORKER does nothing: another will retry payment "+language)
+			expect(t, p.run(t, language, "retry", winner), winner+" does nothing") // another attempt, though by the same worker
+			for range 2 {
+				expect(t, p.run(t, language+" resumed", "retry", "a", "logged-key"), "a will retry")
+			}
 			expect(t, inGo("retry-or-void").run(t, language, "void", "latecomer"), "another will retry")
 		})
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -14,18 +15,23 @@ import (
 type importOptions struct {
 	endpoints
 	skip int
+	keys archive.Keys
 }
 
 func newImportCommand() *cobra.Command {
 	var o importOptions
 	cmd := &cobra.Command{
-		Use:   "import [--skip LINES] FILE",
+		Use:   "import [--identity NAME] [--skip LINES] FILE",
 		Short: "Load an export into a cluster, overwriting nothing",
 		Long: `Load an export into a cluster, from FILE or, for -, from standard input.
 
 Each line is proposed with its key and time, so a winner's retry wins here too.
 A slot that has decided something else keeps that, and its name is printed.
 It is safe to run again.
+
+With TLS a win belongs to an identity, and a key is stored as IDENTITY:KEY. A line
+whose key does not begin with one of the cluster's identities is refused. For lines
+from another system, or from a cluster without TLS, name their owner with --identity.
 
 An export lacks what was decided after it began. A cluster restored from one
 will decide those slots a second time: see docs/backup.md before letting clients in.
@@ -39,6 +45,9 @@ Exit codes:
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
 	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, which an interrupted import has done")
+	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that will retry these keys, which do not yet begin with it")
+	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept keys that begin with no identity of this cluster; no retry can win under them")
+	cmd.MarkFlagsMutuallyExclusive("identity", "verbatim-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)
 	return cmd
@@ -58,7 +67,10 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	}
 	cluster.PreferReady(cmd.Context())
 	conflicts, meter := 0, newMeter(cmd)
-	importer := archive.Importer{Send: cluster.Import, Progress: func(line int, result archive.Imported) {
+	send := func(ctx context.Context, batch []byte) (archive.Imported, error) {
+		return cluster.Import(ctx, batch, o.keys)
+	}
+	importer := archive.Importer{Send: send, Progress: func(line int, result archive.Imported) {
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)

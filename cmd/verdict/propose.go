@@ -35,7 +35,7 @@ Exit codes:
   4  the outcome is unknown, and this proposal may still win: run the command
      again with the key that it printed on standard error`,
 		Example: `  verdict propose batch/42/owner "$HOSTNAME" && settle-batch 42
-  verdict propose --key run-7 --json payment/9/outcome void
+  verdict propose --key "$(uuidgen)" --json payment/9/outcome void
   verdict propose release/3/manifest - < manifest.json`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -47,7 +47,7 @@ Exit codes:
 			return o.propose(cmd, args[0], value)
 		},
 	}
-	cmd.Flags().StringVar(&o.key, "key", "", "a `KEY` that names this proposal, so that a retry of the winner wins again (default: a random one)")
+	cmd.Flags().StringVar(&o.key, "key", "", "a `KEY` that names this attempt; all who send the winner's key and value are told that they won (default: a random one)")
 	cmd.Flags().BoolVar(&o.json, "json", false, "print the slot, outcome, value and key as JSON")
 	o.addFlags(cmd)
 	return cmd

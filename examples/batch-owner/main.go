@@ -6,6 +6,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
@@ -15,8 +16,8 @@ import (
 )
 
 func main() {
-	if len(os.Args) != 3 {
-		log.Fatal("usage: batch-owner BATCH WORKER")
+	if len(os.Args) != 3 && len(os.Args) != 4 {
+		log.Fatal("usage: batch-owner BATCH WORKER [KEY of an attempt to resume]")
 	}
 	batch, worker := os.Args[1], os.Args[2]
 	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
@@ -25,12 +26,18 @@ func main() {
 	}
 	defer verdict.Close()
 
-	// The worker's name is its key, so after a crash it asks again and learns that
-	// the batch is still its own. No two running workers may share a name.
-	decision, err := verdict.Propose(context.Background(), "batch/"+batch+"/owner", []byte(worker), client.WithKey(worker))
+	// The key names this one attempt. Whoever sends the same key and value is told that it
+	// won, so with the worker's name for a key, two runs of one worker would both settle.
+	key := rand.Text()
+	if len(os.Args) == 4 {
+		key = os.Args[3]
+	}
+	log.Println("if this run fails, resume it with the key", key)
+
+	decision, err := verdict.Propose(context.Background(), "batch/"+batch+"/owner", []byte(worker), client.WithKey(key))
 	switch {
 	case err != nil:
-		log.Fatal("the batch may be ours, so run this again: ", err)
+		log.Fatal("the batch may be ours, so run this again with its key: ", err)
 	case decision.Won:
 		fmt.Println(worker, "settles batch", batch)
 	default:

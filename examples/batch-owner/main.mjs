@@ -1,6 +1,7 @@
 // The same in Node, with nothing but fetch.
 //
 //	node examples/batch-owner/main.mjs 2027-01-04 worker-b
+import {randomUUID} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 
 const endpoints = (process.env.VERDICT_ENDPOINTS || '127.0.0.1:7400').split(',');
@@ -24,7 +25,9 @@ async function propose(slot, value, key) {
   throw new Error(`the proposal for ${slot} may still win: ask again with the key ${key}`);
 }
 
-const [batch, worker] = process.argv.slice(2);
-if (!worker) throw new Error('usage: main.mjs BATCH WORKER');
-const {decided, won} = await propose(`batch/${batch}/owner`, worker, worker);
+// The key names this one attempt. With the worker's name for a key, two runs of one worker would both settle.
+const [batch, worker, key = randomUUID()] = process.argv.slice(2);
+if (!worker) throw new Error('usage: main.mjs BATCH WORKER [KEY of an attempt to resume]');
+console.error('if this run fails, resume it with the key', key);
+const {decided, won} = await propose(`batch/${batch}/owner`, worker, key);
 console.log(won ? `${worker} settles batch ${batch}` : `${worker} leaves batch ${batch} to ${decided}`);

@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
@@ -16,8 +17,8 @@ import (
 )
 
 func main() {
-	if len(os.Args) != 4 {
-		log.Fatal("usage: retry-or-void PAYMENT retry|void WORKER")
+	if len(os.Args) != 4 && len(os.Args) != 5 {
+		log.Fatal("usage: retry-or-void PAYMENT retry|void WORKER [KEY of an attempt to resume]")
 	}
 	payment, action, worker := os.Args[1], os.Args[2], os.Args[3]
 	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
@@ -26,17 +27,25 @@ func main() {
 	}
 	defer verdict.Close()
 
+	// The key names this one attempt. Whoever sends the same key and value is told that it
+	// won, so with the worker's name for a key, two runs of one worker would both pay.
+	key := rand.Text()
+	if len(os.Args) == 5 {
+		key = os.Args[4]
+	}
+	log.Println("if this run fails, resume it with the key", key)
+
 	// Do not read first: "undecided" is no licence to act. Propose.
-	decision, err := verdict.Propose(context.Background(), "payment/"+payment+"/fate", []byte(action), client.WithKey(worker))
+	decision, err := verdict.Propose(context.Background(), "payment/"+payment+"/fate", []byte(action), client.WithKey(key))
 	if err != nil {
-		log.Fatal("we may have won, so run this again: ", err)
+		log.Fatal("we may have won, so run this again with its key: ", err)
 	}
 	// Look at Won and not at the value, which is "retry" for all who proposed that.
 	if !decision.Won {
 		fmt.Printf("%s does nothing: another will %s payment %s\n", worker, decision.Value, payment)
 		return
 	}
-	// A winner that crashes here wins again when it returns, and cannot know how
+	// A winner that crashes here wins again with its key, and cannot know how
 	// far it got. So give the bank the slot's name as its own idempotency key.
 	fmt.Printf("%s will %s payment %s\n", worker, action, payment)
 }

@@ -6,6 +6,7 @@ import http.client
 import os
 import sys
 import time
+import uuid
 from contextlib import closing
 from urllib.parse import quote
 
@@ -30,10 +31,13 @@ def propose(slot, value, key):
     raise TimeoutError(f"the proposal for {slot} may still win: ask again with the key {key}")
 
 
-if len(sys.argv) != 4:
-    sys.exit("usage: main.py PAYMENT retry|void WORKER")
-payment, action, worker = sys.argv[1:]
-decided, won = propose(f"payment/{payment}/fate", action.encode(), worker)
+if len(sys.argv) not in (4, 5):
+    sys.exit("usage: main.py PAYMENT retry|void WORKER [KEY of an attempt to resume]")
+payment, action, worker = sys.argv[1:4]
+# The key names this one attempt. With the worker's name for a key, two runs of one worker would both be told to pay.
+key = sys.argv[4] if len(sys.argv) == 5 else str(uuid.uuid4())
+print("if this run fails, resume it with the key", key, file=sys.stderr)
+decided, won = propose(f"payment/{payment}/fate", action.encode(), key)
 if won:
     print(f"{worker} will {action} payment {payment}")
 else:

@@ -182,6 +182,9 @@ func (t *trust) identifyBearer(authorization string) (*Identity, error) {
 	return b.identity, nil
 }
 
+// HasIdentity reports whether the access file names the identity.
+func (g *Guard) HasIdentity(name string) bool { return g.trust.Load().policy.Identities[name] != nil }
+
 // Peer returns the name of the node of this cluster that has shown the chain.
 func (g *Guard) Peer(chain *Chain) (string, error) {
 	h, err := chain.holderFor(g.trust.Load(), nodeRole)

@@ -56,8 +56,9 @@ func (c *Client) Export(ctx context.Context, group uint32, prefix, after string)
 }
 
 // Import proposes a JSON array of decisions.
-func (c *Client) Import(ctx context.Context, batch []byte) (archive.Imported, error) {
-	return decode[archive.Imported](c.callAny(ctx, http.MethodPost, "/v1/import", batch))
+func (c *Client) Import(ctx context.Context, batch []byte, keys archive.Keys) (archive.Imported, error) {
+	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}}
+	return decode[archive.Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
 
 // ChangeMembers begins a change if it has not begun, and says how far it has come.

@@ -6,8 +6,13 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // The most that one request to import may hold.
@@ -22,6 +27,43 @@ const maxLine = 1 << 20
 // Imported is a node's answer to a batch, all of whose slots are now decided.
 type Imported struct {
 	Conflicts []string `json:"conflicts"` // slots that had decided something else
+}
+
+// Keys says whose the imported keys are. With TLS a key is decided as IDENTITY:KEY
+// (access.Identity.Own), so one imported without its identity would never match the
+// winner's retry. The zero Keys requires every key to begin with an identity that exists.
+type Keys struct {
+	Identity string // owns every key, and is put before each
+	Verbatim bool   // the keys are imported unchecked, as for identities that have been removed
+}
+
+// Apply gives the decisions their final keys, or fails if a winner's retry would lose.
+// exists says whether the cluster has an identity, and is nil for a cluster without TLS.
+func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) error {
+	switch {
+	case k.Identity == "" && (exists == nil || k.Verbatim):
+		return nil
+	case k.Verbatim:
+		return errors.New("keys are either verbatim or given an identity")
+	case exists == nil:
+		return errors.New("a cluster without TLS has no identities: leave out --identity")
+	case k.Identity != "" && !exists(k.Identity):
+		return fmt.Errorf("%s has no identity %s: make it with 'verdict certs --client'", access.AccessFile, k.Identity)
+	}
+	for i := range decisions {
+		d := &decisions[i]
+		owner, _, owned := strings.Cut(d.Key, ":")
+		switch {
+		case k.Identity != "" && len(d.Key) > topology.MaxKey:
+			return fmt.Errorf("the key of slot %q is longer than the %d bytes that a client can send", d.Slot, topology.MaxKey)
+		case k.Identity != "":
+			d.Key = (&access.Identity{Name: k.Identity}).Own(d.Key)
+		case !owned || !exists(owner):
+			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry would lose: "+
+				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, access.AccessFile)
+		}
+	}
+	return nil
 }
 
 // Importer proposes the decisions of an export.

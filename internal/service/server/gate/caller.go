@@ -37,6 +37,14 @@ func (g *Gate) IdentifyAdmin(from Caller) (*access.Identity, *reply.Problem) {
 // Guarded reports whether callers need credentials.
 func (g *Gate) Guarded() bool { return g.guard != nil }
 
+// Identities returns the test of whether an identity exists, or nil on a server without TLS.
+func (g *Gate) Identities() func(name string) bool {
+	if g.guard == nil {
+		return nil
+	}
+	return g.guard.HasIdentity
+}
+
 // admit checks a request's caller, limits and rights, and makes its key the caller's own.
 func (g *Gate) admit(from Caller, req *node.Request) *reply.Problem {
 	id, p := g.Identify(from)

@@ -51,6 +51,11 @@ func (a *API) serveImport(w http.ResponseWriter, r *http.Request) {
 			archive.MaxBatchDecisions, archive.MaxBatchBytes).ServeHTTP(w, r)
 		return
 	}
+	keys := archive.Keys{Identity: r.URL.Query().Get("identity"), Verbatim: r.URL.Query().Get("verbatim") == "true"}
+	if err := keys.Apply(decisions, a.Gate.Identities()); err != nil {
+		reply.BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
+		return
+	}
 	won := make([]bool, len(decisions))
 	importing, ctx := errgroup.WithContext(r.Context())
 	importing.SetLimit(maxImporting)
