@@ -59,7 +59,7 @@ func TestAnExportCarriesEveryWinToAnotherCluster(t *testing.T) {
 	if !slices.Equal(sortedLines(fresh.expect(0, "export")), sortedLines(export)) {
 		t.Error("the two clusters export different lines")
 	}
-	fresh.write("file", `{"slot":"p/1","value":"another","key":"k"}`+"\n")
+	fresh.write("file", `{"slot":"p/1","value":"another","key":"app:k"}`+"\n")
 	if conflicts := fresh.expect(3, "import", "file"); conflicts != "p/1\n" {
 		t.Errorf("the conflicts are %q", conflicts)
 	}
