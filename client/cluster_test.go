@@ -27,6 +27,10 @@ const patience = time.Minute
 
 // TestMain runs a cluster for the examples.
 func TestMain(m *testing.M) {
+	if name := os.Getenv(ownerVariable); name != "" {
+		beAnOwner(name)
+		return
+	}
 	c, err := newCluster(3)
 	if err != nil {
 		log.Fatal(err)

@@ -15,6 +15,7 @@ type gate struct {
 	changed  sync.Cond
 	backend  string
 	held     direction
+	lost     direction
 	conns    map[net.Conn]bool // from clients, and whether each is stranded
 	received []byte
 }
@@ -71,6 +72,9 @@ func (g *gate) pass(from, to net.Conn, d direction) {
 			if d == toNode {
 				g.received = append(g.received, buffer[:n]...)
 			}
+			if g.lost&d != 0 {
+				n = 0
+			}
 			for g.held&d != 0 {
 				g.changed.Wait()
 			}
@@ -90,6 +94,9 @@ func (g *gate) change(f func()) {
 
 // hold holds back the given directions, and lets the others flow.
 func (g *gate) hold(d direction) { g.change(func() { g.held = d }) }
+
+// lose drops what goes in the given directions, and lets the others flow.
+func (g *gate) lose(d direction) { g.change(func() { g.lost = d }) }
 
 // leadTo sends later connections to another address.
 func (g *gate) leadTo(backend string) { g.change(func() { g.backend = backend }) }

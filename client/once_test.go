@@ -1,0 +1,332 @@
+package client_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+var request = []byte("charge 10 EUR")
+
+// numbered is an action whose result names its run.
+func numbered(_ context.Context, fence int) ([]byte, error) {
+	return []byte("run " + strconv.Itoa(fence)), nil
+}
+
+func mustNotRun(t *testing.T) client.Action {
+	return func(context.Context, int) ([]byte, error) {
+		t.Error("the action ran")
+		return nil, nil
+	}
+}
+
+// expectRun returns a check that a call gave the result of the numbered action.
+func expectRun(t *testing.T, fence int, ran bool) func(client.Result, error) {
+	return func(got client.Result, err error) {
+		t.Helper()
+		if err != nil || string(got.Value) != "run "+strconv.Itoa(fence) || got.Fence != fence || got.Ran != ran {
+			t.Errorf("got %q with fence %d, ran %t, error %v; want run %d, ran %t", got.Value, got.Fence, got.Ran, err, fence, ran)
+		}
+	}
+}
+
+// inProgress asks with ever longer deadlines until it learns which run the name waits for.
+func inProgress(t *testing.T, c *client.Client, name string) *client.InProgressError {
+	t.Helper()
+	var err error
+	for limit := 50 * time.Millisecond; limit < patience; limit *= 2 {
+		_, err = c.Once(within(t, limit), name, request, mustNotRun(t))
+		if running, ok := errors.AsType[*client.InProgressError](err); ok {
+			return running
+		} else if !errors.Is(err, context.DeadlineExceeded) {
+			break
+		}
+	}
+	t.Fatalf("got the error %v, want a run in progress", err)
+	return nil
+}
+
+func TestOfManyCallersOneRunsTheActionAndAllGetItsResult(t *testing.T) {
+	t.Parallel()
+	name := freshSlot()
+	var runs, owners atomic.Int32
+	var callers sync.WaitGroup
+	for range 20 {
+		c := connect(t, endpoints)
+		callers.Go(func() {
+			got, err := c.Once(within(t, patience), name, request, func(ctx context.Context, fence int) ([]byte, error) {
+				runs.Add(1)
+				return numbered(ctx, fence)
+			})
+			if expectRun(t, 1, got.Ran)(got, err); got.Ran {
+				owners.Add(1)
+			}
+		})
+	}
+	if callers.Wait(); runs.Load() != 1 || owners.Load() != 1 {
+		t.Errorf("the action ran %d times, and %d callers say that they ran it", runs.Load(), owners.Load())
+	}
+}
+
+func TestOnceWritesTheLayoutThatOtherLanguagesRead(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(t, endpoints), within(t, patience), freshSlot()
+	expectRun(t, 1, true)(c.Once(ctx, name, []byte("abc"), numbered))
+	claim, _ := c.Read(ctx, name+"/once/0")
+	result, _ := c.Read(ctx, name+"/once/1")
+	const digest = "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad"
+	if !strings.HasPrefix(string(claim), "once/1 claim "+digest+"\n") || string(result) != "once/1 result\nrun 1" {
+		t.Errorf("the slots hold %q and %q", claim, result)
+	}
+}
+
+func TestAFailureIsReplayedAndSoIsAResultThatIsTooLarge(t *testing.T) {
+	t.Parallel()
+	c, ctx, declined := connect(t, endpoints), within(t, patience), errors.New("declined")
+	for want, action := range map[string]client.Action{
+		"declined":  func(context.Context, int) ([]byte, error) { return nil, declined },
+		"too large": func(context.Context, int) ([]byte, error) { return make([]byte, 65001), nil },
+		"éé":        func(context.Context, int) ([]byte, error) { return nil, errors.New(strings.Repeat("é", 1<<16)) },
+	} {
+		name := freshSlot()
+		_, first := c.Once(ctx, name, request, action)
+		_, second := c.Once(ctx, name, request, mustNotRun(t))
+		_, third := c.TakeOver(ctx, name, request, 1, mustNotRun(t))
+		for _, err := range []error{first, second, third} {
+			if failed, ok := errors.AsType[*client.FailedError](err); !ok || !strings.Contains(failed.Message, want) || err.Error() != first.Error() {
+				t.Errorf("got the error %.80v, want the failure %q", err, want)
+			}
+		}
+		if want == "declined" && !errors.Is(first, declined) {
+			t.Errorf("the owner's error %v does not wrap its action's", first)
+		}
+	}
+}
+
+func TestOnceRefusesAnotherRequestARunThatNeverWasAndForeignSlots(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(t, endpoints), within(t, patience), freshSlot()
+	refused := func(want error) func(client.Result, error) {
+		return func(_ client.Result, err error) {
+			if t.Helper(); !errors.Is(err, want) {
+				t.Errorf("got the error %v, want %v", err, want)
+			}
+		}
+	}
+	refused(client.ErrInvalid)(c.TakeOver(ctx, name, request, 1, mustNotRun(t)))
+	expectRun(t, 1, true)(c.Once(ctx, name, request, numbered))
+	refused(client.ErrMismatch)(c.Once(ctx, name, []byte("charge 99 EUR"), mustNotRun(t)))
+	refused(client.ErrMismatch)(c.TakeOver(ctx, name, nil, 1, mustNotRun(t)))
+	for _, fence := range []int{0, 2, 3} {
+		refused(client.ErrInvalid)(c.TakeOver(ctx, name, request, fence, mustNotRun(t)))
+	}
+	refused(client.ErrInvalid)(c.Once(ctx, strings.Repeat("x", 481), request, mustNotRun(t)))
+	mustWin(t, c, name+"/other/once/0")
+	refused(client.ErrInvalid)(c.Once(ctx, name+"/other", request, mustNotRun(t)))
+}
+
+func TestAnAbandonedOrInterruptedRunRecordsNothingButAFinishedOneOutlivesItsCaller(t *testing.T) {
+	t.Parallel()
+	c, name := connect(t, endpoints), freshSlot()
+	_, abandoned := c.Once(within(t, patience), name, request, func(context.Context, int) ([]byte, error) {
+		return nil, fmt.Errorf("the bank did not answer: %w", client.ErrAbandoned)
+	})
+	ctx, leave := context.WithCancel(within(t, patience))
+	_, interrupted := c.TakeOver(ctx, name, request, inProgress(t, c, name).Fence, func(ctx context.Context, _ int) ([]byte, error) {
+		leave()
+		return nil, ctx.Err()
+	})
+	if !errors.Is(abandoned, client.ErrAbandoned) || !errors.Is(interrupted, client.ErrAbandoned) {
+		t.Errorf("the runs ended with %v and %v", abandoned, interrupted)
+	}
+	ctx, leave = context.WithCancel(within(t, patience))
+	expectRun(t, 3, true)(c.TakeOver(ctx, name, request, inProgress(t, c, name).Fence, func(ctx context.Context, fence int) ([]byte, error) {
+		leave()
+		return numbered(ctx, fence)
+	}))
+}
+
+// The owner wakes while its successor still runs, and is fenced off. Its failure must not become the answer.
+func TestASupersededOwnerGetsItsSuccessorsResult(t *testing.T) {
+	t.Parallel()
+	c, ctx, name := connect(t, endpoints), within(t, patience), freshSlot()
+	superseded, fencedOff := make(chan struct{}), make(chan struct{})
+	var successor sync.WaitGroup
+	defer successor.Wait()
+	expectRun(t, 2, false)(c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) {
+		successor.Go(func() {
+			expectRun(t, 2, true)(c.TakeOver(ctx, name, request, 1, func(ctx context.Context, fence int) ([]byte, error) {
+				close(superseded)
+				<-fencedOff
+				return numbered(ctx, fence)
+			}))
+		})
+		<-superseded
+		defer close(fencedOff)
+		return nil, errors.New("stale fencing number")
+	}))
+}
+
+func TestOwnersAndTakeoversThatRaceAgreeOnTheLastRun(t *testing.T) {
+	t.Parallel()
+	c, ctx := connect(t, endpoints), within(t, patience)
+	for range 50 {
+		name := freshSlot()
+		var mu sync.Mutex
+		var runs []int
+		var results []client.Result
+		var callers sync.WaitGroup
+		note := func(got client.Result, err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			expectRun(t, got.Fence, got.Ran)(got, err)
+			results = append(results, got)
+		}
+		var action client.Action
+		action = func(ctx context.Context, fence int) ([]byte, error) {
+			mu.Lock()
+			runs = append(runs, fence)
+			mu.Unlock()
+			for i := 0; i < 2 && fence < 4; i++ {
+				callers.Go(func() { note(c.TakeOver(ctx, name, request, fence, action)) })
+			}
+			c.Read(ctx, name) // as long as a takeover's first step, so that either may win
+			return numbered(ctx, fence)
+		}
+		note(c.Once(ctx, name, request, action))
+		callers.Wait()
+		for _, got := range results {
+			if got.Fence != len(runs) || runs[len(runs)-1] != len(runs) {
+				t.Fatalf("the runs were %v, and a caller got the result of %d", runs, got.Fence)
+			}
+		}
+	}
+}
+
+const ownerVariable = "VERDICT_TEST_OWNER"
+
+// beAnOwner is the process that the next test kills. It reports each step, and waits for leave to go on.
+func beAnOwner(name string) {
+	step := func(what string) {
+		fmt.Println(what)
+		fmt.Scanln()
+	}
+	c, err := client.FromEnvironment()
+	if err != nil {
+		panic(err)
+	}
+	c.Read(context.Background(), name) // connects
+	step("claiming")
+	c.Once(context.Background(), name, request, func(ctx context.Context, fence int) ([]byte, error) {
+		step("running")
+		return numbered(ctx, fence)
+	})
+	step("done")
+}
+
+func TestAnOwnerMayBeKilledAtEveryStep(t *testing.T) {
+	t.Parallel()
+	nodes := startCluster(t, 3)
+	c := connect(t, []string{nodes.nodes[0].backdoor}, client.WithMaxConnections(0)) // which no gate holds up
+	for _, story := range []struct {
+		killed   string
+		lastStep string
+		then     direction // the owner goes on from that step, and this is lost
+		slot     string    // which it proposes for then
+		takeover bool
+		ran      bool // the next caller
+	}{
+		{"before its claim", "claiming", neither, "", false, true},
+		{"with its claim lost", "claiming", toNode, "/once/0", false, true},
+		{"with the answer to its claim lost", "claiming", toClient, "/once/0", true, true},
+		{"in its action", "running", neither, "", true, true},
+		{"with its result lost", "running", toNode, "/once/1", true, true},
+		{"with the answer to its result lost", "running", toClient, "/once/1", false, false},
+		{"at the end", "done", neither, "", false, false},
+	} {
+		t.Run(story.killed, func(t *testing.T) {
+			ctx, name := within(t, patience), freshSlot()
+			owner := exec.CommandContext(ctx, os.Args[0])
+			owner.Env = append(os.Environ(), ownerVariable+"="+name, "VERDICT_CA=", "VERDICT_CREDENTIAL=", "VERDICT_ENDPOINTS="+strings.Join(nodes.endpoints(), ","))
+			goOn, _ := owner.StdinPipe()
+			out, _ := owner.StdoutPipe()
+			if err := owner.Start(); err != nil {
+				t.Fatal(err)
+			}
+			for steps := bufio.NewScanner(out); steps.Scan() && steps.Text() != story.lastStep; {
+				io.WriteString(goOn, "\n")
+			}
+			if story.then != neither {
+				nodes.lose(story.then)
+				defer nodes.lose(neither)
+				io.WriteString(goOn, "\n")
+				nodes.awaitSent(t, name+story.slot)
+			}
+			if story.then == toClient {
+				if _, err := c.Wait(ctx, name+story.slot); err != nil {
+					t.Error(err)
+				}
+			}
+			owner.Process.Kill()
+			owner.Wait()
+
+			fence := 1
+			if story.takeover {
+				running := inProgress(t, c, name)
+				if !strings.Contains(running.Owner, strconv.Itoa(owner.Process.Pid)) {
+					t.Errorf("the owner is given as %q", running.Owner)
+				}
+				fence = 2
+				expectRun(t, fence, story.ran)(c.TakeOver(ctx, name, request, running.Fence, numbered))
+			} else {
+				expectRun(t, fence, story.ran)(c.Once(ctx, name, request, numbered))
+			}
+			expectRun(t, fence, false)(c.Once(ctx, name, request, mustNotRun(t)))
+		})
+	}
+}
+
+// lose has every gate drop what goes in the given directions.
+func (c *cluster) lose(d direction) {
+	for _, m := range c.nodes {
+		m.lose(d)
+	}
+}
+
+func (c *cluster) awaitSent(t *testing.T, text string) {
+	err := eventually(func() error {
+		for _, m := range c.nodes {
+			if m.saw(text) {
+				return nil
+			}
+		}
+		return errors.New("no node was sent " + text)
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}
+
+func TestARunWhoseResultCannotBeRecordedSaysSo(t *testing.T) {
+	t.Parallel()
+	c := connect(t, endpoints)
+	_, err := c.Once(within(t, patience), freshSlot(), request, func(ctx context.Context, fence int) ([]byte, error) {
+		c.Close()
+		return numbered(ctx, fence)
+	})
+	if lost, ok := errors.AsType[*client.NotRecordedError](err); !ok || string(lost.Value) != "run 1" || errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("got the error %v, want only a result that is not recorded", err)
+	}
+}
