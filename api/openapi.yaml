@@ -111,13 +111,20 @@ paths:
       operationId: stream
       summary: The Go client's connection
       description: |
-        It switches protocols as a WebSocket does, so a proxy must pass on `Upgrade`.
+        It switches protocols as a WebSocket does.
         The format is private to the Go client; other languages use `/v1/batch`.
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [verdict/1]}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "101": {description: The stream follows.}
+        "400": {$ref: "#/components/responses/Invalid"}
+    post:
+      operationId: streamCall
+      summary: One call of the Go client, from behind a proxy that drops `Upgrade`
+      responses:
+        "200": {description: "The reply, in the Go client's private format."}
+        "401": {$ref: "#/components/responses/Unauthenticated"}
         "400": {$ref: "#/components/responses/Invalid"}
 
   /readyz:

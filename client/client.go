@@ -8,6 +8,8 @@ import (
 	"net"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // For those who change this package: a call (call.go) makes attempts (attempt.go) on
@@ -85,6 +87,18 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	c.links = newLinks(c, endpoints)
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil
+}
+
+// FromEnvironment is [New] with the settings of the command line: VERDICT_ENDPOINTS, and for
+// TLS the files named by VERDICT_CA and VERDICT_CREDENTIAL. With none it reaches "verdict dev".
+func FromEnvironment(opts ...Option) (*Client, error) {
+	settings := access.Settings{}.OrEnvironment()
+	endpoints, err1 := settings.Addresses()
+	credentials, err2 := settings.Client()
+	if err := errors.Join(err1, err2); err != nil {
+		return nil, because(ErrInvalid, err)
+	}
+	return New(endpoints, append([]Option{WithTLS(credentials.TLS), WithToken(credentials.Token)}, opts...)...)
 }
 
 // Close ends the calls in progress and closes the connections.

@@ -26,12 +26,7 @@ const (
 )
 
 // connection is an open stream. Tests that run on a simulated clock have their own.
-type connection interface {
-	Send(stream.Call)
-	Space(time.Duration)
-	Receive() ([]stream.Reply, error)
-	Close()
-}
+type connection = stream.Caller
 
 // dialStream opens a stream, and returns the id of the node's cluster too.
 func (o *options) dialStream(ctx context.Context, address string) (connection, string, error) {

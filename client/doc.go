@@ -12,6 +12,9 @@
 //		// Nobody else was told that they won.
 //	}
 //
+// [FromEnvironment] takes the settings of the command line instead. [Client.Once]
+// runs an action once, and gives every retry its result.
+//
 // # Errors
 //
 // A call that returns no decision says which of five things happened:
@@ -46,6 +49,6 @@
 // The client learns the cluster's map from any endpoint, and then goes straight
 // to the replica that is best placed to answer. That only saves a hop: where the
 // map is stale, or its addresses cannot be reached, as from behind a load
-// balancer, the endpoints answer for every slot. An HTTP proxy in front of them
-// must pass on the Upgrade header, as it would for a WebSocket.
+// balancer, the endpoints answer for every slot. Behind an HTTP proxy that drops
+// the Upgrade header, each call is a request of its own, which costs more.
 package client

@@ -114,3 +114,24 @@ func ExampleClient_Wait() {
 	fmt.Printf("%s\n", value)
 	// Output: approved
 }
+
+// A retry of a request gets the first run's result, and charges nobody again.
+func ExampleClient_Once() {
+	c, err := client.New(endpoints)
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer c.Close()
+
+	charge := func(ctx context.Context, fence int) ([]byte, error) { return []byte("receipt 77"), nil }
+	for range 2 {
+		result, err := c.Once(context.Background(), "order/9", []byte("charge 10 EUR"), charge)
+		if err != nil {
+			log.Fatal(err)
+		}
+		fmt.Printf("%s, ran %t\n", result.Value, result.Ran)
+	}
+	// Output:
+	// receipt 77, ran true
+	// receipt 77, ran false
+}

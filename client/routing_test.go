@@ -1,11 +1,16 @@
 package client_test
 
 import (
+	"crypto/tls"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"path"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/client"
 )
@@ -79,5 +84,65 @@ func TestCallsPassThroughAProxyThatEndsTLS(t *testing.T) {
 	c := connect(t, []string{proxy.Listener.Addr().String()}, client.WithTLS(trust))
 	for range 10 {
 		mustWin(t, c, freshSlot())
+	}
+}
+
+// throughProxy returns a client that can reach only an HTTP proxy, which drops Upgrade
+// and cleans paths as a stock nginx does. The function chooses each request's node.
+func throughProxy(t *testing.T, node func() string) *client.Client {
+	proxy := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
+		r.Out.URL = &url.URL{Scheme: "http", Host: node(), Path: path.Clean(r.In.URL.Path)}
+		r.Out.Header.Del("Upgrade")
+	}})
+	proxy.EnableHTTP2 = true
+	proxy.TLS = &tls.Config{NextProtos: []string{"h2", "http/1.1"}}
+	proxy.StartTLS()
+	t.Cleanup(proxy.Close)
+	trust := proxy.Client().Transport.(*http.Transport).TLSClientConfig
+	return connect(t, []string{proxy.Listener.Addr().String()}, client.WithTLS(trust))
+}
+
+func TestCallsPassUnchangedThroughAProxyThatDropsUpgradeAndCleansPaths(t *testing.T) {
+	t.Parallel()
+	c, direct, slot := throughProxy(t, func() string { return endpoints[0] }), connect(t, endpoints), freshSlot()
+	for _, name := range []string{slot + "/a/b", slot + "/a//b", slot + "/a/../a/b", slot + "/a%2Fb"} {
+		mustWin(t, c, name, client.WithKey(" \n"))
+		mustWin(t, direct, name, client.WithKey(" \n"))
+	}
+	time.AfterFunc(50*time.Millisecond, func() { direct.Propose(t.Context(), slot, []byte("late")) })
+	if value, err := c.Wait(within(t, patience), slot); err != nil || string(value) != "late" {
+		t.Errorf("the waiter was told %q, error %v", value, err)
+	}
+}
+
+func TestAProxyThatTurnsToAnotherClusterGetsNothingDecidedThere(t *testing.T) {
+	t.Parallel()
+	other, slot := startCluster(t, 3), freshSlot()
+	var node atomic.Value
+	node.Store(endpoints[0])
+	c := throughProxy(t, func() string { return node.Load().(string) })
+	mustWin(t, c, freshSlot())
+
+	node.Store(other.endpoints()[0])
+	if _, err := c.Propose(within(t, time.Second), slot, nil); err == nil {
+		t.Error("the other cluster's answer was passed on")
+	}
+	_, err := connect(t, other.endpoints()).Read(within(t, patience), slot)
+	expectError(t, err, client.ErrUndecided)
+}
+
+func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(server.Close)
+	c := connect(t, []string{server.Listener.Addr().String()})
+	err := eventually(func() error {
+		if _, err := c.Read(within(t, 100*time.Millisecond), "a"); !strings.Contains(err.Error(), "is this a Verdict node") {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		t.Errorf("the error is: %v", err)
 	}
 }

@@ -14,11 +14,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // devPort is the first node's port, where the other commands look by default.
-const devPort = 7400
+const devPort = access.DevPort
 
 func newDevCommand() *cobra.Command {
 	var cfg local.Config

@@ -2,9 +2,6 @@ package main
 
 import (
 	"cmp"
-	"net"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,31 +54,18 @@ func (e *endpoints) client() (*client.Client, error) {
 	return client.New(a.Addresses, client.WithTLS(a.Access.TLS), client.WithToken(a.Access.Token))
 }
 
-func (e *endpoints) credentials() (access.Client, error) {
-	ca, credential := cmp.Or(e.ca, os.Getenv("VERDICT_CA")), cmp.Or(e.credential, os.Getenv("VERDICT_CREDENTIAL"))
-	if ca == "" && credential == "" && !strings.Contains(e.given(), "https://") {
-		return access.Client{}, nil
-	}
-	return access.LoadClient(ca, credential)
+func (e *endpoints) settings() access.Settings {
+	return access.Settings{Endpoints: e.flag, CA: e.ca, Credential: e.credential}.OrEnvironment()
 }
 
-func (e *endpoints) given() string { return cmp.Or(e.flag, os.Getenv("VERDICT_ENDPOINTS")) }
+func (e *endpoints) credentials() (access.Client, error) { return e.settings().Client() }
 
-// addresses returns the nodes to ask. A dev cluster has at least three, which
-// is enough to find the others.
+func (e *endpoints) given() string { return e.settings().Endpoints }
+
 func (e *endpoints) addresses() ([]string, error) {
-	if e.given() == "" {
-		return []string{loopback(devPort), loopback(devPort + 2), loopback(devPort + 4)}, nil
-	}
-	addresses := strings.Fields(strings.ReplaceAll(e.given(), ",", " "))
-	if len(addresses) == 0 {
-		return nil, usagef("%q names no endpoint; write HOST:PORT,...", e.given())
-	}
-	for i, address := range addresses {
-		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
-		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
-			return nil, usagef("cannot read the endpoint %q; write HOST:PORT", address)
-		}
+	addresses, err := e.settings().Addresses()
+	if err != nil {
+		return nil, usagef("%v", err)
 	}
 	return addresses, nil
 }

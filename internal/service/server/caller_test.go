@@ -90,7 +90,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	user := l.members[0].as(l.certificate("user", access.Rights{Propose: []string{""}}, tomorrow))
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "GET /v1/stream"}
+	forUsers := []string{"GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "GET /v1/stream", "POST /v1/stream"}
 	for _, pattern := range httpapi.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/")
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot} {

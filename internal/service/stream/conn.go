@@ -33,6 +33,8 @@ const (
 	keptBytes = 32 << 10
 )
 
+var errClosed = errors.New("the connection was closed")
+
 type message interface{ append([]byte) []byte }
 
 // Conn is one end of a stream, which sends Outs and receives Ins.
@@ -188,7 +190,7 @@ func (c *Conn[Out, In]) next(size int) (b []byte, err error) {
 		_, err = c.reader.Discard(size)
 	}
 	if errors.Is(err, io.EOF) {
-		err = errors.New("the connection was closed")
+		err = errClosed
 	}
 	return b, err
 }

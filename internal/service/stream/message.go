@@ -3,7 +3,8 @@
 //
 // A stream begins as an HTTP/1.1 request to switch protocols, so it shares the
 // node's port and passes through proxies as a WebSocket does. From then on each
-// side writes frames: a length, and one Call or Reply.
+// side writes frames: a length, and one Call or Reply. Where a proxy drops the
+// Upgrade header, each call is posted by itself instead (post.go).
 package stream
 
 import (

@@ -34,10 +34,33 @@ const (
 // ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
 var ErrDenied = errors.New("access is denied")
 
+// errNoUpgrade says that an HTTP server answered, but did not switch protocols.
+var errNoUpgrade = errors.New("the Upgrade header was not honoured")
+
+// Caller is the client's end of a stream, or a [Poster] in its place.
+type Caller interface {
+	Send(Call)
+	Space(time.Duration)
+	Receive() ([]Reply, error)
+	Close()
+}
+
 // Dial opens a stream to the node at address, over TLS unless config is nil, and
 // with a bearer token unless that is empty. It also returns the id of the node's
 // cluster. The context limits only the opening.
-func Dial(ctx context.Context, address string, config *tls.Config, token string) (conn *ClientEnd, cluster string, err error) {
+func Dial(ctx context.Context, address string, config *tls.Config, token string) (_ Caller, cluster string, _ error) {
+	conn, cluster, err := dialUpgrade(ctx, address, config, token)
+	if !errors.Is(err, errNoUpgrade) {
+		return conn, cluster, err
+	}
+	poster, postErr := dialPoster(ctx, address, config, token)
+	if postErr != nil {
+		return nil, "", fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
+	}
+	return poster, poster.cluster, nil
+}
+
+func dialUpgrade(ctx context.Context, address string, config *tls.Config, token string) (_ Caller, cluster string, _ error) {
 	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
 	if err != nil {
 		return nil, "", err
@@ -103,9 +126,7 @@ func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluste
 		return "", err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
-	if token != "" {
-		request.Header.Set("Authorization", "Bearer "+token)
-	}
+	authorize(request, token)
 	if err := request.Write(link); err != nil {
 		return "", err
 	}
@@ -113,15 +134,29 @@ func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluste
 	if err != nil {
 		return "", fmt.Errorf("%w; is this the port on which a node serves HTTP?", err)
 	}
-	if response.StatusCode != http.StatusSwitchingProtocols || response.Header.Get("Upgrade") != Protocol {
-		problem := struct{ Detail string }{}
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
-		if response.StatusCode == http.StatusUnauthorized {
-			return "", fmt.Errorf("%w: %s", ErrDenied, cmp.Or(problem.Detail, response.Status))
-		}
-		return "", fmt.Errorf("%s: %s", response.Status, cmp.Or(problem.Detail, "is this a Verdict node, or a proxy that passes on Upgrade?"))
+	switch {
+	case response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == Protocol:
+		return response.Header.Get(clusterHeader), nil
+	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusTooManyRequests, response.StatusCode >= http.StatusBadGateway:
+		return "", refusal(response) // which says nothing about Upgrade
 	}
-	return response.Header.Get(clusterHeader), nil
+	return "", fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
+}
+
+func authorize(request *http.Request, token string) {
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+}
+
+// refusal returns the error of an unexpected response.
+func refusal(response *http.Response) error {
+	problem := struct{ Detail string }{}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(&problem) // a proxy's page has no detail
+	if response.StatusCode == http.StatusUnauthorized {
+		return fmt.Errorf("%w: %s", ErrDenied, cmp.Or(problem.Detail, response.Status))
+	}
+	return fmt.Errorf("%s: %s", response.Status, cmp.Or(problem.Detail, "is this a Verdict node, or a proxy that passes "+Path+" on to one?"))
 }
 
 // Requested reports whether r asks for a stream of this version.

@@ -67,8 +67,9 @@ func (a *API) routes() map[string]route {
 
 		membersRoute: {admins, a.serveMembers},
 
-		"POST /v1/batch":     {identified, a.serveBatch},
-		"GET " + stream.Path: {identified, a.serveStream},
+		"POST /v1/batch":      {identified, a.serveBatch},
+		"GET " + stream.Path:  {identified, a.serveStream},
+		"POST " + stream.Path: {identified, a.servePosted},
 
 		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule((*host.Replicas).Vouch)},
 		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule((*host.Replicas).AcceptLoss)},
@@ -110,6 +111,10 @@ func (a *API) serveSlot(w http.ResponseWriter, r *http.Request) {
 }
 
 func (a *API) serveStream(w http.ResponseWriter, r *http.Request) { a.Stream.Serve(callerOf(r), w, r) }
+
+func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
+	a.Stream.ServePosted(callerOf(r), w, r)
+}
 
 // router serves the routes, and answers anything else with a problem.
 func (a *API) router() http.Handler {

@@ -28,7 +28,7 @@ type Service struct {
 // which is quicker than any grace.
 func (s *Service) Serve(from gate.Caller, w http.ResponseWriter, r *http.Request) {
 	if !stream.Requested(r) {
-		reply.BadRequest.Because("this is the Go client's stream, in the format %s; use a client of this release, or /v1/batch", stream.Protocol).ServeHTTP(w, r)
+		reply.BadRequest.Because("this is the Go client's stream, and needs the header \"Upgrade: %s\"; a proxy may have dropped it, or the client is of another release", stream.Protocol).ServeHTTP(w, r)
 		return
 	}
 	conn, err := stream.Accept(w, s.Node.Map().Cluster.String())
@@ -37,6 +37,7 @@ func (s *Service) Serve(from gate.Caller, w http.ResponseWriter, r *http.Request
 	}
 	defer conn.Close()
 	defer context.AfterFunc(s.Stopping, conn.Close)()
+	send := conn.Send
 	for deadline := time.Now(); ; {
 		if time.Until(deadline) < port.IdleTimeout/2 {
 			deadline = time.Now().Add(port.IdleTimeout)
@@ -52,17 +53,36 @@ func (s *Service) Serve(from gate.Caller, w http.ResponseWriter, r *http.Request
 		}
 		burst := s.Gate.Burst()
 		for i := range calls {
-			s.serveCall(conn, burst, from, &calls[i])
+			s.serveCall(send, burst, from, &calls[i])
 		}
 		burst.End()
 	}
 }
 
-func (s *Service) serveCall(conn *stream.NodeEnd, burst gate.Burst, from gate.Caller, call *stream.Call) {
+// ServePosted answers one call that came as a request of its own.
+func (s *Service) ServePosted(from gate.Caller, w http.ResponseWriter, r *http.Request) {
+	cluster := s.Node.Map().Cluster.String()
+	call, err := stream.ReadPosted(r, cluster)
+	if err != nil {
+		reply.BadRequest.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	replies := make(chan stream.Reply, 1)
+	burst := s.Gate.Burst()
+	s.serveCall(func(out stream.Reply) { replies <- out }, burst, from, &call)
+	burst.End()
+	select {
+	case out := <-replies:
+		stream.WritePosted(w, cluster, out)
+	case <-r.Context().Done():
+	}
+}
+
+func (s *Service) serveCall(send func(stream.Reply), burst gate.Burst, from gate.Caller, call *stream.Call) {
 	id := call.ID
 	if call.Kind == stream.GetMap {
 		m := s.Node.Map()
-		conn.Send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
+		send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
 		return
 	}
 	req := node.Request{
@@ -75,7 +95,7 @@ func (s *Service) serveCall(conn *stream.NodeEnd, burst gate.Burst, from gate.Ca
 	answer := func(result node.Result, p *reply.Problem) {
 		out := toReply(result, p)
 		out.ID, out.MapVersion = id, s.Node.Map().Version
-		conn.Send(out)
+		send(out)
 	}
 	if call.Kind == stream.Probe {
 		burst.Probe(call.Slot, answer)

@@ -1,0 +1,56 @@
+package access
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+)
+
+// DevPort is the port of the first node of "verdict dev", where clients look by default.
+const DevPort = 7400
+
+// Settings say how to reach a cluster. The command line and the Go client share them.
+type Settings struct {
+	Endpoints  string // HOST:PORT,...
+	CA         string // the file of the authority to trust
+	Credential string // the file of a certificate with its key, or of a token
+}
+
+// OrEnvironment returns s with each empty setting taken from its environment variable.
+func (s Settings) OrEnvironment() Settings {
+	return Settings{
+		Endpoints:  cmp.Or(s.Endpoints, os.Getenv("VERDICT_ENDPOINTS")),
+		CA:         cmp.Or(s.CA, os.Getenv("VERDICT_CA")),
+		Credential: cmp.Or(s.Credential, os.Getenv("VERDICT_CREDENTIAL")),
+	}
+}
+
+// Client loads the files. It speaks TLS if there is one, or if an endpoint begins with https://.
+func (s Settings) Client() (Client, error) {
+	if s.CA == "" && s.Credential == "" && !strings.Contains(s.Endpoints, "https://") {
+		return Client{}, nil
+	}
+	return LoadClient(s.CA, s.Credential)
+}
+
+// Addresses returns the nodes to ask, by default three of "verdict dev", which is enough to find the others.
+func (s Settings) Addresses() ([]string, error) {
+	if s.Endpoints == "" {
+		dev := func(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+		return []string{dev(DevPort), dev(DevPort + 2), dev(DevPort + 4)}, nil
+	}
+	addresses := strings.Fields(strings.ReplaceAll(s.Endpoints, ",", " "))
+	if len(addresses) == 0 {
+		return nil, fmt.Errorf("%q names no endpoint; write HOST:PORT, or several with commas between", s.Endpoints)
+	}
+	for i, address := range addresses {
+		addresses[i] = strings.TrimSuffix(strings.TrimPrefix(strings.TrimPrefix(address, "http://"), "https://"), "/")
+		if _, _, err := net.SplitHostPort(addresses[i]); err != nil {
+			return nil, fmt.Errorf("cannot read the endpoint %q; write HOST:PORT", address)
+		}
+	}
+	return addresses, nil
+}

@@ -1,0 +1,126 @@
+package stream
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+const contentType = "application/vnd.verdict.frame"
+
+// Poster stands in for a stream behind a proxy that does not pass on Upgrade. Each call is
+// the body of one POST, and its reply is the body of the response. A slot's name is never
+// part of the URL, so no proxy's rewriting of paths can change it.
+type Poster struct {
+	web     *http.Client
+	url     string
+	token   string
+	cluster string
+
+	replies chan Reply
+	open    context.Context
+	fail    context.CancelCauseFunc
+}
+
+// dialPoster makes one call, to see that it is answered and by which cluster.
+func dialPoster(ctx context.Context, address string, config *tls.Config, token string) (*Poster, error) {
+	transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
+	p := &Poster{url: "http://" + address + Path, token: token, replies: make(chan Reply)}
+	p.web = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	if config != nil {
+		p.url = "https://" + address + Path
+	}
+	var err error
+	if _, p.cluster, err = p.post(ctx, Call{Kind: GetMap}); err != nil {
+		transport.CloseIdleConnections()
+		return nil, err
+	}
+	p.open, p.fail = context.WithCancelCause(context.Background())
+	return p, nil
+}
+
+// Send is like [Conn.Send].
+func (p *Poster) Send(call Call) {
+	go func() {
+		reply, _, err := p.post(p.open, call)
+		if err != nil {
+			p.fail(err)
+			return
+		}
+		select {
+		case p.replies <- reply:
+		case <-p.open.Done():
+		}
+	}()
+}
+
+// Space does nothing, since calls are not batched.
+func (p *Poster) Space(time.Duration) {}
+
+// Receive is like [Conn.Receive].
+func (p *Poster) Receive() ([]Reply, error) {
+	select {
+	case reply := <-p.replies:
+		return []Reply{reply}, nil
+	case <-p.open.Done():
+		return nil, context.Cause(p.open)
+	}
+}
+
+// Close ends the calls in flight.
+func (p *Poster) Close() {
+	p.fail(errClosed)
+	p.web.CloseIdleConnections()
+}
+
+func (p *Poster) post(ctx context.Context, call Call) (_ Reply, cluster string, _ error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, p.url, bytes.NewReader(call.append(nil)))
+	if err != nil {
+		return Reply{}, "", err
+	}
+	request.Header.Set("Content-Type", contentType)
+	request.Header.Set(clusterHeader, p.cluster) // a load balancer chooses anew for each request
+	authorize(request, p.token)
+	response, err := p.web.Do(request)
+	if err != nil {
+		return Reply{}, "", err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != contentType {
+		return Reply{}, "", refusal(response)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return Reply{}, "", err
+	}
+	reply, err := decodeReply(body)
+	cluster = response.Header.Get(clusterHeader)
+	if err == nil && (reply.ID != call.ID || p.cluster != "" && cluster != p.cluster) {
+		err = errors.New("the reply is to another call; does a proxy cache POST requests?")
+	}
+	return reply, cluster, err
+}
+
+// ReadPosted returns the call that a [Poster] has sent to a node of the given cluster.
+func ReadPosted(r *http.Request, cluster string) (Call, error) {
+	if meant := r.Header.Get(clusterHeader); meant != "" && meant != cluster {
+		return Call{}, fmt.Errorf("the call is for another cluster than %s; check the load balancer", cluster)
+	}
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxCallBytes))
+	if err != nil || r.Header.Get("Content-Type") != contentType {
+		return Call{}, errors.New("the body is not a call of the Go client; other clients use /v1/slots")
+	}
+	return decodeCall(body)
+}
+
+// WritePosted answers a posted call.
+func WritePosted(w http.ResponseWriter, cluster string, reply Reply) {
+	w.Header().Set("Content-Type", contentType)
+	w.Header().Set(clusterHeader, cluster)
+	w.Write(reply.append(nil))
+}
