@@ -358,6 +358,13 @@ paths:
       operationId: acceptLoss
       summary: Let groups go on although a majority of their disks is lost
       description: A slot that only the lost disks knew may be decided again. See `verdict node accept-loss --help`.
+      parameters:
+        - name: without
+          in: query
+          description: >-
+            The nodes that need not be copied while no replica reaches them, as `out_of_reach` in `GET /v1/status` lists
+            them. Every other node is waited for.
+          schema: {type: array, items: {type: string}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}

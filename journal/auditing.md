@@ -356,7 +356,7 @@ every change to the store, the host, turns and links since `6a7f34e`. None was f
 
 - A new waiting read could make two slow reads in a row, and so take 3 s beyond a short wait. Mended in `13db1ce`.
 - Rebooted nodes now wait less for a fifth that is down. That shortens the time in which it can outvote a second
-  rolled-back machine, and [failures.md](../docs/failures.md#cannot-be-detected) now says so.
+  rolled-back machine, and failures.md then said so. That wait [was itself a bug](whom-a-catch-up-waits-for.md).
 - **The round could not have found two breaches that others found** in `3629457`, by reading and then with seven nodes:
   groups without a majority held up those that had one, in the node and in the Go client. With five nodes every group
   has the same fate. `verdict chaos some-groups-down` now covers that.

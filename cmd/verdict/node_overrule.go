@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 )
@@ -17,12 +18,18 @@ WARNING: if the disk was restored from a backup or snapshot, or lost flushed
 writes, a slot may be decided twice. Bringing the other nodes back is always safe.`)
 }
 
+const acceptLoss = "accept-loss"
+
 func newAcceptLossCommand() *cobra.Command {
-	return newOverruleCommand("accept-loss", "Let groups go on although a majority of their disks is lost",
+	return newOverruleCommand(acceptLoss, "Let groups go on although a majority of their disks is lost",
 		`When a majority of a group has lost its data, the group refuses every request.
 This command lets the node's replicas go on with what the survivors hold. Start
 every node that you can first, and run it for each node that lost its data.
-It leaves alone a seat that the node is to take over from one that is still up.
+
+The node first copies every replica in reach to its end, however long that takes.
+It does without only those that this command names before it asks you to confirm,
+and only while no replica reaches them. It leaves alone a seat that the node is to
+take over from one that is still up.
 
 WARNING: a decision that only the lost disks held is forgotten, and its slot may
 be decided again, differently. Bringing the disks back is always safe.`)
@@ -54,21 +61,33 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, confirmed bool)
 		return usagef("this command is for one node; give its address as --endpoints HOST:PORT")
 	}
 	address := cluster.Addresses[0]
-	name, err := cluster.NameOf(cmd.Context(), address)
+	status, err := cluster.StatusOf(cmd.Context(), address)
 	if err != nil {
 		return err
 	}
+	name, without := status.Node, []string(nil)
 	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
+	if verb == acceptLoss {
+		without = status.OutOfReach
+		cmd.PrintErrln(describeLoss(without))
+	}
 	if !confirmed {
 		if err := confirm(cmd, name); err != nil {
 			return err
 		}
 	}
-	waiting, err := cluster.Overrule(cmd.Context(), address, name, verb)
+	waiting, err := cluster.Overrule(cmd.Context(), address, name, verb, without)
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%d replicas of node %s were waiting for this.\n", waiting, name)
 	}
 	return err
+}
+
+func describeLoss(without []string) string {
+	if len(without) == 0 {
+		return "It will copy every other node of its groups, and do without none."
+	}
+	return "It cannot reach, and will do WITHOUT: " + strings.Join(without, ", ") + ". If their disks can be brought back, start them first."
 }
 
 func confirm(cmd *cobra.Command, name string) error {

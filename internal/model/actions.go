@@ -15,6 +15,8 @@ const (
 	timeoutOn   = "timeout on "
 	pull        = "pull from the others"
 	settle      = "settle for the copies made"
+	loseTouch   = "take the others for unreachable"
+	noticeCut   = "notice who is unreachable"
 	vouch       = "vouch for the disk"
 	acceptLoss  = "accept the loss"
 	proposeLate = "propose, now that all is calm"
@@ -161,6 +163,9 @@ func (n *node) offerCopying(offer offer) {
 		}
 	}
 	pullAll := func(*check.Env) { ask(false) }
+	if n.calm {
+		offer(noticeCut, "", func(*check.Env) { n.replica.SetUnreachable(n.disconnected()) })
+	}
 	switch {
 	case n.replica.Retired():
 	case !n.replica.Voting():
@@ -169,11 +174,17 @@ func (n *node) offerCopying(offer offer) {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
 		offer(settle, "", func(*check.Env) { n.replica.Settle() })
+		if n.group.InReach && !n.cutOff {
+			offer(loseTouch, cutOff, func(*check.Env) {
+				n.cutOff = true
+				n.replica.SetUnreachable(paxos.AllSeats)
+			})
+		}
 		if n.group.Vouches {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
 		if n.group.AcceptLoss {
-			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss() })
+			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats) })
 		}
 	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
@@ -234,6 +245,15 @@ func (n *node) offerDiskLoss(offer offer) {
 		if n.group.AnyBoot {
 			offer(name+", skipping a boot id", budget, func(env *check.Env) { n.boots++; do(env) })
 		}
+	}
+	if g := n.group; g.Snapshots {
+		if n.id >= g.Replicas-g.DiskLosses && n.disk.durable.records != (records{}) && !n.restored {
+			offer("restore a snapshot, unnoticed", diskLosses, func(*check.Env) {
+				n.disk.durable, n.restored = g.snapshots[n.id], true
+				n.restart(replica.Unknown)
+			})
+		}
+		return
 	}
 	if n.backup != nil {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)

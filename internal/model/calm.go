@@ -27,8 +27,8 @@ const (
 	// A retry waits from once to twice its back-off, which doubles up to a limit.
 	firstBackOff, maxBackOff = 50 * time.Millisecond, 400 * time.Millisecond
 	pullInterval             = 100 * time.Millisecond
-	// sourcePatience is how long a replica that catches up waits for a silent seat.
-	sourcePatience = time.Second
+	// unreachableAfter is how long a node takes to tell its replica of a link that is down.
+	unreachableAfter = 3 * time.Second
 	// mostTold is how many steps of a calm a trace shows.
 	mostTold = 24
 )
@@ -38,8 +38,9 @@ var fairness = []string{
 	fmt.Sprintf("progress: once faults stop with a majority connected, all that was in flight is lost; "+
 		"within %v every request there has its answer, every member votes, and a proposal is told the decision", patience),
 	fmt.Sprintf("fairness: messages and flushes then take at most %v, under one random and one equal series of delays; "+
-		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v",
-		slowest, firstBackOff, 2*maxBackOff, pullInterval),
+		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v; "+
+		"a link that is down is noticed after %v",
+		slowest, firstBackOff, 2*maxBackOff, pullInterval, unreachableAfter),
 }
 
 // endings returns a calm for each set of nodes that may be a majority, with delays
@@ -94,7 +95,9 @@ func (c *calm) play(g *group) *check.Violation {
 		return nil
 	}
 	for _, n := range c.nodes {
-		n.calm = true
+		n.calm, n.connected = true, c.connected
+		n.replica.SetUnreachable(0)
+		c.want(n, noticeCut, func() time.Duration { return unreachableAfter })
 		c.plan(n)
 		if g.Vouches {
 			c.want(n, vouch, c.delay)
@@ -114,6 +117,17 @@ func (c *calm) play(g *group) *check.Violation {
 		}
 	}
 	return nil
+}
+
+// disconnected returns the seats whose holders take no part in the calm.
+func (n *node) disconnected() (seats paxos.Seats) {
+	epoch := n.replica.Header().Epoch
+	for seat, life := range epoch[:epoch.Size()] {
+		if !n.connected.has(int(life.Holder) - 1) {
+			seats = seats.With(paxos.Seat(seat))
+		}
+	}
+	return seats
 }
 
 // waiting returns a connected node that has yet to answer a request, or to vote.
@@ -186,9 +200,9 @@ func (c *calm) plan(n *node) {
 	}
 	if !n.replica.Voting() && !n.replica.Retired() {
 		c.want(n, pull, func() time.Duration { return pullInterval })
-		c.want(n, settle, func() time.Duration { return sourcePatience })
+		c.want(n, settle, func() time.Duration { return pullInterval })
 		if n.group.AcceptLoss {
-			c.want(n, acceptLoss, func() time.Duration { return sourcePatience })
+			c.want(n, acceptLoss, func() time.Duration { return pullInterval })
 		}
 	}
 	for i, slot := range n.group.slots() {

@@ -16,6 +16,8 @@ type group struct {
 	// to a voter. A new node repeats them, so that it starts in a state that the
 	// real code reached by itself.
 	formation [][]func(*node)
+	// snapshots holds each node's disk as it is at the start of the search.
+	snapshots []image
 	// decoded remembers what the codec made of each packet, since a large search
 	// delivers each a million times. It is all that changes here.
 	decoded sync.Map
@@ -25,6 +27,11 @@ func newGroup(s Scenario) *group {
 	g := &group{Scenario: s, formation: make([][]func(*node), s.nodes())}
 	if !s.Forming {
 		g.formation = g.form()
+	}
+	if s.Snapshots {
+		for id := range s.nodes() {
+			g.snapshots = append(g.snapshots, g.newNode(id).disk.durable)
+		}
 	}
 	return g
 }

@@ -22,11 +22,15 @@ type node struct {
 	settled bool
 	// returned is set at the old holder once a later map has given it its seat back.
 	returned bool
+	// restored is set once the disk has gone back to its snapshot.
+	restored bool
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
 	reads    uint8
 	// calm is set once the faults have stopped, after which timeouts cost nothing.
 	calm bool
+	// connected holds the nodes that reach each other in the calm.
+	connected nodeSet
 
 	process
 }
@@ -35,7 +39,9 @@ type node struct {
 type process struct {
 	replica *replica.Replica
 	// shown is set once anything outside the process may hold its boot id.
-	shown    bool
+	shown bool
+	// cutOff is set once it has taken the others for unreachable, where they are in reach.
+	cutOff   bool
 	lastID   replica.RequestID
 	requests []request // those not yet answered
 	// timers marks the slots for which the replica has asked for a timeout. Only
@@ -60,6 +66,11 @@ func (n *node) start(evidence replica.Standing) {
 	saved := &n.disk.durable
 	saved.evidence = max(saved.evidence, evidence)
 	n.process = process{replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
+	if !n.group.InReach {
+		// The worst that a failure detector can say. To name fewer seats only makes
+		// a catch-up wait, as it does here until it is told to settle.
+		n.replica.SetUnreachable(paxos.AllSeats)
+	}
 	n.noteClaim()
 }
 

@@ -49,6 +49,11 @@ type Scenario struct {
 	Vouches bool
 	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
 	AcceptLoss bool
+	// InReach keeps every seat in reach of some replica, so that none is ever gone. Two
+	// rollbacks may then go unnoticed, and an accepted loss of a minority must be harmless.
+	InReach bool
+	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
+	Snapshots bool
 	// Export lets an export look at the disks at any time.
 	Export bool
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
@@ -104,6 +109,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
+		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so two rollbacks may go unnoticed"},
+		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
 		{Name: "any-boot", Flag: &s.AnyBoot, Help: "after a disk loss, try a boot id on either side of the earlier ones"},
@@ -169,6 +176,10 @@ func (s Scenario) Validate() error {
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
+	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
+		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas and in-reach")
+	case s.InReach && s.Progress:
+		return errors.New("in-reach cannot go with progress, which leaves a minority out of reach")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
 		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
 	case s.Slots > len(slotNames):
@@ -197,6 +208,14 @@ func (s Scenario) ChangesEpoch() bool {
 // OnlyBallots reports whether nobody reads or claims a life, so that every promise
 // rests on quorums of votes alone, and none on the order of events.
 func (s Scenario) OnlyBallots() bool { return s.Reads == 0 && !s.Export && !s.ChangesEpoch() }
+
+// mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
+func (s *Scenario) mostUnnoticed() int {
+	if s.InReach {
+		return s.Replicas / 2
+	}
+	return 1
+}
 
 // waits reports whether messages wait while their receiver flushes a new epoch.
 func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }

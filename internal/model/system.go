@@ -18,6 +18,7 @@ const (
 	reboots    = "reboots"
 	diskLosses = "disk losses"
 	unnoticed  = "unnoticed rollbacks"
+	cutOff     = "replicas cut off"
 	repairs    = "repairs"
 	readErrors = "read errors"
 )
@@ -80,11 +81,14 @@ func (s *Scenario) budgets() map[string]int {
 	for name, limit := range map[string]int{
 		proposals: s.Proposers + len(s.slots()) - 1, retries: s.Retries, reads: s.Reads, cancels: s.Cancels,
 		crashes: s.Crashes, reboots: s.Reboots, diskLosses: s.DiskLosses, repairs: s.Repairs, readErrors: s.ReadErrors,
-		unnoticed: min(s.DiskLosses, 1), // the most that catching up is designed to outvote
+		unnoticed: min(s.DiskLosses, s.mostUnnoticed()),
 	} {
 		if limit > 0 {
 			budgets[name] = limit
 		}
+	}
+	if s.InReach {
+		budgets[cutOff] = s.Replicas / 2
 	}
 	if s.Each {
 		delete(budgets, retries)
@@ -147,6 +151,8 @@ func (s *Scenario) bounds() []string {
 	add(len(none) > 0, "no "+strings.Join(none, ", "))
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
+	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
+	add(s.InReach, "a minority may take all the others for unreachable, and the rest reach every seat")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	return bounds
 }

@@ -70,10 +70,20 @@ func pageText(p *replica.PullReply) string {
 		text += " and more"
 	}
 	text += ", " + standingText(p.Standing, p.Joined)
+	if p.Unreachable != paxos.AllSeats { // which is all that most scenarios have
+		text += ", " + reachText(p.Unreachable)
+	}
 	if p.Founders.Size() > 0 {
 		text += ", founded" + epochText(" by ", p.Founders)
 	}
 	return text
+}
+
+func reachText(unreachable paxos.Seats) string {
+	if unreachable == 0 {
+		return "reaches every seat"
+	}
+	return fmt.Sprintf("cannot reach the seats of %v", nodeSet(unreachable))
 }
 
 func standingText(standing replica.Standing, joined bool) string {

@@ -12,16 +12,26 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 // All those copies must end in one epoch. A page of another epoch may come from a
 // life that has since forgotten the claim.
+//
+// Settle and AcceptLoss count disks that may have forgotten, so a seat that they leave
+// out may hold the last copy of a decision. They therefore wait for every seat, however
+// long its copy takes, unless it is gone: out of reach of this replica and of every
+// source that was copied. One replica's word is not enough, since its own link may be
+// what has failed.
 
 // CatchingUp reports whether the replica still has such a copy to make. After a
 // plain restart it has, for the sake of its home ballot, and votes meanwhile.
 func (r *Replica) CatchingUp() bool { return !r.fresh && !r.Retired() }
 
-// source is a seat that has been copied to its end.
+// source is another seat, as its latest page of the present epoch describes it.
 type source struct {
-	copied   bool
+	copied   bool // to its end
 	joined   bool
 	standing Standing
+	// lost is set if it is behind or has never joined, and so can expose no rollback.
+	lost bool
+	// unreachable holds the seats that it cannot reach.
+	unreachable paxos.Seats
 }
 
 // tally counts sources, this replica included.
@@ -35,7 +45,7 @@ type tally struct {
 
 func (r *Replica) tally() (t tally) {
 	sources := r.sources
-	sources[r.header.Seat] = source{true, r.header.Joined, r.header.Standing}
+	sources[r.header.Seat] = source{copied: true, joined: r.header.Joined, standing: r.header.Standing}
 	for _, s := range sources {
 		if !s.copied {
 			continue
@@ -58,15 +68,23 @@ func (r *Replica) tally() (t tally) {
 	return t
 }
 
-// Copied returns the other seats that have been copied to their end in the
-// present epoch, while the replica is catching up.
-func (r *Replica) Copied() (seats paxos.Seats) {
-	for seat, s := range r.sources {
-		if s.copied {
-			seats = seats.With(paxos.Seat(seat))
+// SetUnreachable tells the replica which seats' holders have stayed out of its node's reach.
+// That is a statement about links, never about how soon a holder answers.
+func (r *Replica) SetUnreachable(seats paxos.Seats) { r.unreachable = seats }
+
+// Missing returns the seats that a catch-up has not copied to their end, and those
+// of them that are gone. An heir misses its own seat, whose old holder it would fence.
+func (r *Replica) Missing() (missing, gone paxos.Seats) {
+	gone = r.unreachable
+	for seat := range paxos.Seat(r.size()) {
+		switch s := r.sources[seat]; {
+		case s.copied:
+			gone &= s.unreachable
+		case r.header.Epoch[seat].Holder != r.self:
+			missing = missing.With(seat)
 		}
 	}
-	return seats
+	return missing, missing & gone
 }
 
 // progress takes note of a page whose records have been merged, and ends the catch-up if it can.
@@ -75,10 +93,15 @@ func (r *Replica) progress(m *Message) {
 		r.found(m.Page.Founders)
 		return
 	}
-	if !m.Page.End || m.Epoch != r.header.Epoch || r.fenced(m) {
+	if m.Epoch != r.header.Epoch || r.fenced(m) {
 		return
 	}
-	r.sources[m.Seat] = source{true, m.Page.Joined, m.Page.Standing}
+	s := &r.sources[m.Seat]
+	s.lost, s.unreachable = !m.Page.Joined || m.Page.Standing == Behind, m.Page.Unreachable
+	if !m.Page.End {
+		return
+	}
+	s.copied, s.joined, s.standing = true, m.Page.Joined, m.Page.Standing
 	r.heedVouch()
 
 	t, majority := r.tally(), paxos.Majority(r.size())
@@ -94,12 +117,22 @@ func (r *Replica) progress(m *Message) {
 	}
 }
 
-// Settle tells a replica that is catching up not to wait for more sources.
+// Settle ends a catch-up that has no current majority, if the rules allow. It may be
+// called at any time.
 //
-// Short of a current majority, disks of unknown standing count too, so that a
-// loss of power to all ends unaided. It takes one more of them than a majority,
-// which outvotes one unnoticed rollback; each further one outvotes another.
+// Disks of unknown standing count too, so that a loss of power to all ends unaided.
+// It takes one more of them than a majority, which outvotes one unnoticed rollback.
+// The last of five outvotes a second, and so is waited for unless it is gone or lost.
 func (r *Replica) Settle() {
+	missing, dispensable := r.Missing()
+	for seat, s := range r.sources {
+		if s.lost {
+			dispensable = dispensable.With(paxos.Seat(seat))
+		}
+	}
+	if missing&^dispensable != 0 {
+		return
+	}
 	if !r.Voting() && !r.Retired() && r.tally().known > paxos.Majority(r.size()) {
 		r.caughtUp()
 	}
@@ -127,8 +160,12 @@ func (r *Replica) heedVouch() {
 
 // AcceptLoss takes an operator's word that what a majority of seats hold, of
 // whatever standing, is all that is left. Slots that only the lost disks knew
-// may then be decided again.
-func (r *Replica) AcceptLoss() {
+// may then be decided again. It may be called at any time, and has no effect until
+// every seat has been copied, except those that the operator named and that are gone.
+func (r *Replica) AcceptLoss(named paxos.Seats) {
+	if missing, gone := r.Missing(); missing&^(named&gone) != 0 {
+		return
+	}
 	if !r.Voting() && !r.Retired() && r.tally().copied >= paxos.Majority(r.size()) {
 		r.caughtUp()
 	}

@@ -128,6 +128,7 @@ func readPull(r *wire.Reader) PullRequest {
 
 func (p *PullReply) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendUint(b, uint64(p.Standing)), p.Joined)
+	b = wire.AppendUint(b, uint64(p.Unreachable))
 	b = wire.AppendBool(wire.AppendString(p.Founders.append(b), string(p.Next)), p.End)
 	b = wire.AppendUint(b, uint64(len(p.Entries)))
 	for _, entry := range p.Entries {
@@ -137,7 +138,8 @@ func (p *PullReply) append(b []byte) []byte {
 }
 
 func readPage(r *wire.Reader) *PullReply {
-	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind))), Joined: r.Bool(), Founders: readEpoch(r)}
+	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind))), Joined: r.Bool()}
+	p.Unreachable, p.Founders = paxos.Seats(r.UpTo(uint64(paxos.AllSeats))), readEpoch(r)
 	p.Next, p.End = Cursor(r.Text()), r.Bool()
 	for range r.Count() {
 		if r.Len() == 0 {

@@ -47,7 +47,7 @@ func (r *Replica) servePull(m *Message) {
 	page := r.message(Page, "")
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and has served
-	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined}
+	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
 	}

@@ -68,4 +68,6 @@ type PullReply struct {
 	Standing Standing
 	Joined   bool
 	Founders Epoch
+	// Unreachable holds the seats that the source cannot reach.
+	Unreachable paxos.Seats
 }

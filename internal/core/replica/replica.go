@@ -47,8 +47,10 @@ type Replica struct {
 	disk Disk
 
 	header Header
-	// sources holds the seats copied to their end in the present epoch.
+	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
+	// unreachable holds the seats out of this node's reach: see SetUnreachable.
+	unreachable paxos.Seats
 	// fresh is set while the present life both began and caught up in this boot.
 	// Only then may the replica use its home ballot.
 	fresh bool

@@ -18,12 +18,15 @@ import (
 // searches all races; these are for people to read. Regenerate with -rewrite.
 //
 //	propose a VALUE | read a | timeout a | vouch a
+//	unreachable a b   a's node has lost its link to b
+//	settle a | accept-loss a [b c]
+//	backup a          for "restart a restored"
 //	pull a b c        a pulls from b and c
 //	deliver a b       what is in flight to these, once
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
 //	drop              all that is in flight
-//	restart a [empty] [unknown|behind]
+//	restart a [empty|restored] [unknown|behind]
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		g := formGroup(t)
@@ -55,6 +58,7 @@ type group struct {
 type member struct {
 	*replica.Replica
 	disk   *memoryDisk
+	backup *memoryDisk
 	boots  uint64
 	voting bool
 }
@@ -74,6 +78,13 @@ func formGroup(t *testing.T) *group {
 }
 
 func index(name string) int { return strings.Index(names, name) }
+
+func seats(named []string) (set paxos.Seats) {
+	for _, name := range named {
+		set = set.With(paxos.Seat(index(name)))
+	}
+	return set
+}
 
 func (g *group) command(verb string, args []string) {
 	switch verb {
@@ -106,6 +117,14 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Timeout(slot)
 	case "vouch":
 		m.Vouch()
+	case "unreachable":
+		m.SetUnreachable(seats(args))
+	case "settle":
+		m.Settle()
+	case "accept-loss":
+		m.AcceptLoss(seats(args))
+	case "backup":
+		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records)}
 	case "pull":
 		for _, source := range args {
 			m.Pull(paxos.Seat(index(source)), false)
@@ -113,6 +132,9 @@ func (g *group) event(verb string, i int, args []string) {
 	case "restart":
 		if slices.Contains(args, "empty") {
 			m.disk = &memoryDisk{records: map[string]paxos.Record{}}
+		}
+		if slices.Contains(args, "restored") {
+			m.disk = m.backup
 		}
 		evidence := replica.Current
 		for _, standing := range []replica.Standing{replica.Unknown, replica.Behind} {

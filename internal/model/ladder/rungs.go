@@ -27,7 +27,7 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(swarmSamples, swarm(lossOfThree)), rungs(0, medium),
+		rungs(swarmSamples, swarm(lossOfThree)), rungs(5*swarmSamples, twoRollbacks), rungs(0, medium),
 		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
 		rungs(5*swarmSamples, swarm(lossOfThree)), // for a bug that was lucky the first time
 	)
@@ -68,6 +68,7 @@ var (
 		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the witnesses of an export
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
 		{Replicas: 3, Proposers: 2, ReadErrors: 1},
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true}, // a survivor that is passed over
 	}
 	calms = []model.Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
@@ -106,6 +107,11 @@ var wideCalms = []model.Scenario{
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
 	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
+}
+
+// twoRollbacks are survived only if a catch-up waits for the one replica that still holds the decision.
+var twoRollbacks = []model.Scenario{
+	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, InReach: true, Prompt: true},
 }
 
 // troubles are all that the model can do to a group, a kind at a time.
@@ -174,7 +180,7 @@ func approach(s model.Scenario) (ladder []rung) {
 		three.Crashes = 0
 	}
 	for _, step := range []model.Scenario{quiet, least, five, three} {
-		if r := (rung{Scenario: step}); step != s && !slices.Contains(ladder, r) {
+		if r := (rung{Scenario: step}); step != s && step.Validate() == nil && !slices.Contains(ladder, r) {
 			ladder = append(ladder, r)
 		}
 	}

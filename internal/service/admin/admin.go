@@ -67,16 +67,16 @@ func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeReques
 	return decode[node.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
 }
 
-// NameOf returns the name of the node at an address.
-func (c *Client) NameOf(ctx context.Context, address string) (string, error) {
-	status, err := decode[host.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
-	return status.Node, err
+// StatusOf returns the status of the node at an address.
+func (c *Client) StatusOf(ctx context.Context, address string) (host.Status, error) {
+	return decode[host.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
-// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and
-// returns how many of its replicas were waiting for that.
-func (c *Client) Overrule(ctx context.Context, address, name, verb string) (int, error) {
-	done, err := decode[host.Overruled](c.call(ctx, http.MethodPost, address, "/v1/nodes/"+name+"/"+verb, nil))
+// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how
+// many of its replicas were waiting for that. Without names the nodes that a loss may do without.
+func (c *Client) Overrule(ctx context.Context, address, name, verb string, without []string) (int, error) {
+	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{"without": without}.Encode()}
+	done, err := decode[host.Overruled](c.call(ctx, http.MethodPost, address, path.String(), nil))
 	return done.Replicas, err
 }
 

@@ -2,12 +2,16 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
 func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
@@ -89,11 +93,113 @@ func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 	}
 	c.start(2, 3, 4)
 	c.refuses(0, propose("fresh", "key", "value"), "verdict node accept-loss")
-	c.members[2].Replicas().AcceptLoss()
+	c.members[2].Replicas().AcceptLoss(nil)
 	c.ready(c.all()...)
 	c.stop(0, 1)
 	c.challenge(4, "slot/", 200)
 	c.expect(4, propose("fresh", "key", "value"), node.Won, "value")
+}
+
+// outlasting is longer than any timer of a catch-up.
+const outlasting = 5 * time.Second
+
+// stallable lets a test hold up a stopped node's flushes. The node then stays in reach, but
+// answers no pull that brings a new epoch, like one that is swamped.
+func (c *cluster) stallable(i int) (stall func() (mend func())) {
+	var held sync.RWMutex
+	c.beforeSync(i, func() error { held.RLock(); defer held.RUnlock(); return nil })
+	return func() func() { held.Lock(); return sync.OnceFunc(held.Unlock) }
+}
+
+// keepsRefusing checks that a node gives no answer for a decided slot while the only copy is held up.
+func (c *cluster) keepsRefusing(at int, slot string) {
+	c.t.Helper()
+	for end := time.Now().Add(outlasting); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if got := c.do(at, read(slot)); got.Outcome != node.Unavailable && got.Value != slot {
+			c.t.Fatalf("%s is decided, and node %d says: %+v", slot, at, got)
+		}
+	}
+}
+
+func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	stall := c.stallable(2)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.stop(3, 4)
+	old := []*vfs.MemFS{c.snapshot(0), c.snapshot(1)}
+	c.decide(0, "slot/", 50)
+	c.holds(50, 2)
+	c.stop(0, 1)
+	c.setDisk(0, old[0])
+	c.setDisk(1, old[1])
+	c.reboot(0, 1)
+
+	mend := stall()
+	defer mend()
+	c.start(0, 1, 3, 4)
+	c.keepsRefusing(3, "slot/1")
+	c.refuses(0, read("fresh"), "has yet to copy all that is on n2")
+	mend()
+	c.ready(c.all()...)
+	c.stop(2)
+	c.challenge(3, "slot/", 50)
+}
+
+func TestAnAcceptedLossWaitsForASlowSurvivorEvenIfItWasNamed(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	stall := c.stallable(4)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.stop(3)
+	c.decide(0, "slot/", 50)
+	c.holds(50, 4)
+	c.stop(0, 1, 2)
+	for i := range 3 {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+
+	mend := stall()
+	defer mend()
+	c.start(0, 1, 2, 3)
+	for i := range 3 {
+		c.members[i].Replicas().AcceptLoss([]string{"n4"})
+	}
+	c.keepsRefusing(3, "slot/1")
+	if advice := c.members[0].Replicas().WhyUnavailable(0); strings.Contains(advice, "accept-loss") {
+		t.Errorf("it only has to wait, and says: %s", advice)
+	}
+	mend()
+	c.ready(c.all()...)
+	c.stop(4)
+	c.challenge(3, "slot/", 50)
+}
+
+func TestAnAcceptedLossDoesWithoutADeadNodeOnlyIfItWasNamed(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 50)
+	c.holds(50, 3)
+	c.stop(0, 1, 2, 4)
+	for i := range 3 {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(0, 1, 2)
+	c.refuses(0, read("fresh"), "verdict node accept-loss")
+	first := c.members[0].Replicas()
+	first.AcceptLoss(nil)
+	for end := time.Now().Add(outlasting); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if s, _ := first.StatusOf(0); s.State == host.Voting {
+			t.Fatal("it votes without n4, of which the operator was not told")
+		}
+	}
+	without := first.Status().OutOfReach
+	if !slices.Equal(without, []string{"n4"}) {
+		t.Fatalf("it would do without %v", without)
+	}
+	for i := range 3 {
+		c.members[i].Replicas().AcceptLoss(without)
+	}
+	c.challenge(0, "slot/", 50)
 }
 
 func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
@@ -106,7 +212,7 @@ func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
 	}
 	c.start(c.all()...)
 	c.refuses(0, read("fresh"), "verdict node accept-loss")
-	c.members[2].Replicas().AcceptLoss()
+	c.members[2].Replicas().AcceptLoss(nil)
 	c.ready(c.all()...)
 	c.challenge(0, "slot/", 200)
 }

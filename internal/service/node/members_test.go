@@ -160,7 +160,7 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 			if s, _ := c.members[i].Replicas().StatusOf(0); s.Records < 20 {
 				return fmt.Errorf("node %d has copied %d records", i, s.Records)
 			}
-			c.members[i].Replicas().AcceptLoss()
+			c.members[i].Replicas().AcceptLoss(nil)
 		}
 		return c.members[3].Replicas().Ready()
 	})
@@ -188,7 +188,7 @@ func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) 
 		}
 		return nil
 	})
-	if waiting := heir.AcceptLoss(); waiting != 0 {
+	if waiting := heir.AcceptLoss([]string{"n0"}); waiting != 0 {
 		t.Errorf("the heir accepted a loss for %d replicas", waiting)
 	}
 
@@ -207,7 +207,7 @@ func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
 	c.start(1, 2, 3)
 	c.eventually(func() error {
 		for _, i := range []int{1, 3} {
-			c.members[i].Replicas().AcceptLoss()
+			c.members[i].Replicas().AcceptLoss([]string{"n0"})
 		}
 		return c.members[2].Replicas().Ready()
 	})

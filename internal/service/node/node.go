@@ -166,6 +166,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		Pace:       n.pace,
 		Up:         n.up,
 		Down:       func(id uint32) bool { return n.peers.Down(id) },
+		LastUp:     func(id uint32) time.Time { return n.peers.LastUp(id) },
 		Answering:  n.answering,
 		FullCopies: n.fullCopies,
 		Busy:       n.door.Busy,

@@ -25,7 +25,7 @@ const (
 )
 
 // Protocol is the version of all that nodes say to each other: see docs/upgrading.md.
-const Protocol = 3
+const Protocol = 4
 
 var errGarbage = &refusal{"garbage", "the other end does not speak Verdict's peer protocol; clients use a node's PORT, and only other nodes PORT+1"}
 

@@ -135,6 +135,14 @@ func (n *Network) Down(node uint32) bool {
 	return r != nil && r.state() == down
 }
 
+// LastUp returns when a node that is Down was last up, or the zero time if it never was.
+func (n *Network) LastUp(node uint32) time.Time {
+	if r := n.find(node); r != nil && r.fell.Load() != 0 {
+		return n.clock.start.Add(time.Duration(r.fell.Load()))
+	}
+	return time.Time{}
+}
+
 // Silence returns how long it is since the node was heard, not counting time
 // for which this process was itself paused. One that talks but does not hear this
 // node is silent too. An idle neighbour is heard once a Beat. It is zero for a node with no link.

@@ -20,6 +20,7 @@ type remote struct {
 	reach   atomic.Uint32          // a state; written under the Urgent link's lock
 	heard   atomic.Int64           // the instant of its latest sign of life
 	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
+	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us, in case our map lacks it
 }
@@ -41,6 +42,9 @@ func (r *remote) found(failure error) {
 	now := up
 	if failure != nil {
 		now = down
+	}
+	if now == down && r.state() == up {
+		r.fell.Store(int64(r.network.clock.now()))
 	}
 	was := state(r.reach.Swap(uint32(now)))
 	steady := r.links[Urgent].steady.Load()

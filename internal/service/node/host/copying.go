@@ -28,11 +28,9 @@ const (
 	// probeTimeout replaces it for the probes of a replica that cannot vote. A node whose
 	// store is still opening drops them, and the majority may be waiting for just that one.
 	probeTimeout = pullTimeout / 5
-	// sourcePatience is how long a seat must be silent to be left out of a
-	// catch-up that could use it.
-	sourcePatience = time.Second
-	// consentLasts is how long an operator's acceptance of loss stays in force.
-	consentLasts = 10 * time.Minute
+	// unreachableAfter is how long a link must stay down before a replica is told of it. A node
+	// that starts at the same moment as this one connects within openPatience, whatever its store.
+	unreachableAfter = openPatience + time.Second
 )
 
 // Two words are used here for a pull. A probe only finds out whether a seat holds
@@ -45,9 +43,8 @@ type copying struct {
 	fetching *source
 	brought  int       // the entries of this fetch so far
 	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
-	since    time.Time // of the first tick
-	// lossAccepted is when an operator accepted the loss of what cannot be copied.
-	lossAccepted time.Time
+	// loss is set from an operator's acceptance of a loss until the replica votes.
+	loss *acceptedLoss
 }
 
 // source is another seat, as seen through its pages.
@@ -79,9 +76,6 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		g.stopFetching()
 		return idleTick
 	}
-	if c.since.IsZero() {
-		c.since = now
-	}
 	next = idleTick
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		if seat == header.Seat {
@@ -96,49 +90,31 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		}
 	}
 	g.beginFetch(now)
-	if g.replica.CatchingUp() {
-		g.stopWaiting(now)
-	}
+	g.replica.SetUnreachable(g.unreachable(now))
+	g.replica.Settle()
+	g.applyAcceptedLoss()
 	return next
 }
 
-// stopWaiting ends a catch-up with the sources that it has, if no other is worth waiting for.
-func (g *group) stopWaiting(now time.Time) {
-	witness, some := g.awaited(now)
-	if !witness {
-		g.replica.Settle()
+// unreachable returns the seats whose holders' links have stayed down. It must not look at
+// pulls or pages: how soon those come depends on this node's own pace, and on the other's load.
+func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
+	if now.Sub(g.host.began) < unreachableAfter {
+		return 0
 	}
-	if !some && now.Sub(g.copying.lossAccepted) < consentLasts && g.host.salvaged.Load() && !g.forerunnerUp() {
-		g.replica.AcceptLoss()
-	}
-}
-
-// awaited reports whether a seat is awaited that could expose a rollback, and whether any is. One that has
-// lost its disk could not, and while it is being filled, its copy would have no end.
-func (g *group) awaited(now time.Time) (witness, some bool) {
-	header := g.replica.Header()
-	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if s := &g.copying.seats[seat]; seat != header.Seat && g.awaits(seat, now) {
-			witness, some = witness || s.heard.IsZero() || !s.lost(), true
+	epoch := g.replica.Header().Epoch
+	for seat, life := range epoch[:epoch.Size()] {
+		if g.node.Down(life.Holder) && now.Sub(g.node.LastUp(life.Holder)) >= unreachableAfter {
+			seats = seats.With(paxos.Seat(seat))
 		}
 	}
-	return witness, some
+	return seats
 }
 
 // needs reports whether catching up has yet to copy the seat to its end.
 func (g *group) needs(seat paxos.Seat) bool {
-	return g.replica.CatchingUp() && !g.replica.Copied().Has(seat)
-}
-
-// awaits reports whether a catch-up should wait for the seat, though it could do without. A node
-// that is known to be down has had its time while this one's store was opening.
-func (g *group) awaits(seat paxos.Seat, now time.Time) bool {
-	c := &g.copying
-	since := c.since
-	if g.node.Down(g.replica.Header().Epoch[seat].Holder) {
-		since = g.host.began
-	}
-	return g.needs(seat) && min(now.Sub(c.seats[seat].heard), now.Sub(since)) < sourcePatience
+	missing, _ := g.replica.Missing()
+	return g.replica.CatchingUp() && missing.Has(seat)
 }
 
 // tickSource pulls from one seat if that is due, with a result as for tick.

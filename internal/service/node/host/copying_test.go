@@ -28,6 +28,7 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 		Store:   store.Options{FS: fs, Dir: t.TempDir(), MarkDir: t.TempDir()},
 		Map:     func() *topology.Map { return layout },
 		Outbox:  turn.NewOutbox(func() time.Duration { return 0 }),
+		Up:      func(uint32) bool { return false },
 		Decided: func(string) {},
 		Log:     slog.New(slog.DiscardHandler),
 		Metrics: prometheus.NewRegistry(),
@@ -77,39 +78,25 @@ func TestAReplicaThatCannotVoteSoonRepeatsAProbeThatWasDropped(t *testing.T) {
 	}
 }
 
-func TestACatchUpWaitsASecondForEachSeatButNotAgainForOneThatIsKnownToBeDown(t *testing.T) {
+func TestASeatIsUnreachableOnlyOnceItsLinkHasStayedDown(t *testing.T) {
 	g := loneReplica(t, vfs.Default)
-	other := (g.replica.Header().Seat + 1) % 3
-	awaited := func(down bool, opening, since time.Duration) bool {
-		g.node.Down = func(uint32) bool { return down }
-		g.copying.since = g.host.began.Add(opening)
-		return g.awaits(other, g.copying.since.Add(since))
-	}
-	const half = sourcePatience / 2
-	if !awaited(true, 0, half) || !awaited(false, time.Minute, half) {
-		t.Error("a seat is left out that has not had its time")
-	}
-	if awaited(true, half, half) || awaited(false, 0, sourcePatience) {
-		t.Error("a seat is awaited that has had its time")
-	}
-}
-
-// After a loss of power four disks vouch for each other. They must not chase a fifth that is being filled.
-func TestOnlyAnAcceptedLossWaitsForASeatThatHasLostItsDisk(t *testing.T) {
-	g, now := loneReplica(t, vfs.Default), time.Now()
-	g.node.Down = func(uint32) bool { return false }
-	g.copying.since = now
-	for says, want := range map[source]bool{
-		{}: true, // it has not answered yet
-		{heard: now, joined: true, standing: replica.Unknown}: true,
-		{heard: now, joined: true, standing: replica.Behind}:  false,
-		{heard: now, standing: replica.Unknown}:               false,
+	began, never := g.host.began, time.Time{}
+	for _, c := range []struct {
+		name        string
+		down        bool
+		lastUp, now time.Time
+		want        bool
+	}{
+		{"up, and no page for an hour", false, never, began.Add(time.Hour), false},
+		{"its store may still be opening", true, never, began.Add(openPatience), false},
+		{"it has not come", true, never, began.Add(unreachableAfter), true},
+		{"it has just gone down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter/2), false},
+		{"it has stayed down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter), true},
 	} {
-		for seat := range g.copying.seats {
-			g.copying.seats[seat] = says
-		}
-		if witness, some := g.awaited(now); witness != want || !some {
-			t.Errorf("with seats that are %+v, a witness is awaited: %v, and any seat: %v", says, witness, some)
+		g.node.Down = func(id uint32) bool { return c.down && id != g.node.ID }
+		g.node.LastUp = func(uint32) time.Time { return c.lastUp }
+		if got := g.unreachable(c.now); (got != 0) != c.want {
+			t.Errorf("%s: the unreachable seats are %05b", c.name, got)
 		}
 	}
 }

@@ -1,7 +1,10 @@
 package host
 
 import (
-	"time"
+	"slices"
+	"strconv"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
 // Overruled is what an operator is told after Vouch or AcceptLoss.
@@ -17,27 +20,60 @@ func (rs *Replicas) Vouch() int {
 	return count
 }
 
-// AcceptLoss lets this node's replicas vote once they have copied all that can
-// still be reached, though that may not be all that was decided. It returns the
-// number of replicas that were waiting. An heir whose forerunner is up is not among them.
-func (rs *Replicas) AcceptLoss() int {
+// acceptedLoss is an operator's word that a replica may go on with what is left.
+type acceptedLoss struct {
+	without []string // the nodes that the operator was told it may do without
+}
+
+func (l *acceptedLoss) omits(node string) bool { return !slices.Contains(l.without, node) }
+
+// AcceptLoss lets this node's replicas vote once they have copied every other replica to its end,
+// though that may not be all that was decided. They do without only the named nodes, and only while
+// no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
+// that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
+func (rs *Replicas) AcceptLoss(without []string) int {
 	count := rs.eachGroup(func(g *group) bool {
-		if g.replica.Voting() || g.replica.Retired() || g.forerunnerUp() {
+		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
 		}
-		g.copying.lossAccepted = time.Now()
+		g.copying.loss = &acceptedLoss{without}
 		return true
 	})
-	rs.node.Log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count)
+	rs.node.Log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
 	return count
 }
 
-// forerunnerUp reports whether the replica is an heir, and the node that it is to take the
-// seat from is in reach. To accept a loss here would fence that node without copying it,
-// and it may have the last vote for a decision. Nor is there a need: the group can go on with it.
-func (g *group) forerunnerUp() bool {
-	seat := g.node.Map().Groups[g.id][g.replica.Header().Seat]
-	return g.heir() && seat.Moving() && seat.From != g.node.ID && g.node.Up(seat.From)
+// applyAcceptedLoss passes the operator's word on to the replica, once damaged files have given what they can.
+func (g *group) applyAcceptedLoss() {
+	if g.replica.Voting() {
+		g.copying.loss = nil
+	}
+	if g.copying.loss == nil || !g.host.salvaged.Load() {
+		return
+	}
+	var named paxos.Seats
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		if !g.copying.loss.omits(g.holderName(seat)) {
+			named = named.With(seat)
+		}
+	}
+	g.replica.AcceptLoss(named)
+}
+
+// oldHolderUp reports whether the replica is an heir, and the node that it is to take the seat from is in reach.
+func (g *group) oldHolderUp() bool {
+	header := g.replica.Header()
+	holder := header.Epoch[header.Seat].Holder
+	return holder != g.node.ID && g.node.Up(holder)
+}
+
+// holderName returns the name of a seat's holder, or its id if this node's map is too old to name it.
+func (g *group) holderName(seat paxos.Seat) string {
+	id := g.replica.Header().Epoch[seat].Holder
+	if holder, known := g.node.Map().Node(id); known {
+		return holder.Name
+	}
+	return "#" + strconv.Itoa(int(id))
 }
 
 // eachGroup enters each group in turn, and counts those for which f is true.

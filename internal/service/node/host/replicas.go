@@ -48,8 +48,9 @@ type Node struct {
 
 	Outbox *turn.Outbox
 	Pace   *pace.Pace
-	// Up and Down say what is known of the link to a node, and Answering asks nodes whether they are there.
+	// Up, Down and LastUp say what is known of the link to a node, and Answering asks nodes whether they are there.
 	Up, Down  func(node uint32) bool
+	LastUp    func(node uint32) time.Time
 	Answering func(ctx context.Context, nodes []uint32) []uint32
 	// FullCopies asks nodes of which groups they have a full copy, by the given map.
 	FullCopies func(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32

@@ -42,7 +42,7 @@ func (g *group) needsSalvage() bool {
 		return false
 	}
 	defer g.mu.Unlock()
-	if !g.copying.lossAccepted.IsZero() {
+	if g.copying.loss != nil {
 		return true
 	}
 	if g.state() != Behind {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -17,6 +18,8 @@ type Status struct {
 	Spare    uint64          `json:"spare_records"`
 	DiskFull bool            `json:"disk_full"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// OutOfReach names the nodes that replicas which cannot vote have yet to copy, and cannot reach.
+	OutOfReach []string `json:"out_of_reach,omitempty"`
 }
 
 // State is what a replica is doing.
@@ -47,6 +50,8 @@ type ReplicaStatus struct {
 	Voters int `json:"voters"`
 	// Trouble says why the replica cannot decide, and is empty if it can.
 	Trouble string `json:"trouble,omitempty"`
+
+	outOfReach []string
 }
 
 // Status describes the node's replicas.
@@ -62,8 +67,11 @@ func (rs *Replicas) Status() Status {
 	for _, g := range h.all() {
 		if s, ok := g.status(); ok {
 			status.Replicas = append(status.Replicas, s)
+			status.OutOfReach = append(status.OutOfReach, s.outOfReach...)
 		}
 	}
+	slices.Sort(status.OutOfReach)
+	status.OutOfReach = slices.Compact(status.OutOfReach)
 	return status
 }
 
@@ -97,8 +105,10 @@ func (g *group) status() (ReplicaStatus, bool) {
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
 		Heir: g.heir(),
 	}
+	missing := g.missing()
+	s.outOfReach = slices.Concat(missing.cutOff, missing.gone)
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		s.Trouble = reach.explain(header.Epoch.Size(), g.awaitsFounder())
+		s.Trouble = g.explain(reach, missing)
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	}

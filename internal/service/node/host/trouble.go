@@ -2,6 +2,8 @@ package host
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -69,17 +71,53 @@ func (g *group) awaitsFounder() bool {
 	return false
 }
 
-// explain says why a group of the given size has no majority of voters, and
-// names the command to run where only an operator can end the wait.
-func (c census) explain(size int, justFormed bool) string {
-	majority := paxos.Majority(size)
+// missing names the nodes that a replica which cannot vote has yet to copy to their end.
+type missing struct {
+	inReach []string
+	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
+	gone    []string
+}
+
+func (g *group) missing() (m missing) {
+	if g.replica.Voting() || g.replica.Retired() {
+		return m
+	}
+	header := g.replica.Header()
+	seats, gone := g.replica.Missing()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		switch {
+		case !seats.Has(seat):
+		case gone.Has(seat):
+			m.gone = append(m.gone, g.holderName(seat))
+		case !g.node.Up(header.Epoch[seat].Holder):
+			m.cutOff = append(m.cutOff, g.holderName(seat))
+		case seat != header.Seat:
+			m.inReach = append(m.inReach, g.holderName(seat))
+		}
+	}
+	return m
+}
+
+// explain says why the group has no majority of voters. It names a command
+// that takes a risk only where no amount of waiting would end the trouble.
+func (g *group) explain(c census, m missing) string {
+	epoch := g.replica.Header().Epoch
+	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
 	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
+	list := func(names []string) string { return strings.Join(names, ", ") }
 	switch {
-	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0:
+	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0, len(c[Blank]) >= majority && voting+unknown == 0 && len(lost) < size:
 		return text + "; a new group forms once all its nodes have started"
-	case justFormed:
+	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case len(m.inReach) > 0:
+		return text + "; this replica is catching up, and has yet to copy all that is on " + list(m.inReach) +
+			". It waits for any node in reach, so stop one whose disk has hung or is full"
+	case len(m.cutOff) > 0 && (g.copying.loss != nil || voting+unknown > majority):
+		return text + "; this replica cannot reach " + list(m.cutOff) + ", and waits for as long as any other can"
+	case g.copying.loss != nil && !slices.ContainsFunc(m.gone, g.copying.loss.omits) && size-len(m.gone) >= majority:
+		return text + "; a loss has been accepted here, and the catch-up is ending"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
 			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])

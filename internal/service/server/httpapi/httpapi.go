@@ -20,7 +20,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/server/gate"
 	"github.com/verdict-project/verdict/internal/service/server/grpcapi"
 	"github.com/verdict-project/verdict/internal/service/server/httpapi/statuspage"
@@ -71,8 +70,8 @@ func (a *API) routes() map[string]route {
 		"GET " + stream.Path:  {identified, a.serveStream},
 		"POST " + stream.Path: {identified, a.servePosted},
 
-		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule((*host.Replicas).Vouch)},
-		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule((*host.Replicas).AcceptLoss)},
+		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule(vouch)},
+		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule(acceptLoss)},
 	}
 }
 

@@ -1,0 +1,76 @@
+# Whom a catch-up waits for
+
+## The problem
+
+A slot was decided twice, with all five nodes up, in a case that [failures.md](../docs/failures.md) said was survived.
+
+A catch-up that finds no majority of current disks may end with four of five (`Replica.Settle`), and an accepted loss
+with three (`Replica.AcceptLoss`). The core allowed either at any moment, and left the moment to the node, which took a
+seat for silent if no page had come from it for a second. But a node fetches for only 48 groups at once, and probed a
+seat that queued for its turn after 0.1, 0.2, 0.4, 0.8 and then 1.6 s. So once a copy took over about three seconds, the
+node's own pacing made a healthy seat look silent. It was always the seat with the most to copy.
+
+On real processes, with a million slots and two machines restored, a rival won 69 of 519 decided slots. With 1.5 million
+slots and three disks lost, `accept-loss` ended without both survivors.
+
+## What cannot be had
+
+These two look the same to a, b, d and e for as long as c says nothing:
+
+- a and b have rebooted honestly, and c is dead. The four must go on, or a loss of power that kills one machine needs an operator.
+- a and b were rolled back, and c, which alone holds a decision, is slow. The four must wait.
+
+So either some failure detector takes part in safety, or four never go on unaided. What can be chosen is what the
+detector looks at, and how many faults it takes to fool it.
+
+## Options
+
+| do without a seat when | result |
+|---|---|
+| no page has come for 1 s (the old rule) | Wrong in 96 of 100 simulated runs with pages of two records and four places to fetch, and in 0 of 60 with the shipped constants and 3,000 slots. |
+| the same, unless its last probe found a difference | Wrong in 7 of 100: a probe times out, and that erased the note. Any rule about pages measures our own queues and the other's load. |
+| our link to it is down | Wrong in 0 of 100. But a rolled-back node that is also cut off from c alone passes c over, and that is only two nodes with faults. Not built further. |
+| never: all five, or an operator's `vouch` | No timer at all. Gives up "four are back", which is the likelier case by far. Not built. |
+| **the links of all four to it have been down for 3 s** | Chosen. To fool it, c must itself be dead, frozen or wholly cut off, which is a third fault. |
+
+Each page now says which seats its source cannot reach, and the core does without a seat only if it and every source say
+so (`Replica.Missing`). The node reports links and nothing else. `AcceptLoss` follows the same rule, and also needs the
+operator to have been shown the node's name. An heir counts the old holder of its own seat as missing too. Before, it
+could settle on the other four and fence the one replica that still had a decision; no timer was needed for that.
+
+Three seconds, because a node that starts waits up to two for its store before it answers its peers, and four that
+return must decide within seven. The constant replaces two: the second of patience, and the ten minutes for which an
+operator's consent lasted, which a large copy could outrun.
+
+## What it costs
+
+- With two or more rebooted and a fifth dead, the group goes on 3 s after the start, not 1 s.
+- A fifth node that is up but cannot be copied holds the rebooted ones back until it is mended or stopped: a hung or full
+  disk, or a node that only some reach. A hung disk and a large store look alike from outside, so a longer timer for
+  that case would be the old bug again. The `503` names the node.
+- A page is a byte longer, and the peer protocol is 4.
+
+## How it is tested
+
+| | on the old rule |
+|---|---|
+| `forget_test.go`: real nodes, and the only holder's flushes held up for 5 s | both tests say "undecided" of a decided slot |
+| `verdict check --replicas 5 --disk-losses 2 --snapshots --in-reach`, sampled | a stale "undecided" within 3,000 to 27,000 runs, on three seeds |
+| the same, if one replica's word makes a seat gone | within 3,000 to 42,000 runs |
+| `verdict check --replicas 3 --disk-losses 1 --accept-loss --in-reach`, complete | within 727 sampled runs |
+
+The first form of the five-replica scenario let any node go back at any time, and 100,000 runs missed both bugs. The
+rollback has to strike exactly two of the three that voted. `--snapshots` now names the two, and waits until they hold something.
+No complete search of it has ended: 3.7 million states in 40 s.
+
+## Why five audits missed it
+
+- **The model and the page made different claims, and each was checked only against itself.** The model allowed one
+  unnoticed rollback and let `Settle` come at any moment, which is safe. The page promised two. That claim rested
+  on the timer alone, in a package whose comment says that it decides nothing about safety, so nobody read it for safety.
+- **The fourth audit saw the timer, and wrote it down.** "Within about a second of each other" went into the page as a
+  limit on the other nodes. Nobody asked whether our own node could use that second up.
+- **Every test of it was small.** The probe of two rollbacks has one slot, and those of `accept-loss` up to 200. The
+  copy ended in milliseconds. The tests with millions of records had three current disks, and so never met the timer.
+- **`verdict chaos` never draws two unnoticed rollbacks, and never runs `accept-loss`.**
+- **The unit tests pinned the rule, not its purpose.** One asserted that a seat is left out after a second.
