@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // For those who change this package: a call (call.go) makes attempts (attempt.go) on
@@ -40,21 +41,25 @@ type Client struct {
 type Option func(*options)
 
 type options struct {
-	tls            *tls.Config
-	token          func() string
+	dialer         stream.Dialer
 	maxConnections int
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
 // A certificate in config says who the client is; GetClientCertificate can rotate it.
 func WithTLS(config *tls.Config) Option {
-	return func(o *options) { o.tls = config }
+	return func(o *options) { o.dialer.TLS = config }
 }
 
 // WithToken makes the client say who it is with a bearer token, and needs
 // [WithTLS]. The function is called for each new connection, so it can rotate the token.
 func WithToken(token func() string) Option {
-	return func(o *options) { o.token = token }
+	return func(o *options) { o.dialer.Token = token }
+}
+
+// WithDialer makes the client open its connections with dial, as [net/http.Transport.DialContext] does.
+func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
+	return func(o *options) { o.dialer.Connect = dial }
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides
@@ -80,10 +85,10 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	for _, opt := range opts {
 		opt(&c.options)
 	}
-	if c.token != nil && c.tls == nil {
+	if c.dialer.Token != nil && c.dialer.TLS == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
-	c.dial = c.dialStream
+	c.dial = c.dialer.Dial
 	c.links = newLinks(c, endpoints)
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil

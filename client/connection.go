@@ -28,15 +28,6 @@ const (
 // connection is an open stream. Tests that run on a simulated clock have their own.
 type connection = stream.Caller
 
-// dialStream opens a stream, and returns the id of the node's cluster too.
-func (o *options) dialStream(ctx context.Context, address string) (connection, string, error) {
-	var token string
-	if o.token != nil {
-		token = o.token()
-	}
-	return stream.Dial(ctx, address, o.tls, token)
-}
-
 // dial starts to open the link, and reports whether it did.
 func (l *link) dial(isEndpoint bool) bool {
 	if l.taken.Load() || l.taken.Swap(true) {

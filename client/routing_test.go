@@ -1,7 +1,9 @@
 package client_test
 
 import (
+	"context"
 	"crypto/tls"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -99,7 +101,9 @@ func throughProxy(t *testing.T, node func() string) *client.Client {
 	proxy.StartTLS()
 	t.Cleanup(proxy.Close)
 	trust := proxy.Client().Transport.(*http.Transport).TLSClientConfig
-	return connect(t, []string{proxy.Listener.Addr().String()}, client.WithTLS(trust))
+	return connect(t, []string{"example.com:443"}, client.WithTLS(trust), client.WithDialer(func(_ context.Context, network, _ string) (net.Conn, error) {
+		return net.Dial(network, proxy.Listener.Addr().String())
+	}))
 }
 
 func TestCallsPassUnchangedThroughAProxyThatDropsUpgradeAndCleansPaths(t *testing.T) {

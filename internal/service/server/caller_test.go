@@ -144,7 +144,7 @@ func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	a, root := l.members[0], l.token("root", almighty, tomorrow)
 	l.start()
 	a.as(root).propose("probe/1", secretValue).is(201, secretValue)
-	conn, _, err := stream.Dial(t.Context(), a.addr, l.holding(filepath.Join(l.dir, "client-nobody.pem")).TLS, "")
+	conn, _, err := stream.Dialer{TLS: l.holding(filepath.Join(l.dir, "client-nobody.pem")).TLS}.Dial(t.Context(), a.addr)
 	must(t, err)
 	defer conn.Close()
 	conn.Send(stream.Call{Kind: stream.Probe, Slot: "probe/1"})

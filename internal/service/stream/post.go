@@ -3,7 +3,6 @@ package stream
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -28,11 +27,11 @@ type Poster struct {
 }
 
 // dialPoster makes one call, to see that it is answered and by which cluster.
-func dialPoster(ctx context.Context, address string, config *tls.Config, token string) (*Poster, error) {
-	transport := &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
-	p := &Poster{url: "http://" + address + Path, token: token, replies: make(chan Reply)}
+func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error) {
+	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.TLS.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
+	p := &Poster{url: "http://" + address + Path, token: d.token(), replies: make(chan Reply)}
 	p.web = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	if config != nil {
+	if d.TLS != nil {
 		p.url = "https://" + address + Path
 	}
 	var err error

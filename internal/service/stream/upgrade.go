@@ -45,30 +45,39 @@ type Caller interface {
 	Close()
 }
 
-// Dial opens a stream to the node at address, over TLS unless config is nil, and
-// with a bearer token unless that is empty. It also returns the id of the node's
+// Dialer says how to reach nodes. The zero Dialer speaks plain text over TCP.
+type Dialer struct {
+	TLS     *tls.Config
+	Token   func() string // a bearer token
+	Connect func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Dial opens a stream to the node at address. It also returns the id of the node's
 // cluster. The context limits only the opening.
-func Dial(ctx context.Context, address string, config *tls.Config, token string) (_ Caller, cluster string, _ error) {
-	conn, cluster, err := dialUpgrade(ctx, address, config, token)
+func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
+	if d.Connect == nil {
+		d.Connect = new(net.Dialer).DialContext
+	}
+	conn, cluster, err := d.dialUpgrade(ctx, address)
 	if !errors.Is(err, errNoUpgrade) {
 		return conn, cluster, err
 	}
-	poster, postErr := dialPoster(ctx, address, config, token)
+	poster, postErr := d.dialPoster(ctx, address)
 	if postErr != nil {
 		return nil, "", fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
 	}
 	return poster, poster.cluster, nil
 }
 
-func dialUpgrade(ctx context.Context, address string, config *tls.Config, token string) (_ Caller, cluster string, _ error) {
-	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
+func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
+	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
 	if err != nil {
 		return nil, "", err
 	}
-	link := secure(socket.Wrap(tcp), address, config)
+	link := secure(socket.Wrap(tcp), address, d.TLS)
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(link)
-	cluster, err = upgrade(link, reader, address, token)
+	cluster, err = d.upgrade(link, reader, address)
 	if !keep() {
 		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
 	}
@@ -120,13 +129,13 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	return tls.Client(link, config)
 }
 
-func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluster string, err error) {
+func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
 		return "", err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
-	authorize(request, token)
+	authorize(request, d.token())
 	if err := request.Write(link); err != nil {
 		return "", err
 	}
@@ -141,6 +150,13 @@ func upgrade(link net.Conn, reader *bufio.Reader, address, token string) (cluste
 		return "", refusal(response) // which says nothing about Upgrade
 	}
 	return "", fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
+}
+
+func (d Dialer) token() string {
+	if d.Token == nil {
+		return ""
+	}
+	return d.Token()
 }
 
 func authorize(request *http.Request, token string) {
