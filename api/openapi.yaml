@@ -219,6 +219,7 @@ paths:
                 required: [slot, group, replicas]
                 properties:
                   decision: {$ref: "#/components/schemas/Decision"}
+                  conflict: {$ref: "#/components/schemas/Conflict"}
         "400": {$ref: "#/components/responses/Invalid"}
 
   /v1/export:
@@ -242,6 +243,7 @@ paths:
                 required: [decisions]
                 properties:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+                  conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
                   next: {type: string, description: Absent on the last page.}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -277,6 +279,59 @@ paths:
                     type: array
                     description: Slots that had decided another key or value.
                     items: {type: string}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/conflicts:
+    get:
+      operationId: conflicts
+      summary: A page of one group's slots that were decided more than once
+      description: "`/v1/overview` says which groups have any."
+      parameters:
+        - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
+        - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: What the replicas in reach hold.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts]
+                properties:
+                  conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
+                  next: {type: string}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+  /v1/settle:
+    post:
+      operationId: settle
+      summary: Keep one of a slot's conflicting decisions, and withdraw the others
+      description: It cannot be undone, and is safe to repeat. A slot that is not in conflict is never changed.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [slot, keep]
+              properties:
+                slot: {type: string}
+                keep: {type: string, description: The `id` of a decision.}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: The settlement is durable on a majority.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  unconfirmed: {type: array, description: Nodes that will learn of it from the others., items: {type: string}}
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
@@ -396,6 +451,13 @@ components:
         key: {type: string, description: "The winner's idempotency key; IDENTITY:KEY if it won over TLS."}
         key_base64: {type: string, format: byte}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
+    Conflict:
+      type: object
+      description: A slot that was decided more than once. Each decision has an `id`, and the fields of a Decision but `slot`.
+      required: [slot, conflicting_decisions]
+      properties:
+        slot: {type: string}
+        conflicting_decisions: {type: array, items: {type: object, required: [id]}}
     BatchCall:
       type: object
       description: Exactly one of the two.
@@ -439,6 +501,7 @@ components:
           enum:
             - urn:verdict:problem:undecided
             - urn:verdict:problem:unavailable
+            - urn:verdict:problem:conflicting-decisions
             - urn:verdict:problem:overloaded
             - urn:verdict:problem:not-ready
             - urn:verdict:problem:bad-name
@@ -492,7 +555,9 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Unavailable:
-      description: No majority of the slot's replicas is in reach. This is said within 2 s plus the request's wait.
+      description: |
+        No majority of the slot's replicas is in reach. This is said within 2 s plus the request's wait.
+        With the type `conflicting-decisions`, the slot was decided more than once: do not retry, but call an operator.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Misdirected:

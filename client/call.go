@@ -195,6 +195,9 @@ func (call *call) finish(winner *attempt) (stream.Reply, error) {
 	if winner.reply.Outcome == stream.Invalid {
 		return stream.Reply{}, because(ErrInvalid, errors.New(winner.reply.Value))
 	}
+	if winner.reply.Outcome == stream.Conflict {
+		return stream.Reply{}, ErrConflict
+	}
 	if winner.reply.Outcome == stream.Denied {
 		return stream.Reply{}, call.denied(because(ErrDenied, errors.New(winner.reply.Value)))
 	}

@@ -21,6 +21,10 @@ var (
 	// call that began after any client was told one.
 	ErrUndecided = errors.New("the slot is undecided")
 
+	// ErrConflict says that the slot was decided more than once, as can happen after disks
+	// were lost or rolled back. Do not act on it. It lasts until an operator settles the slot.
+	ErrConflict = errors.New("the slot has conflicting decisions; an operator must run 'verdict conflicts'")
+
 	// ErrUnavailable says that no answer could be had. From Propose, it also
 	// says that this call sent its proposal to no node.
 	ErrUnavailable = errors.New("the cluster is unavailable")

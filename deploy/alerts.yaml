@@ -3,6 +3,13 @@
 groups:
   - name: verdict
     rules:
+      - alert: VerdictConflictingDecisions
+        expr: max(verdict_conflicting_slots) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: Some slots were decided more than once, and callers may have acted on each decision.
+          description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict settle' keeps one decision of each.
+
       - alert: VerdictGroupsStopped
         expr: min(verdict_spare_voters) < 0
         for: 15s

@@ -17,6 +17,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [The baseline](baseline.md) | Classic two-phase Paxos, kept to measure against: a p99 of 5 to 8 ms | none recorded |
 | [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may start a new life and vote before the others have stored it. **This could give two winners.** |
 | [Whom a catch-up waits for](whom-a-catch-up-waits-for.md) | A replica is left out only if all the others have lost their links to it, and the core decides that | A seat that has sent no page for a second is gone. **This gave two winners.** |
+| [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until an operator settles it | Decided records are equal everywhere, so a merge may keep its own. |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
 | [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
 | [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |
@@ -25,7 +26,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | none recorded about the design |
+| [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | An empty directory at another path is a new node. **This gave two winners.** |
 | [Copying what was missed](store-change-log.md) (*partly superseded*) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
 | [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |

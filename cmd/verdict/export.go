@@ -29,6 +29,8 @@ With --output, FILE appears only once it is complete.
 
 Exit codes:
   0  complete
+  3  complete, but some slots were decided more than once: their lines hold every
+     decision, and cannot be imported as they are
   4  incomplete, for a group or the cluster is unavailable`,
 		Example: `  verdict export --prefix payment/ | jq -r '[.slot, .value] | @csv'
   verdict export --output decisions.jsonl`,
@@ -76,5 +78,8 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	cmd.PrintErrf("Exported %d decisions.\n", at.Written)
+	if at.Conflicts > 0 {
+		return exit(exitNo, fmt.Errorf("%d more slots have conflicting decisions; see 'verdict conflicts'", at.Conflicts))
+	}
 	return nil
 }

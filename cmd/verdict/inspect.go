@@ -16,7 +16,7 @@ home.ERA.BOOT; a replica that knows the decision has dropped its ballots.
 
 Exit codes:
   0  a replica knows the decision
-  3  none that answered does; 'verdict read' tells whether there is one
+  3  none that answered does ('verdict read' tells whether there is one), or they conflict
   4  no node answers`,
 		Example:           `  verdict inspect batch/42/owner`,
 		Args:              cobra.ExactArgs(1),

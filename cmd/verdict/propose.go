@@ -79,7 +79,7 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 
 	out := cmd.OutOrStdout()
 	switch _, sent := errors.AsType[*client.UnknownOutcomeError](err); {
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied) && !sent:
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrDenied) && !sent:
 		return err
 	case err != nil:
 		err = fmt.Errorf("%w%s\nThe proposal may still win. Ask again with --key %s", err, o.hint(), o.key)

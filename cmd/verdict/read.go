@@ -55,7 +55,7 @@ func (o *readOptions) run(cmd *cobra.Command, slot string) error {
 	switch value, err := o.read(cmd.Context(), c, slot); {
 	case err == nil:
 		return answer{Slot: slot, Outcome: "decided"}.printDecided(out, o.json, value)
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied):
+	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrConflict):
 		return err
 	case errors.Is(err, client.ErrUndecided):
 		return exit(exitNo, errors.Join(fmt.Errorf("the slot %q is undecided", slot), answer{Slot: slot, Outcome: "undecided"}.print(out, o.json)))

@@ -2,6 +2,22 @@
 # a node a that earns it, a node b that only comes near, and a time at which it is too early.
 rule_files: [../alerts.yaml]
 tests:
+  - name: one node finds a slot decided twice, and it is settled
+    interval: 1m
+    input_series:
+      - {series: 'verdict_conflicting_slots{instance="a"}', values: 0 1 0}
+      - {series: 'verdict_conflicting_slots{instance="b"}', values: 0 0 0}
+    alert_rule_test:
+      - {alertname: VerdictConflictingDecisions, eval_time: 0m}
+      - alertname: VerdictConflictingDecisions
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some slots were decided more than once, and callers may have acted on each decision.
+              description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict settle' keeps one decision of each.
+      - {alertname: VerdictConflictingDecisions, eval_time: 2m}
+
   - name: a disk fills, and room is made
     interval: 1m
     input_series:

@@ -35,9 +35,15 @@ func ReadProposal(r *wire.Reader) Proposal {
 	return Proposal{Key: r.Text(), Value: r.Text(), At: r.Uint()}
 }
 
+// disputedRecord begins a record that has a Dispute. Any other begins with Decided, as 0 or 1.
+const disputedRecord = 2
+
 // Append appends the record's encoding to b. Equal records encode equally, and
 // a decided one, the kind that is kept for ever, spends nothing on ballots.
 func (r Record) Append(b []byte) []byte {
+	if r.Dispute != "" {
+		return r.Dispute.Append(wire.AppendUint(b, disputedRecord))
+	}
 	b = wire.AppendBool(b, r.Decided)
 	if !r.Decided {
 		b = r.Voted.Append(r.Promised.Append(b))
@@ -47,7 +53,10 @@ func (r Record) Append(b []byte) []byte {
 
 // ReadRecord decodes what Record.Append wrote.
 func ReadRecord(r *wire.Reader) Record {
-	if r.Bool() {
+	switch r.UpTo(disputedRecord) {
+	case disputedRecord:
+		return ReadDispute(r)
+	case 1:
 		return Decision(ReadProposal(r))
 	}
 	return Record{Promised: ReadBallot(r), Voted: ReadBallot(r), Proposal: ReadProposal(r)}

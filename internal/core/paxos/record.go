@@ -17,12 +17,14 @@ func (p Proposal) Same(other Proposal) bool { return p.Key == other.Key && p.Val
 // that it has never heard of.
 //
 // Records only grow: the promise and the vote's ballot rise, until the decided
-// record replaces both. Decided records are equal on every replica.
+// record replaces both. Decided records are equal on every replica, unless
+// safety has failed: see conflict.go.
 type Record struct {
 	Promised Ballot
 	Voted    Ballot
 	Proposal Proposal // the vote, or the decision
 	Decided  bool
+	Dispute  Dispute
 }
 
 // Decision returns the record of a slot that decided p.
@@ -55,10 +57,12 @@ func (r Record) Accept(b Ballot, p Proposal) (Record, bool) {
 // ever constrains phase one: nothing is chosen by counting records, only by
 // counting replies to an accept.
 func (r Record) Merge(other Record) Record {
-	if r.Decided {
+	switch {
+	case r.Decided && other.Decided && r != other:
+		return recordOf(append(r.disputed(), other.disputed()...))
+	case r.Decided:
 		return r
-	}
-	if other.Decided {
+	case other.Decided:
 		return other
 	}
 	if r.Promised.Less(other.Promised) {

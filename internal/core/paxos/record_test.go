@@ -18,11 +18,23 @@ var ballots = rapid.Custom(func(t *rapid.T) paxos.Ballot {
 	}
 })
 
-// records draws what an acceptor could hold: one proposal for each ballot, and
-// one decision.
+// decided draws what a replica could hold of a slot that may have been decided, and settled, several times.
+var decided = rapid.Custom(func(t *rapid.T) (r paxos.Record) {
+	for range rapid.IntRange(1, 5).Draw(t, "steps") {
+		p := paxos.Proposal{Key: rapid.StringMatching("[ab]").Draw(t, "key"), Value: rapid.StringMatching("x?").Draw(t, "value")}
+		if p.At = rapid.Uint64Max(1).Draw(t, "at"); r.Conflicted() && rapid.Bool().Draw(t, "settle") {
+			r, _ = r.Settle(p)
+		} else {
+			r = r.Merge(paxos.Decision(p))
+		}
+	}
+	return r
+})
+
+// records draws what an acceptor could hold, with one proposal for each ballot.
 var records = rapid.Custom(func(t *rapid.T) (r paxos.Record) {
-	if rapid.IntRange(0, 5).Draw(t, "decided") == 0 {
-		return paxos.Decision(paxos.Proposal{Key: "winner"})
+	if rapid.IntRange(0, 2).Draw(t, "decided") == 0 {
+		return decided.Draw(t, "decisions")
 	}
 	for _, b := range rapid.SliceOfN(ballots, 0, 3).Draw(t, "ballots") {
 		if rapid.Bool().Draw(t, "accept") {
@@ -69,6 +81,37 @@ func TestRecordsAreEncodedAsTheyAlwaysWere(t *testing.T) {
 	} {
 		if got := hex.EncodeToString(record.Append(nil)); got != want {
 			t.Errorf("%+v is %s, and was %s", record, got, want)
+		}
+	}
+}
+
+func TestTwoDecisionsHaveNoAnswerUntilOneIsKept(t *testing.T) {
+	a, b, c := paxos.Proposal{Key: "a", Value: "v"}, paxos.Proposal{Key: "b", Value: "v"}, paxos.Proposal{Key: "a"}
+	settle := func(r paxos.Record, keep paxos.Proposal) paxos.Record {
+		settled, _ := r.Settle(keep)
+		return settled
+	}
+	conflict, none := paxos.Decision(a).Merge(paxos.Decision(b)), paxos.Proposal{}
+	keptA, keptB := settle(conflict, a), settle(conflict, b)
+	for name, test := range map[string]struct {
+		record paxos.Record
+		want   paxos.Proposal
+	}{
+		"two keys with one value":              {conflict, none},
+		"one key with two values":              {paxos.Decision(a).Merge(paxos.Decision(c)), none},
+		"one proposal at two times":            {paxos.Decision(paxos.Proposal{Key: "a", Value: "v", At: 9}).Merge(paxos.Decision(a)), a},
+		"settled":                              {keptB, b},
+		"the withdrawn decision returns":       {paxos.Decision(b).Merge(keptA), a},
+		"the conflict returns":                 {conflict.Merge(keptA), a},
+		"a third decision turns up":            {keptA.Merge(paxos.Decision(c)), none},
+		"two operators disagree":               {keptA.Merge(keptB), none},
+		"and then agree":                       {settle(keptA.Merge(keptB), b).Merge(keptA), b},
+		"a settled slot is not settled again":  {settle(keptA, b), a},
+		"nor is one that was decided once":     {settle(paxos.Decision(a), b), a},
+		"nor for a decision that it never had": {settle(conflict, c), none},
+	} {
+		if got := test.record; got.Proposal != test.want || got.Conflicted() != (test.want == none) {
+			t.Errorf("%s: got %+v, want %+v", name, got, test.want)
 		}
 	}
 }

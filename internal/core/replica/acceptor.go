@@ -15,7 +15,7 @@ func (r *Replica) serve(m *Message) {
 	reply.To = m.From
 	switch {
 	case was.Decided:
-		reply.Proposal = was.Proposal
+		reply.Proposal, reply.Dispute = was.Proposal, was.Dispute
 	case m.Kind == Query:
 		reply.Kind, reply.Query = NoVote, m.Query
 		if was.HasVote() {
@@ -58,7 +58,10 @@ func (r *Replica) merge(slot string, other paxos.Record) bool {
 	}
 	now := was.Merge(other)
 	r.write(slot, was, now)
-	if now.Decided && !was.Decided {
+	if now.Dispute != was.Dispute {
+		r.announceDispute(slot, now)
+	}
+	if now.Decided && !was.Decided && !now.Conflicted() {
 		r.effects.Learned = append(r.effects.Learned, Entry{slot, now})
 		r.close(slot, Chosen, now.Proposal)
 	}

@@ -79,7 +79,9 @@ func (m *Message) Append(b []byte) []byte {
 	case Reject:
 		b = m.Other.Append(m.Ballot.Append(b))
 	case Decided:
-		b = m.Proposal.Append(b)
+		if b = m.Proposal.Append(b); m.Dispute != "" {
+			b = m.Dispute.Append(b)
+		}
 	case Query, NoVote, HasVote:
 		b = wire.AppendUint(wire.AppendWord(b, m.Query.Boot), uint64(m.Query.Request))
 	}
@@ -103,7 +105,10 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 	case Reject:
 		m.Ballot, m.Other = paxos.ReadBallot(&r), paxos.ReadBallot(&r)
 	case Decided:
-		m.Proposal = paxos.ReadProposal(&r)
+		if m.Proposal = paxos.ReadProposal(&r); r.Len() > 0 {
+			record := paxos.ReadDispute(&r)
+			m.Proposal, m.Dispute = record.Proposal, record.Dispute
+		}
 	case Query, NoVote, HasVote:
 		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
 	case Pull:

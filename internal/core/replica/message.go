@@ -12,7 +12,7 @@ const (
 	Accept                   // Slot, Ballot, Proposal
 	Accepted                 // Slot, Ballot
 	Reject                   // Slot, Ballot; the higher promise in Other
-	Decided                  // Slot, Proposal
+	Decided                  // Slot, Proposal, Dispute: those of the decided record
 	Query                    // Slot, Query
 	NoVote                   // Slot, Query
 	HasVote                  // Slot, Query
@@ -37,6 +37,7 @@ type Message struct {
 	Ballot   paxos.Ballot
 	Other    paxos.Ballot
 	Proposal paxos.Proposal
+	Dispute  paxos.Dispute
 	Query    QueryID
 
 	Pull PullRequest

@@ -17,7 +17,7 @@ func (p proposer) outcome(decision paxos.Proposal) Outcome {
 	return Lost
 }
 
-// Propose asks that the slot decide p. The answer is Won, Lost or Refused.
+// Propose asks that the slot decide p. The answer is Won, Lost, Refused or Conflict.
 func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	record, ok := r.admit(id, slot)
 	if !ok {

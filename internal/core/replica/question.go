@@ -24,10 +24,12 @@ const (
 	// Refused: this replica does not vote, so ask another. A proposal that it
 	// had taken on before may still win.
 	Refused
+	// Conflict: the slot was decided more than once, and waits for an operator.
+	Conflict
 )
 
 func (o Outcome) String() string {
-	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused"}[o]
+	return [...]string{"invalid", "won", "lost", "chosen", "undecided", "refused", "conflict"}[o]
 }
 
 // Answer ends a request.
@@ -92,13 +94,16 @@ func (r *Replica) Timeout(slot string) {
 }
 
 // admit returns the slot's record if this replica may answer from its own state,
-// and otherwise refuses the request.
+// and otherwise ends the request with Refused or Conflict.
 func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool) {
 	if r.Voting() {
 		record, ok = r.record(slot)
 	}
 	if !ok {
 		r.answer(id, Refused, paxos.Proposal{})
+	} else if record.Conflicted() {
+		r.answer(id, Conflict, paxos.Proposal{})
+		return record, false
 	}
 	return record, ok
 }
@@ -116,7 +121,7 @@ func (r *Replica) open(slot string) *question {
 	return q
 }
 
-// close answers all who wait for the slot, with Chosen or Refused.
+// close answers all who wait for the slot, with Chosen, Refused or Conflict.
 func (r *Replica) close(slot string, outcome Outcome, decision paxos.Proposal) {
 	q := r.questions[slot]
 	if q == nil {

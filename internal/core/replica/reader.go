@@ -19,7 +19,7 @@ type reader struct {
 	noVotes paxos.Seats
 }
 
-// Read asks for the slot's decision. The answer is Chosen, Undecided or Refused.
+// Read asks for the slot's decision. The answer is Chosen, Undecided, Refused or Conflict.
 func (r *Replica) Read(id RequestID, slot string) {
 	record, ok := r.admit(id, slot)
 	if !ok {

@@ -8,6 +8,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:
 //
@@ -77,6 +78,8 @@ type Effects struct {
 	Timers []string
 	// Learned lists decisions that are new to this replica.
 	Learned []Entry
+	// Conflicts lists slots that have just been found to have conflicting decisions.
+	Conflicts []string
 	// Ballots counts the rounds begun.
 	Ballots int
 	// Err is a failure to read the disk. The event that met it had no effect on
@@ -136,7 +139,7 @@ func (r *Replica) Receive(m *Message) {
 	case Promise, Accepted, Reject, NoVote, HasVote:
 		r.count(m)
 	case Decided:
-		r.merge(m.Slot, paxos.Decision(m.Proposal))
+		r.merge(m.Slot, paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case Pull:
 		r.servePull(m)
 	case Page:

@@ -61,6 +61,31 @@ func (c *Client) Import(ctx context.Context, batch []byte, keys archive.Keys) (a
 	return decode[archive.Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
 
+// Conflicts returns the slots that were decided more than once, of the groups whose replicas report any.
+func (c *Client) Conflicts(ctx context.Context) (all []archive.Conflict, err error) {
+	view, err := c.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for id, group := range view.Groups {
+		for after, more := "", group.Conflicts > 0; more; more = after != "" {
+			query := url.Values{"group": {fmt.Sprint(id)}, "after": {after}}
+			page, err := decode[archive.Conflicts](c.callAny(ctx, http.MethodGet, "/v1/conflicts?"+query.Encode(), nil))
+			if err != nil {
+				return nil, err
+			}
+			all, after = append(all, page.Conflicts...), page.Next
+		}
+	}
+	return all, nil
+}
+
+// Settle has a slot keep one of its conflicting decisions.
+func (c *Client) Settle(ctx context.Context, s archive.Settlement) (archive.Settled, error) {
+	request, _ := json.Marshal(s) // strings always encode
+	return decode[archive.Settled](c.callAny(ctx, http.MethodPost, "/v1/settle", request))
+}
+
 // ChangeMembers begins a change if it has not begun, and says how far it has come.
 func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (node.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode

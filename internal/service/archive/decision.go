@@ -24,7 +24,11 @@ type Decision struct {
 
 // line is a Decision in JSON, whose strings cannot hold what is not UTF-8.
 type line struct {
-	Slot        string    `json:"slot"`
+	Slot string `json:"slot"`
+	proposal
+}
+
+type proposal struct {
 	Value       *string   `json:"value,omitempty"`
 	ValueBase64 []byte    `json:"value_base64,omitempty"`
 	Key         *string   `json:"key,omitempty"`
@@ -37,13 +41,16 @@ func (d Decision) Time() time.Time { return time.UnixMilli(int64(d.At)).UTC() }
 
 // MarshalJSON implements json.Marshaler.
 func (d Decision) MarshalJSON() ([]byte, error) {
-	l := line{Slot: d.Slot}
-	l.Value, l.ValueBase64 = split(d.Value)
-	l.Key, l.KeyBase64 = split(d.Key)
-	if d.At != 0 {
-		l.At = d.Time()
+	return json.Marshal(line{d.Slot, proposalOf(d.Proposal)})
+}
+
+func proposalOf(from paxos.Proposal) (p proposal) {
+	p.Value, p.ValueBase64 = split(from.Value)
+	p.Key, p.KeyBase64 = split(from.Key)
+	if from.At != 0 {
+		p.At = Decision{Proposal: from}.Time()
 	}
-	return json.Marshal(l)
+	return p
 }
 
 func split(s string) (text *string, binary []byte) {
@@ -60,6 +67,9 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 	decoder := json.NewDecoder(bytes.NewReader(b))
 	decoder.DisallowUnknownFields()
 	if !utf8.Valid(b) || decoder.Decode(&l) != nil {
+		if c := new(Conflict); json.Unmarshal(b, c) == nil && len(c.Choices) > 0 {
+			return fmt.Errorf("slot %q was decided more than once: replace the line with the decision to keep", c.Slot)
+		}
 		return errors.New(`not a decision such as {"slot": "a", "value": "b", "key": "c", "at": "2027-01-31T12:00:00Z"}`)
 	}
 	value, badValue := join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
@@ -72,11 +82,16 @@ func join(field string, text *string, binary []byte, least, most int) (string, e
 	if (text == nil) == (binary == nil) {
 		return "", fmt.Errorf("give either %q or %q", field, field+"_base64")
 	}
-	if text == nil {
-		text = new(string(binary))
-	}
-	if size := len(*text); size < least || size > most {
+	joined := either(text, binary)
+	if size := len(joined); size < least || size > most {
 		return "", fmt.Errorf("the %s has %d bytes, and must have %d to %d", field, size, least, most)
 	}
-	return *text, nil
+	return joined, nil
+}
+
+func either(text *string, binary []byte) string {
+	if text != nil {
+		return *text
+	}
+	return string(binary)
 }

@@ -17,6 +17,7 @@ import (
 // Page is a node's answer to a request for a group's decisions.
 type Page struct {
 	Decisions []Decision `json:"decisions"`
+	Conflicts []Conflict `json:"conflicts,omitempty"`
 	Next      string     `json:"next,omitempty"` // empty on the last page
 }
 
@@ -26,6 +27,8 @@ type Position struct {
 	Group   uint32
 	After   string
 	Written int
+	// Conflicts counts the lines, besides those Written, of slots that were decided more than once.
+	Conflicts int
 }
 
 // Exporter writes out the decisions of a cluster.
@@ -46,6 +49,13 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
 		if err != nil {
 			return at, err
+		}
+		// Recover stops at a conflict, so a resumed export repeats the page and counts it again.
+		for _, c := range page.Conflicts {
+			if err := lines.Encode(c); err != nil {
+				return at, err
+			}
+			at.Conflicts++
 		}
 		for _, d := range page.Decisions {
 			if err := lines.Encode(d); err != nil {
@@ -76,7 +86,7 @@ func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
 		if err == io.EOF || json.Unmarshal(text, &d) != nil {
 			return at, size, nil
 		}
-		at = Position{e.Map.Locate(d.Slot).Group, d.Slot, at.Written + 1}
+		at = Position{Group: e.Map.Locate(d.Slot).Group, After: d.Slot, Written: at.Written + 1}
 		size += int64(len(text))
 	}
 }

@@ -132,7 +132,7 @@ func (c *call) expired() {
 	c.advance(t)
 }
 
-var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided}
+var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided, replica.Conflict: Conflict}
 
 // Answered implements turn.Asker.
 func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {

@@ -75,7 +75,7 @@ func (f forwarder) Answered(t *turn.Turn, outcome replica.Outcome, value string)
 }
 
 func (f *forwards) receiveReply(t *turn.Turn, r *wire.Reader) error {
-	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Refused))), r.Text()
+	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Conflict))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
 	}

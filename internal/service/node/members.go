@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -127,6 +128,8 @@ func (n *Node) askMap(ctx context.Context, req Request) (decided bool, err error
 	switch result := n.Do(ctx, req); result.Outcome {
 	case Undecided:
 		return false, nil
+	case Conflict:
+		return false, errors.New("the next map was decided more than once; see 'verdict conflicts'")
 	case Unavailable, Overloaded:
 		return false, fmt.Errorf("the group that decides the next map is %s: %s", result.Outcome, result.Reason)
 	default:

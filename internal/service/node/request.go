@@ -37,10 +37,11 @@ const (
 	Undecided                    // nobody had been told a decision when the read began
 	Unavailable
 	Overloaded
+	Conflict // the slot was decided more than once, and waits for an operator
 )
 
 func (o Outcome) String() string {
-	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded"}[o]
+	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded", "conflict"}[o]
 }
 
 // Result is the answer to a Request.
@@ -123,8 +124,8 @@ func randomKey() string {
 // decided reads a slot, and reports whether it is decided.
 func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
 	result := n.Do(ctx, Request{Slot: slot})
-	if result.Outcome != Decided && result.Outcome != Undecided {
+	if result.Outcome == Unavailable || result.Outcome == Overloaded {
 		return false, fmt.Errorf("a read of %q is %s: %s", slot, result.Outcome, result.Reason)
 	}
-	return result.Outcome == Decided, nil
+	return result.Outcome != Undecided, nil
 }

@@ -59,7 +59,7 @@ type waiter struct {
 // endsWith reports whether a read with this result ends the wait. A caller that
 // chose this node would rather try another than wait here for a majority.
 func (w waiter) endsWith(r Result) bool {
-	return r.Outcome == Decided || r.Outcome == Unavailable && w.direct
+	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && w.direct
 }
 
 // remind is called in each interval for a slot that reads wait for, among so many slots.

@@ -32,9 +32,17 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		g := a.group(uint32(id), seats)
 		o.Groups = append(o.Groups, g)
 		o.Counts[g.Health]++
+		o.Conflicts += g.Conflicts
 	}
 	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
 	o.Traffic, o.Summary = total.traffic(), o.summarise()
+	if o.Conflicts > 0 {
+		conflicts := fmt.Sprintf("CONFLICT: %d slots were decided more than once, and are refused. See 'verdict conflicts'.", o.Conflicts)
+		if o.Health != Full {
+			conflicts += " " + o.Summary
+		}
+		o.Health, o.Summary = Conflicted, conflicts
+	}
 	return o
 }
 
@@ -70,7 +78,7 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 			if status.State == host.Voting {
 				voting, inReach = voting.With(paxos.Seat(i)), max(inReach, status.Voters)
 			}
-			g.Trouble = cmp.Or(g.Trouble, status.Trouble)
+			g.Trouble, g.Conflicts = cmp.Or(g.Trouble, status.Trouble), max(g.Conflicts, status.Conflicts)
 			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing})
 			holders = append(holders, holder.Node)
 		}

@@ -13,8 +13,10 @@ type Overview struct {
 	SeenFrom   string `json:"seen_from"`
 	// Refresh is how many seconds a watcher should let pass before it asks again.
 	Refresh int    `json:"refresh_seconds"`
-	Health  Health `json:"health"`  // of the weakest group
+	Health  Health `json:"health"`  // of the weakest group, or Conflicted
 	Summary string `json:"summary"` // the same in a sentence
+	// Conflicts counts the slots that were decided more than once, and are not settled.
+	Conflicts int `json:"conflicts"`
 	// Counts says how many groups have each Health.
 	Counts  map[Health]int `json:"counts"`
 	Traffic Traffic        `json:"traffic"`
@@ -33,6 +35,9 @@ const (
 	Stopped Health = "stopped" // fewer
 )
 
+// Conflicted is the health of a cluster that has Conflicts, however many of its seats vote.
+const Conflicted Health = "conflicted"
+
 var worstFirst = []Health{Stopped, Fragile, Short, Full}
 
 // The states that a replica has here, besides those that its node reports.
@@ -46,6 +51,8 @@ const (
 type Group struct {
 	Health Health `json:"health"`
 	Voters int    `json:"voters"`
+	// Conflicts is the most that any of its replicas holds.
+	Conflicts int `json:"conflicts,omitempty"`
 	// Replicas are in order of seat. A seat that is being handed over has two.
 	Replicas []Replica `json:"replicas"`
 	// Trouble is what a replica of a stopped group says an operator can do.

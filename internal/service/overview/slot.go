@@ -16,6 +16,8 @@ type Inspection struct {
 	// Decision is nil if no replica that answered knows of one. The slot may be
 	// decided all the same; only a read can tell.
 	Decision *archive.Decision `json:"decision,omitempty"`
+	// Conflict takes the place of Decision if the replicas hold several between them.
+	Conflict *archive.Conflict `json:"conflict,omitempty"`
 	Replicas []Holding         `json:"replicas"`
 }
 
@@ -30,13 +32,14 @@ type Holding struct {
 	Decided  bool              `json:"decided"`
 	Promised string            `json:"promised,omitempty"`
 	Voted    string            `json:"voted,omitempty"`
-	Proposal *archive.Decision `json:"proposal,omitempty"` // voted for, or decided
+	Proposal *archive.Decision `json:"proposal,omitempty"` // voted for, or decided; nil if it holds conflicting decisions
 }
 
 // Inspect asks a slot's replicas what they hold, and changes nothing.
 func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 	route := n.Map().Locate(slot)
 	inspection := Inspection{Slot: slot, Group: route.Group}
+	var merged paxos.Record
 	for _, found := range n.Records().Inspect(ctx, slot) {
 		record := found.Record
 		h := Holding{
@@ -45,14 +48,18 @@ func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
 		}
 		if found.Err != nil {
 			h.Error = found.Err.Error()
+		} else {
+			merged = merged.Merge(record)
 		}
-		if record.Decided || record.HasVote() {
+		if record.Decided && !record.Conflicted() || record.HasVote() {
 			h.Proposal = &archive.Decision{Slot: slot, Proposal: record.Proposal}
 		}
-		if record.Decided {
-			inspection.Decision = h.Proposal
-		}
 		inspection.Replicas = append(inspection.Replicas, h)
+	}
+	if merged.Conflicted() {
+		inspection.Conflict = new(archive.ConflictOf(slot, merged))
+	} else if merged.Decided {
+		inspection.Decision = &archive.Decision{Slot: slot, Proposal: merged.Proposal}
 	}
 	return inspection
 }

@@ -127,6 +127,8 @@ func (in Inspection) String() string {
 			row("decided", quote(d.Value))
 			row("won by key", strconv.Quote(d.Key))
 			row("proposed at", d.Time().Format("2006-01-02 15:04:05.000 MST"))
+		} else if in.Conflict != nil {
+			row("decided", "MORE THAN ONCE; see 'verdict conflicts'")
 		} else {
 			row("decided", "not that these replicas know; only 'verdict read' can tell for sure")
 		}
@@ -149,11 +151,13 @@ func (h Holding) holds(decision *archive.Decision) string {
 	switch p := h.Proposal; {
 	case h.Error != "":
 		return "unknown: " + h.Error
+	case p == nil && h.Decided:
+		return "CONFLICTING DECISIONS"
 	case p == nil:
 		return "no vote"
 	case !h.Decided:
 		return fmt.Sprintf("a vote for %s, key %q", quote(p.Value), p.Key)
-	case !p.Same(decision.Proposal):
+	case decision == nil || !p.Same(decision.Proposal):
 		return fmt.Sprintf("ANOTHER DECISION: %s, key %q", quote(p.Value), p.Key)
 	}
 	return "the decision"

@@ -96,6 +96,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
 			log.add(st.stageRecord(g, w, log.head))
+			st.stageConflict(g, w)
 			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
 				st.chunk(g)
 			}

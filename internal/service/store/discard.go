@@ -23,7 +23,7 @@ func (g *Group) Discard() error {
 	}
 	empty := sketch.New(sketch.Full)
 	err := s.write(func(st *stager) {
-		for _, space := range []byte{recordSpace, logSpace, rollSpace} {
+		for _, space := range []byte{recordSpace, logSpace, rollSpace, conflictSpace} {
 			bounds := groupBounds(space, g.id)
 			_ = st.batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil) // as for set
 		}
@@ -32,7 +32,7 @@ func (g *Group) Discard() error {
 		log.tail = nil
 		log.add(change{point: point{seq: log.head.seq + 1}})
 		st.chunk(g)
-		g.roll = nil
+		g.roll, g.staged.conflicts = nil, 0
 		st.storeRoll(g, 0, log.head.seq)
 		st.storeSketch(g, log.head.point, empty)
 		g.lastStaged.Store(log.head.seq)

@@ -42,8 +42,9 @@ type Group struct {
 var _ replica.Disk = (*Group)(nil)
 
 type groupState struct {
-	log   changeLog
-	saved *savedHeader // never nil, never changed
+	log       changeLog
+	saved     *savedHeader // never nil, never changed
+	conflicts int          // see conflicts.go
 }
 
 type savedHeader struct {
@@ -134,6 +135,9 @@ func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
 		return err
 	}
 	if err := state.log.recoverTail(journaled); err != nil {
+		return err
+	}
+	if state.conflicts, err = s.countConflicts(id); err != nil {
 		return err
 	}
 	return s.addGroup(id, state).loadSketch()

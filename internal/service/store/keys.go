@@ -12,6 +12,7 @@ const FormatVersion = 4
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
+	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
 	flushedSpace  = 'f' //              -> the identities of files that are flushed
 	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
 	journalSpace  = 'j' // place        -> for each group, its id and changes
@@ -44,6 +45,10 @@ func groupKey(to []byte, space byte, group uint32) []byte {
 
 func recordKey(to []byte, group uint32, slot string) []byte {
 	return append(groupKey(to, recordSpace, group), slot...)
+}
+
+func conflictKey(group uint32, slot string) []byte {
+	return append(groupKey(nil, conflictSpace, group), slot...)
 }
 
 func logKey(to []byte, group uint32, seq uint64) []byte {

@@ -47,5 +47,5 @@ func sizeOf(updates []Update) (size int) {
 
 // sizeOfRecord is a little more than a record takes with its slot, ballots included.
 func sizeOfRecord(slot string, r paxos.Record) int {
-	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + 48
+	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + len(r.Dispute) + 48
 }

@@ -46,7 +46,7 @@ type Call struct {
 // Outcome says how a call ended.
 type Outcome uint8
 
-// The outcomes. With the last four, a reply's Value says what is wrong.
+// The outcomes. With the last five, a reply's Value says what is wrong.
 const (
 	Won     Outcome = iota
 	Decided         // for another proposal, if the call made one
@@ -55,6 +55,7 @@ const (
 	Overloaded
 	Invalid
 	Denied
+	Conflict
 )
 
 // Reply is a node's answer to one call.
@@ -101,7 +102,7 @@ func decodeReply(b []byte) (Reply, error) {
 	r := wire.NewReader(b)
 	p := Reply{
 		ID:         r.Uint(),
-		Outcome:    Outcome(r.UpTo(uint64(Denied))),
+		Outcome:    Outcome(r.UpTo(uint64(Conflict))),
 		Value:      r.Text(),
 		MapVersion: r.Uint32(),
 	}

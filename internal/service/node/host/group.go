@@ -82,6 +82,10 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 	for _, entry := range effects.Learned {
 		g.node.Decided(entry.Slot)
 	}
+	for _, slot := range effects.Conflicts {
+		g.node.Log.Error("a slot has conflicting decisions, and is refused until it is settled; see 'verdict conflicts'", "slot", slot, "group", g.id)
+		g.node.Decided(slot)
+	}
 	if effects.Ballots > 0 {
 		g.host.metrics.ballots.Add(float64(effects.Ballots))
 	}

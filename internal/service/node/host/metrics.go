@@ -41,6 +41,7 @@ var (
 	troubledDesc  = prometheus.NewDesc("verdict_replicas_troubled", "Replicas that do not vote or reach no majority.", nil, nil)
 	repairingDesc = prometheus.NewDesc("verdict_replicas_repairing", "Replicas that vote, but may lack decisions that were made without them.", nil, nil)
 	recordsDesc   = prometheus.NewDesc("verdict_records", "Slots of which this node holds a record.", nil, nil)
+	conflictsDesc = prometheus.NewDesc("verdict_conflicting_slots", "Slots for which this node holds several decisions, and that no operator has settled.", nil, nil)
 	shortDesc     = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
 	spareDesc     = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
 	fullDesc      = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)
@@ -48,7 +49,7 @@ var (
 )
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, shortDesc, spareDesc, fullDesc, copiedDesc} {
+	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, fullDesc, copiedDesc} {
 		out <- desc
 	}
 }
@@ -56,10 +57,11 @@ func (statusCollector) Describe(out chan<- *prometheus.Desc) {
 func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	status := c.replicas.Status()
 	states := map[State]float64{Voting: 0, Blank: 0, Unknown: 0, Behind: 0, Retired: 0}
-	var troubled, repairing, records float64
+	var troubled, repairing, records, conflicts float64
 	for _, s := range status.Replicas {
 		states[s.State]++
 		records += float64(s.Records)
+		conflicts += float64(s.Conflicts)
 		if s.Trouble != "" && s.State != Retired {
 			troubled++
 		}
@@ -73,6 +75,7 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 	out <- prometheus.MustNewConstMetric(troubledDesc, prometheus.GaugeValue, troubled)
 	out <- prometheus.MustNewConstMetric(repairingDesc, prometheus.GaugeValue, repairing)
 	out <- prometheus.MustNewConstMetric(recordsDesc, prometheus.GaugeValue, records)
+	out <- prometheus.MustNewConstMetric(conflictsDesc, prometheus.GaugeValue, conflicts)
 	out <- prometheus.MustNewConstMetric(copiedDesc, prometheus.CounterValue, float64(status.Copied))
 	c.collectMargins(status, out)
 }

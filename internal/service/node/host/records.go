@@ -2,12 +2,14 @@ package host
 
 import (
 	"errors"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
-// What inspect and export may read of a replica (package records). Both wait for the disk.
+// What operators' commands may do with a replica's records (package records). All wait for the disk.
 
 // Record returns what the group's replica holds for a slot, and the replica's state.
 func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, state State, err error) {
@@ -43,4 +45,28 @@ func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.
 		return witness, ErrNoReplica // and its records may have been discarded meanwhile
 	}
 	return witness, err
+}
+
+// ScanConflicts is [store.Group.ScanConflicts], whether or not the replica has caught up.
+func (rs *Replicas) ScanConflicts(group uint32, after string, visit func(replica.Entry) bool) error {
+	g := rs.group(group)
+	if g == nil {
+		return ErrNoReplica
+	}
+	return g.disk.ScanConflicts(after, visit)
+}
+
+// Learn has the group's replica merge a settled record, and returns once that is durable.
+func (rs *Replicas) Learn(group uint32, slot string, settled paxos.Record) error {
+	g := rs.group(group)
+	if g == nil || !g.withRecords(func() { g.replica.Learn(slot, settled) }, slot) {
+		return ErrNoReplica
+	}
+	for began := time.Now(); time.Since(began) < pace.Deadline; time.Sleep(busyTick) {
+		g.host.flusher.Wake()
+		if stored, err := g.disk.Record(slot); err != nil || stored.Merge(settled) == stored {
+			return err
+		}
+	}
+	return errors.New("its disk has not stored the settlement yet")
 }

@@ -41,6 +41,8 @@ type ReplicaStatus struct {
 	Term    uint32 `json:"term"`
 	State   State  `json:"state"`
 	Records uint64 `json:"records"`
+	// Conflicts counts the slots that were decided more than once, and are not settled.
+	Conflicts int `json:"conflicts,omitempty"`
 	// Repairing is set while a voter may lack decisions that were made without it.
 	// It gives no wrong answer for that, but is not a full copy.
 	Repairing bool `json:"repairing,omitempty"`
@@ -103,7 +105,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	s := ReplicaStatus{
 		Group: g.id, Seat: uint8(header.Seat), Term: header.Term,
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
-		Heir: g.heir(),
+		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
 	}
 	missing := g.missing()
 	s.outOfReach = slices.Concat(missing.cutOff, missing.gone)

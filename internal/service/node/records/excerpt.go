@@ -31,6 +31,13 @@ type excerpt struct {
 }
 
 func (rd *Reader) answerExcerpt(question []byte) ([]byte, error) {
+	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Witness, error) {
+		return rd.node.Replicas.Scan(r.Group, r.Prefix, r.After, visit)
+	})
+}
+
+// excerptOf encodes the first entries that scan finds in an encoded Range.
+func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Witness, error)) ([]byte, error) {
 	r := wire.NewReader(question)
 	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
 	if err := r.Finish(); err != nil {
@@ -39,7 +46,7 @@ func (rd *Reader) answerExcerpt(question []byte) ([]byte, error) {
 
 	var entries []byte
 	count, more := uint64(0), false
-	witness, err := rd.node.Replicas.Scan(asked.Group, asked.Prefix, asked.After, func(e replica.Entry) bool {
+	witness, err := scan(asked, func(e replica.Entry) bool {
 		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
 			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
 			count++

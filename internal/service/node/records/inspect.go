@@ -2,7 +2,6 @@ package records
 
 import (
 	"context"
-	"sync"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -24,21 +23,17 @@ type Holding struct {
 // unlike a read it does not finish a round whose proposer has gone.
 func (rd *Reader) Inspect(ctx context.Context, slot string) []Holding {
 	group := rd.node.Map().Locate(slot).Group
-	holders := rd.holders(group)
-	holdings := make([]Holding, len(holders))
-	var asking sync.WaitGroup
-	for i, id := range holders {
-		h := &holdings[i]
-		h.Node = rd.nameOf(id)
-		h.Seat, _ = rd.node.Map().SeatOf(group, id)
-		asking.Go(func() { h.State, h.Record, h.Err = rd.recordAt(ctx, id, slot) })
+	var holdings []Holding
+	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
+		h := Holding{Node: rd.nameOf(got.from)}
+		h.Seat, _ = rd.node.Map().SeatOf(group, got.from)
+		h.State, h.Record, h.Err = decodeHolding(got.body, got.err)
+		holdings = append(holdings, h)
 	}
-	asking.Wait()
 	return holdings
 }
 
-func (rd *Reader) recordAt(ctx context.Context, holder uint32, slot string) (host.State, paxos.Record, error) {
-	answer, err := rd.node.Inquiries.Ask(ctx, holder, topicRecord, []byte(slot))
+func decodeHolding(answer []byte, err error) (host.State, paxos.Record, error) {
 	if err != nil {
 		return "", paxos.Record{}, err
 	}

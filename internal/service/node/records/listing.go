@@ -25,7 +25,7 @@ const (
 
 // Listing is the start of a Range.
 type Listing struct {
-	Decisions []replica.Entry // in order
+	Decisions []replica.Entry // in order; a record may be Conflicted
 	// Next is the After from which to go on, or empty at the end of the Range.
 	Next string
 }
@@ -38,6 +38,7 @@ func (rd *Reader) List(ctx context.Context, r Range) (Listing, error) {
 		return Listing{}, err
 	}
 	entries, next := mergeExcerpts(excerpts)
+	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return topology.CheckName(e.Slot) != nil }) // no client's
 
 	resolving, ctx := errgroup.WithContext(ctx)
 	resolving.SetLimit(maxResolving)
@@ -101,7 +102,7 @@ func (rd *Reader) excerptAt(ctx context.Context, holder uint32, r Range) reply {
 	return reply{e, holder, cmp.Or(err, malformed)}
 }
 
-// mergeExcerpts returns the clients' slots up to next, which is as far as every
+// mergeExcerpts returns the slots up to next, which is as far as every
 // excerpt goes, each with the sum of its records.
 func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
 	var all []replica.Entry
@@ -116,7 +117,7 @@ func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
 		switch last := len(merged) - 1; {
 		case last >= 0 && merged[last].Slot == e.Slot:
 			merged[last].Record = merged[last].Record.Merge(e.Record)
-		case (next == "" || e.Slot <= next) && topology.CheckName(e.Slot) == nil:
+		case next == "" || e.Slot <= next:
 			merged = append(merged, e)
 		}
 	}
@@ -133,7 +134,7 @@ func (rd *Reader) resolve(ctx context.Context, e *replica.Entry) error {
 		return err
 	}
 	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
-		if _, record, err := rd.recordAt(ctx, id, e.Slot); err == nil && record.Decided {
+		if _, record, err := decodeHolding(rd.node.Inquiries.Ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
 			e.Record = record
 			return nil
 		}

@@ -1,5 +1,6 @@
 // Package records gathers what a group's replicas hold, for operators: every decision
-// in a range of slots (listing.go), or each replica's record of one (inspect.go).
+// in a range of slots (listing.go), each replica's record of one (inspect.go), or the
+// slots that were decided twice, which it also settles (conflicts.go).
 package records
 
 import (
@@ -30,6 +31,8 @@ func NewReader(node Node) *Reader {
 	rd := &Reader{node}
 	node.Inquiries.Handle(topicRecord, rd.answerRecord)
 	node.Inquiries.Handle(topicExcerpt, rd.answerExcerpt)
+	node.Inquiries.Handle(topicConflicts, rd.answerConflicts)
+	node.Inquiries.Handle(topicSettle, rd.answerSettle)
 	return rd
 }
 

@@ -139,6 +139,9 @@ var ErrValueTooLarge = reply.ValueTooLarge.Because(
 var errOverloaded = reply.Overloaded.Because(
 	"this node has more requests than it can serve; pause and ask again. A proposal may still win, so use the same key")
 
+var errConflict = reply.Conflict.Because(
+	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict settle'")
+
 // refusal returns the problem of a request that the node did not answer, or nil.
 func (g *Gate) refusal(req node.Request, result node.Result) *reply.Problem {
 	advice := "ask again, here or at another node"
@@ -148,6 +151,8 @@ func (g *Gate) refusal(req node.Request, result node.Result) *reply.Problem {
 	switch {
 	case result.Outcome == node.Overloaded:
 		return errOverloaded
+	case result.Outcome == node.Conflict:
+		return errConflict
 	case result.Outcome != node.Unavailable:
 		return nil
 	case g.stopping.Err() != nil:

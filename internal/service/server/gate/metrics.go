@@ -41,6 +41,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 			outcomes: map[node.Outcome]prometheus.Counter{
 				node.Unavailable: requests.WithLabelValues(name, "unavailable"),
 				node.Overloaded:  requests.WithLabelValues(name, "overloaded"),
+				node.Conflict:    requests.WithLabelValues(name, "conflict"),
 			},
 			invalid:  requests.WithLabelValues(name, "invalid"),
 			duration: durations.WithLabelValues(name),

@@ -24,21 +24,35 @@ const (
 	importPause = 50 * time.Millisecond
 )
 
-func (a *API) serveExport(w http.ResponseWriter, r *http.Request) {
-	query, groups := r.URL.Query(), len(a.Node.Map().Groups)
-	group, err := strconv.Atoi(query.Get("group"))
+// groupOf returns the group that a request's query names, or else refuses the request.
+func (a *API) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
+	groups := len(a.Node.Map().Groups)
+	group, err := strconv.Atoi(r.URL.Query().Get("group"))
 	if err != nil || group < 0 || group >= groups {
 		reply.BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		return 0, false
+	}
+	return uint32(group), true
+}
+
+func (a *API) serveExport(w http.ResponseWriter, r *http.Request) {
+	group, ok := a.groupOf(w, r)
+	if !ok {
 		return
 	}
-	listing, err := a.Node.Records().List(r.Context(), records.Range{Group: uint32(group), Prefix: query.Get("prefix"), After: query.Get("after")})
+	query := r.URL.Query()
+	listing, err := a.Node.Records().List(r.Context(), records.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
 	if err != nil {
 		reply.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
-	page := archive.Page{Decisions: make([]archive.Decision, len(listing.Decisions)), Next: listing.Next}
-	for i, entry := range listing.Decisions {
-		page.Decisions[i] = archive.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal}
+	page := archive.Page{Decisions: make([]archive.Decision, 0, len(listing.Decisions)), Next: listing.Next}
+	for _, entry := range listing.Decisions {
+		if entry.Record.Conflicted() {
+			page.Conflicts = append(page.Conflicts, archive.ConflictOf(entry.Slot, entry.Record))
+		} else {
+			page.Decisions = append(page.Decisions, archive.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
+		}
 	}
 	writeJSON(w, page)
 }

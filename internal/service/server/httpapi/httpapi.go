@@ -62,6 +62,9 @@ func (a *API) routes() map[string]route {
 		"GET /v1/export":   {admins, a.serveExport},
 		"POST /v1/import":  {admins, a.serveImport},
 
+		"GET /v1/conflicts": {admins, a.serveConflicts},
+		"POST /v1/settle":   {admins, a.serveSettle},
+
 		"GET /debug/pprof/{profile}": {admins, serveProfile},
 
 		membersRoute: {admins, a.serveMembers},

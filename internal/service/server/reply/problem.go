@@ -21,6 +21,7 @@ type Kind struct {
 var (
 	Undecided       = Kind{"undecided", "The slot is undecided", http.StatusNotFound, codes.NotFound}
 	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable, codes.Unavailable}
+	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable, codes.DataLoss}
 	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests, codes.ResourceExhausted}
 	NotReady        = Kind{"not-ready", "The node is not ready", http.StatusServiceUnavailable, codes.Unavailable}
 	BadName         = Kind{"bad-name", "Bad slot name", http.StatusBadRequest, codes.InvalidArgument}

@@ -115,6 +115,8 @@ func toReply(result node.Result, p *reply.Problem) stream.Reply {
 	case p.Kind == reply.Unavailable:
 		// The client words its own advice, and sheds by the thousand.
 		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}
+	case p.Kind == reply.Conflict:
+		return stream.Reply{Outcome: stream.Conflict, Value: p.Detail}
 	case p.Kind == reply.Overloaded:
 		return stream.Reply{Outcome: stream.Overloaded}
 	case p.Kind == reply.Forbidden || p.Kind == reply.Unauthenticated:
