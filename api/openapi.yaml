@@ -27,13 +27,25 @@ paths:
           It is decoded once and never cleaned: `a%2Fb` is `a/b`, and `a//b` is another slot.
         schema: {type: string, minLength: 1, maxLength: 512}
         example: batch/42/owner
+      - name: Verdict-Slot
+        in: header
+        description: |
+          The name's bytes again, in unpadded base64url. If a proxy has rewritten the path,
+          the request gets 400 and changes nothing.
+        schema: {type: string}
+      - $ref: "#/components/parameters/Timeout"
     put:
       operationId: propose
       summary: Propose a value, and be told the slot's one decision
       description: |
         Exactly one proposal wins a slot, even when several carry the same value.
         After a 429, a 503 or a broken connection the proposal may still win: ask again with the same key.
+        A request with a query, `Content-Range` or `Content-Encoding` gets 400.
       parameters:
+        - name: If-None-Match
+          in: header
+          description: With `*`, a proposal that lost gets 412 in place of 200.
+          schema: {type: string, enum: ["*"]}
         - name: Idempotency-Key
           in: header
           description: |
@@ -52,6 +64,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "201": {$ref: "#/components/responses/Won"}
         "200": {$ref: "#/components/responses/Decided"}
+        "412": {$ref: "#/components/responses/Decided"}
         "400": {$ref: "#/components/responses/Invalid"}
         "413": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Overloaded"}
@@ -76,7 +89,27 @@ paths:
 
   /v1/batch:
     post:
+      operationId: batchInBase64
+      deprecated: true
+      summary: The same as /v2/batch, but `value` and `key` hold base64, in requests and in answers
+      description: It refuses a batch in which one of them looks like text, such as `void`.
+      requestBody:
+        required: true
+        content:
+          application/json: {schema: {type: object}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "200":
+          description: One result for each call, in the same order.
+          content:
+            application/json: {schema: {type: object}}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+
+  /v2/batch:
+    post:
       operationId: batch
+      parameters: [{$ref: "#/components/parameters/Timeout"}]
       summary: Make up to 1,000 proposals and reads at once
       description: |
         Much cheaper than one request each, but no transaction: each call is answered as if it had come alone,
@@ -91,7 +124,7 @@ paths:
               required: [calls]
               properties:
                 calls: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/BatchCall"}}
-            example: {calls: [{propose: {slot: batch/42/owner, value: YWxpY2U=, key: azE=}}, {read: {slot: batch/41/owner}}]}
+            example: {calls: [{propose: {slot: batch/42/owner, value: alice, key: k1}}, {read: {slot: batch/41/owner}}]}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -105,6 +138,7 @@ paths:
                 properties:
                   results: {type: array, items: {$ref: "#/components/schemas/BatchResult"}}
         "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
 
   /v1/stream:
     get:
@@ -112,7 +146,7 @@ paths:
       summary: The Go client's connection
       description: |
         It switches protocols as a WebSocket does.
-        The format is private to the Go client; other languages use `/v1/batch`.
+        The format is private to the Go client; other languages use `/v2/batch`.
       parameters:
         - {name: Upgrade, in: header, required: true, schema: {type: string, enum: [verdict/1]}}
       responses:
@@ -431,6 +465,11 @@ components:
     token: {type: http, scheme: bearer, description: "From `verdict certs --client NAME --token`. Without one, the client certificate counts."}
 
   parameters:
+    Timeout:
+      name: Verdict-Timeout
+      in: header
+      description: How long the caller will wait, any `wait` included. The node then stops, and answers 503.
+      schema: {type: string, example: 2500ms}
     Node:
       name: node
       in: path
@@ -464,11 +503,14 @@ components:
       properties:
         propose:
           type: object
+          description: Give either `value` or `value_base64`.
           required: [slot]
           properties:
             slot: {type: string}
-            value: {type: string, format: byte}
-            key: {type: string, format: byte, description: "As Idempotency-Key, but in base64."}
+            value: {type: string, description: "Text, which is stored as its UTF-8."}
+            value_base64: {type: string, format: byte}
+            key: {type: string, description: As Idempotency-Key.}
+            key_base64: {type: string, format: byte}
         read:
           type: object
           required: [slot]
@@ -480,15 +522,17 @@ components:
       properties:
         propose:
           type: object
-          required: [value, won]
+          required: [won]
           properties:
-            value: {type: string, format: byte, description: The decided value.}
+            value: {type: string, description: "The decided value, if it is UTF-8."}
+            value_base64: {type: string, format: byte, description: "The decided value, if it is not."}
             won: {type: boolean}
         read:
           type: object
-          required: [value, decided]
+          required: [decided]
           properties:
-            value: {type: string, format: byte}
+            value: {type: string}
+            value_base64: {type: string, format: byte}
             decided: {type: boolean}
         problem: {$ref: "#/components/schemas/Problem"}
     Problem:
@@ -505,6 +549,7 @@ components:
             - urn:verdict:problem:overloaded
             - urn:verdict:problem:not-ready
             - urn:verdict:problem:bad-name
+            - urn:verdict:problem:name-mismatch
             - urn:verdict:problem:bad-key
             - urn:verdict:problem:bad-wait
             - urn:verdict:problem:value-too-large

@@ -69,7 +69,6 @@ func TestEveryWayOfSpeakingHTTPIsUnderstood(t *testing.T) {
 		"head":                 {strings.Replace(get, "GET", "HEAD", 1) + putV, "404 201v"},
 		"http-1.0":             {"PUT /v1/slots/@ HTTP/1.0\r\nContent-Length: 1\r\n\r\nv" + get, "201v"},
 		"closing":              {putHead + "Connection: close\r\nContent-Length: 1\r\n\r\nv" + get, "201v"},
-		"empty-lines":          {"\r\n" + putV + "\r\n" + get + "\r\n\r\n" + get, "201v 200v 200v"},
 		"a-request-as-a-value": {putHead + "Content-Length: 18\r\n\r\nGET / HTTP/1.0\r\n\r\n", "201GET / HTTP/1.0\r\n\r\n"},
 		"a-half-closed-wait":   {strings.Replace(get, "@", "@?wait=1h", 1), "404"},
 	} {
@@ -110,11 +109,12 @@ func TestNothingIsDecidedByARequestThatIsSmuggledOrCutShort(t *testing.T) {
 	}
 }
 
-func TestHTTP2WithoutGRPCIsRefusedWithAProblem(t *testing.T) {
+func TestSlotsAreServedInHTTP2(t *testing.T) {
 	t.Parallel()
 	app := startCluster(t).as("client-app.pem")
 	var only2 http.Protocols
 	only2.SetHTTP2(true)
 	app.http.Transport = &http.Transport{Protocols: &only2, TLSClientConfig: app.config.Clone()}
-	app.ask(400, "GET", slots+"s", "", "")
+	app.awaitStatus(201, 'a', "PUT", slots+"s", "k", "v")
+	app.ask(200, "GET", slots+"s", "", "")
 }

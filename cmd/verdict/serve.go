@@ -72,6 +72,7 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
 	flags.StringVar(&o.cfg.TLSDir, "tls", "", "require TLS and credentials, with this node's files from 'verdict certs' in `DIR`")
 	flags.BoolVar(&o.cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
+	flags.StringSliceVar(&o.cfg.Hosts, "host", nil, "without TLS, also answer requests for this host `NAME`, such as a load balancer's")
 	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
 	flags.StringVar(&o.cfg.Node.MarkDir, "mark-dir", "", "the `DIR` for the mark that shows the data to be current; never back it up or restore it")

@@ -198,9 +198,8 @@ func (g *Guard) Peer(chain *Chain) (string, error) {
 // none, so that Identify's reason can reach the caller in words.
 func (g *Guard) ForClients() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		// Only gRPC offers h2 alone, and only gRPC is served over it.
-		NextProtos:     []string{"http/1.1", "h2"},
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     []string{"h2", "http/1.1"},
 		ClientAuth:     tls.RequestClientCert,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &g.trust.Load().certificate, nil },
 	}

@@ -23,6 +23,10 @@ const (
 	// would also multiply the heap when it is large.
 	garbageRoom = 64 << 20
 
+	// MemoryLimit keeps a node within 1 GiB, with room for the binary and for what Go overshoots.
+	// Near it Go collects garbage sooner, and the server closes the connections that hold most.
+	MemoryLimit = 896 << 20
+
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
 	restPeriod    = 5 * time.Second
@@ -41,6 +45,9 @@ func TuneRuntime() (ballast []byte) {
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		ballast = make([]byte, garbageRoom)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(MemoryLimit)
 	}
 	return ballast
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"strconv"
+	"strings"
 	"testing"
 
 	"google.golang.org/grpc/codes"
@@ -86,4 +87,36 @@ func TestABatchHoldsAThousandCallsAndFailsThemOneByOne(t *testing.T) {
 	if must(t, err); out.GetResults()[0].GetProblem().GetType() != "urn:verdict:problem:unavailable" {
 		t.Errorf("without a majority, got {%v}", out)
 	}
+}
+
+func TestABatchTakesTextAsText(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		batch := func(calls string) answer { return ask("POST", "/v2/batch", `{"calls": [`+calls+`]}`) }
+		batch(`{"propose": {"slot": "text", "value": "void", "key": "k"}}, {"propose": {"slot": "bytes", "value_base64": "/w=="}},
+			{"propose": {"slot": "empty", "value_base64": ""}}, {"read": {"slot": "never"}}`).is(200,
+			`{"results":[{"propose":{"value":"void","won":true}},{"propose":{"value_base64":"/w==","won":true}},`+
+				`{"propose":{"value":"","won":true}},{"read":{"value":"","decided":false}}]}`+"\n")
+		ask("PUT", "/v1/slots/text", "void", "Idempotency-Key: k").is(201, "void")
+		ask("GET", "/v1/slots/bytes", "").is(200, "\xff")
+
+		for _, doubtful := range []string{`"slot": "free"`, `"slot": "free", "value": "a", "value_base64": "Yg=="`} {
+			batch(`{"propose": {` + doubtful + `}}`).has("problem:bad-request")
+		}
+		for _, malformed := range []string{`"value": "\ud800"`, "\"value\": \"\xff\"", `"value": "a", "value": "b"`, `"Value": "a"`, `"value_base64": "yes"`} {
+			batch(`{"propose": {"slot": "free", `+malformed+`}}`).isProblem(400, "bad-request")
+		}
+		batch(strings.Repeat(`{"propose": {"slot": "free", "value": "v"}},`, 1000) + "{}").has("at most 1000 calls")
+		ask("GET", "/v1/slots/free", "").isProblem(404, "undecided")
+	})
+}
+
+func TestTheBatchInBase64RefusesText(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	for _, text := range []string{"void", "yes", "approved", "worker-a", "worker01"} {
+		a.batch(fmt.Sprintf(`{"calls": [{"propose": {"slot": "free", "value": %q}}]}`, text)).isProblem(400, "bad-request")
+	}
+	a.read("free").isProblem(404, "undecided")
+	a.batch(`{"calls": [{"propose": {"slot": "bytes", "value": "/wAB"}}]}`).has(`"won":true`)
+	a.read("bytes").is(200, "\xff\x00\x01")
 }

@@ -7,15 +7,9 @@ import "testing"
 func BenchmarkReadOfADecidedSlot(b *testing.B) {
 	a, _, _ := startCluster(b)
 	a.propose("owner", "alice").is(201, "alice")
-	read := head("GET", "/v1/slots/owner", "User-Agent: benchmark", "Accept-Encoding: gzip")
-	for path, first := range map[string]string{"plain": read, "nethttp": head("GET", "/readyz")} {
-		b.Run(path, func(b *testing.B) {
-			c := a.dial()
-			c.send(first).receive() // decides who serves the connection
-			b.ReportAllocs()
-			for b.Loop() {
-				c.send(read).receive().is(200, "alice")
-			}
-		})
+	c, read := a.dial(), head("GET", "/v1/slots/owner", "User-Agent: benchmark", "Accept-Encoding: gzip")
+	b.ReportAllocs()
+	for b.Loop() {
+		c.send(read).receive().is(200, "alice")
 	}
 }

@@ -21,7 +21,7 @@ import (
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/server/httpapi"
+	"github.com/verdict-project/verdict/internal/service/server"
 	"github.com/verdict-project/verdict/internal/service/stream"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
@@ -61,7 +61,7 @@ func TestEveryRouteTurnsAwayEveryKindOfStranger(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a := l.members[0].as(credential)
 			a.t = t
-			for _, pattern := range httpapi.Patterns() {
+			for _, pattern := range server.Patterns() {
 				if got := a.ask(requestFor(pattern)); pattern != "GET /readyz" && pattern != "GET /status" {
 					got.isProblem(401, "unauthenticated")
 				} else if got.StatusCode != http.StatusOK {
@@ -90,8 +90,8 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	user := l.members[0].as(l.certificate("user", access.Rights{Propose: []string{""}}, tomorrow))
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "GET /v1/stream", "POST /v1/stream"}
-	for _, pattern := range httpapi.Patterns() {
+	forUsers := []string{"GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/")
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot} {
 			if got := m.ask(requestFor(pattern)); !allowed {

@@ -141,6 +141,61 @@ func (m *member) ask(request string) answer {
 	return c.send(m.signed(request)).receive()
 }
 
+// askInHTTP2 sends one request with Go's own client.
+func (m *member) askInHTTP2(method, target, body string, headers ...string) answer {
+	m.t.Helper()
+	transport, scheme := &http.Transport{Protocols: new(http.Protocols), TLSClientConfig: m.client.TLS.Clone()}, "http://"
+	defer transport.CloseIdleConnections()
+	if m.client.TLS == nil {
+		transport.Protocols.SetUnencryptedHTTP2(true)
+	} else {
+		scheme = "https://"
+		transport.Protocols.SetHTTP1(true) // the node must prefer HTTP/2
+		transport.Protocols.SetHTTP2(true)
+	}
+	request, err := http.NewRequest(method, scheme+m.addr+target, strings.NewReader(body))
+	must(m.t, err)
+	if m.client.Token != nil {
+		headers = append(headers, "Authorization: Bearer "+m.client.Token())
+	}
+	for _, header := range headers {
+		name, value, _ := strings.Cut(header, ": ")
+		request.Header.Add(name, value)
+	}
+	request.Host = request.Header.Get("Host")
+	response, err := transport.RoundTrip(request)
+	must(m.t, err)
+	got, err := io.ReadAll(response.Body)
+	if must(m.t, err); response.ProtoMajor != 2 {
+		m.t.Errorf("the node answered in %s", response.Proto)
+	}
+	return answer{response, m.t, string(got)}
+}
+
+// askInHTTP1 is like askInHTTP2.
+func (m *member) askInHTTP1(method, target, body string, headers ...string) answer {
+	m.t.Helper()
+	request := head(method, target, append(headers, fmt.Sprint("Content-Length: ", len(body)))...)
+	if strings.Count(request, "\r\nHost: ") > 1 {
+		request = strings.Replace(request, "\r\nHost: verdict", "", 1)
+	}
+	return m.ask(request + body)
+}
+
+type asker func(method, target, body string, headers ...string) answer
+
+// inBothProtocols runs a test on a cluster of its own for each version of HTTP.
+func inBothProtocols(t *testing.T, test func(t *testing.T, ask asker)) {
+	t.Parallel()
+	for _, version := range []int{1, 2} {
+		t.Run(fmt.Sprint("HTTP", version), func(t *testing.T) {
+			t.Parallel()
+			a, _, _ := startCluster(t)
+			test(t, map[int]asker{1: a.askInHTTP1, 2: a.askInHTTP2}[version])
+		})
+	}
+}
+
 func (m *member) get(target string) answer {
 	m.t.Helper()
 	return m.ask(head("GET", target))

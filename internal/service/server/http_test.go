@@ -136,26 +136,6 @@ func TestAnOperatorsCommandReachesOnlyTheNodeItNames(t *testing.T) {
 	}
 }
 
-func TestHTTP2WithoutGRPCIsRefusedWithAProblem(t *testing.T) {
-	t.Parallel()
-	a, _, _ := startCluster(t)
-	onlyHTTP2 := &http.Transport{Protocols: new(http.Protocols)}
-	onlyHTTP2.Protocols.SetUnencryptedHTTP2(true)
-	defer onlyHTTP2.CloseIdleConnections()
-	for method, value := range map[string]string{"GET": "", "PUT": strings.Repeat("v", 64<<10)} {
-		request, err := http.NewRequest(method, "http://"+a.addr+"/v1/slots/owner", strings.NewReader(value))
-		must(t, err)
-		response, err := onlyHTTP2.RoundTrip(request)
-		must(t, err)
-		body, err := io.ReadAll(response.Body)
-		must(t, err)
-		refusal := answer{response, t, string(body)}
-		refusal.isProblem(400, "bad-request")
-		refusal.has("HTTP/1.1")
-	}
-	a.read("owner").isProblem(404, "undecided")
-}
-
 func TestARequestWithTwoLengthsIsRefusedWithWhatItCarries(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
@@ -175,4 +155,25 @@ func TestARequestWithTwoLengthsIsRefusedWithWhatItCarries(t *testing.T) {
 	}
 	a.read("carrier").isProblem(404, "undecided")
 	a.read("hidden").isProblem(404, "undecided")
+}
+
+func TestChunksInHTTP10DecideNothing(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.ask("PUT /v1/slots/old HTTP/1.0\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nalice\r\n0\r\n\r\n").isProblem(400, "bad-request")
+	a.ask("PUT /v1/slots/old HTTP/1.0\r\n\r\nalice").isProblem(400, "bad-request")
+	a.read("old").isProblem(404, "undecided")
+}
+
+// After a trailer that ends in a bare LF, net/http reads ahead into the next request.
+func TestABodyIsNeverRunAsARequest(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	first, inner := head("PUT", "/v1/slots/first", "Transfer-Encoding: chunked")+"1\r\nx\r\n0\r\nT: 1\n\n", put("/v1/slots/victim", "smuggled")
+	c := a.dial().send(first + head("PUT", "/v1/slots/carrier", fmt.Sprint("Content-Length: ", len(inner)), "Connection: close"))
+	c.receive().is(201, "x")
+	c.send(inner).receive().is(201, inner)
+	c = a.dial().send(first + head("PUT", "/v1/slots/victim", "Content-Length: 99", "Transfer-Encoding: chunked") + "1\r\ny\r\n0\r\n\r\n")
+	io.Copy(io.Discard, c)
+	a.read("victim").isProblem(404, "undecided")
 }

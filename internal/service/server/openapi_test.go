@@ -10,7 +10,7 @@ import (
 	"github.com/getkin/kin-openapi/openapi3filter"
 	"github.com/getkin/kin-openapi/routers"
 
-	"github.com/verdict-project/verdict/internal/service/server/httpapi"
+	"github.com/verdict-project/verdict/internal/service/server"
 )
 
 func loadOpenAPI(t *testing.T) *openapi3.T {
@@ -28,7 +28,7 @@ func TestOpenAPIListsExactlyTheRoutes(t *testing.T) {
 			listed = append(listed, method+" "+path)
 		}
 	}
-	served := httpapi.Patterns()
+	served := server.Patterns()
 	slices.Sort(listed)
 	slices.Sort(served)
 	if !slices.Equal(listed, served) {
@@ -55,7 +55,7 @@ func TestOpenAPIDescribesTheAnswers(t *testing.T) {
 			t.Errorf("%s answered %d: %v", pattern, got.StatusCode, err)
 		}
 	}
-	for _, pattern := range httpapi.Patterns() {
+	for _, pattern := range server.Patterns() {
 		method, path, _ := strings.Cut(pattern, " ")
 		for _, node := range []string{"a", "b"} { // a second proposal loses, and b is not this node
 			conforms(pattern, a.ask(head(method, strings.NewReplacer("{name}", "s", "{node}", node).Replace(path))))

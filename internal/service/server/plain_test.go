@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"testing"
@@ -52,7 +51,7 @@ func TestAWaitEndsWhenItsClientLeaves(t *testing.T) {
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h")).Close()
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h", "Connection: close")).Close()
 	eventually(t, "both waits have ended", func() bool {
-		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="undecided"} 2`)
+		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="abandoned"} 2`)
 	})
 	a.get("/metrics").has(`verdict_requests_total{operation="wait",outcome="unavailable"} 0`)
 }
@@ -60,7 +59,7 @@ func TestAWaitEndsWhenItsClientLeaves(t *testing.T) {
 func TestAClientThatClosesOnlyItsHalfStillWaits(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
-	for slot, headers := range map[string][]string{"plain": nil, "through-net-http": {"Connection: close"}} {
+	for slot, headers := range map[string][]string{"kept": nil, "closing": {"Connection: close"}} {
 		wait := func(duration string) *conn {
 			c := a.dial().send(head("GET", "/v1/slots/"+slot+"?wait="+duration, headers...))
 			must(t, c.Conn.(*net.TCPConn).CloseWrite())
@@ -76,31 +75,6 @@ func TestAClientThatClosesOnlyItsHalfStillWaits(t *testing.T) {
 	}
 }
 
-func TestEmptyLinesBetweenRequestsAreIgnored(t *testing.T) {
-	t.Parallel()
-	a, _, _ := startCluster(t)
-	for _, way := range []string{"plain", "through-net-http"} {
-		slots, c := "/v1/slots/"+way, a.dial()
-		if way != "plain" {
-			c.send(head("GET", "/v1/cluster")).receive().has("nodes")
-		}
-		lines := strings.Repeat("\r\n", 5000) // more than any buffer holds
-		c.send("\r\n" + put(slots+"/owner", "alice") + "\r\n" + put(slots+"/lines", lines) + put(slots+"/empty", "") + "\r")
-		c.receive().is(201, "alice")
-		c.receive().is(201, lines)
-		c.receive().is(201, "")
-		c.send("\n"+head("GET", slots+"/owner")+"\r\n").receive().is(200, "alice")
-		for _, b := range []byte(put(slots+"/slow", "\r\n\r\n") + "\r\n") {
-			c.send(string(b))
-		}
-		c.receive().is(201, "\r\n\r\n")
-		must(t, c.Conn.(*net.TCPConn).CloseWrite())
-		if rest, err := io.ReadAll(c.answers); err != nil || len(rest) > 0 {
-			t.Errorf("%s: after the last answer came %q, %v", way, rest, err)
-		}
-	}
-}
-
 func TestEmptyLinesInAndAfterChunksArePartOfTheValue(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
@@ -109,29 +83,4 @@ func TestEmptyLinesInAndAfterChunksArePartOfTheValue(t *testing.T) {
 	for range 3 {
 		c.receive().is(201, "\r\n\r\n")
 	}
-}
-
-func TestAConnectionReturnsToTheFastPathAndKeepsItsAnswersInOrder(t *testing.T) {
-	t.Parallel()
-	a, _, _ := startCluster(t)
-	c, other := a.dial(), head("GET", "/v1/cluster")
-	for i := range 20 {
-		slot, value := fmt.Sprint("/v1/slots/", i), strings.Repeat("v", 200*i)
-		c.send(other + put(slot, value) + other + other + head("GET", slot))
-		c.receive().has("nodes")
-		c.receive().is(201, value)
-		c.receive().has("nodes")
-		c.receive().has("nodes")
-		c.receive().is(200, value)
-	}
-	c.send(other).receive().has("nodes")
-	eventually(t, "the fast path has the connection", func() bool {
-		return a.get("/debug/pprof/goroutine?debug=1").says("port.Lend")
-	})
-
-	// To net/http it is idle now, and yet a stop must not close it unanswered.
-	c.send(head("GET", "/v1/slots/owner?wait=1h"))
-	a.read("owner?wait=500ms").isProblem(404, "undecided")
-	a.stop()
-	c.receive().isProblem(503, "unavailable")
 }

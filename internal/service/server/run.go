@@ -14,7 +14,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server/port"
 )
 
 // Config describes a node's process.
@@ -23,9 +22,14 @@ type Config struct {
 
 	// Listen and PeerListen replace the addresses in the cluster file, if set.
 	Listen, PeerListen string
-	TLSDir             string // holds the files of package access; empty for plain text
-	Insecure           bool   // allow plain text beyond loopback
+	TLSDir             string   // holds the files of package access; empty for plain text
+	Insecure           bool     // allow plain text beyond loopback
+	Hosts              []string // as in Server
 }
+
+// StartGrace is the longest that a node which starts keeps its port for clients closed.
+// It owes an answer to every client after 5 s.
+const StartGrace = 4 * time.Second
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
 func Run(ctx context.Context, cfg Config) error {
@@ -47,10 +51,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 	registry := newRegistry()
 	cfg.Node.PeerListener, cfg.Node.Metrics = peers, registry
-	var back time.Time
-	if cfg.ranBefore() {
-		back = began
-	}
+	restarted := cfg.ranBefore()
 	n, err := node.Start(cfg.Node)
 	if err != nil {
 		return err
@@ -60,7 +61,7 @@ func Run(ctx context.Context, cfg Config) error {
 		defer stop()
 		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
 	}
-	prepareForClients(ctx, n, began, !back.IsZero() && cfg.TLSDir != "")
+	prepareForClients(ctx, n, began, restarted && cfg.TLSDir != "")
 	clients, err := listen(clientAddress)
 	if err != nil {
 		return errors.Join(fmt.Errorf("port for clients: %w", err), n.Close())
@@ -71,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: port.MaxConns(), Back: back}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: maxConns(), Hosts: cfg.Hosts}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())
@@ -86,7 +87,7 @@ func newRegistry() *prometheus.Registry {
 // prepareForClients returns when the port for clients should open. A rush is to be expected
 // of a node that restarts with TLS: its clients are waiting, and each needs a handshake.
 func prepareForClients(ctx context.Context, n *node.Node, began time.Time, rush bool) {
-	ctx, cancel := context.WithDeadline(ctx, began.Add(port.Grace))
+	ctx, cancel := context.WithDeadline(ctx, began.Add(StartGrace))
 	defer cancel()
 	n.AwaitUse(ctx)
 	if rush {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/service/server"
-	"github.com/verdict-project/verdict/internal/service/server/port"
 )
 
 // refusesToRun checks that m says why it will not start.
@@ -74,7 +73,7 @@ func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
 	began := time.Now()
 	a.start()
-	if took := time.Since(began); took < port.Grace { // however slow the machine, it can only be longer
+	if took := time.Since(began); took < server.StartGrace { // however slow the machine, it can only be longer
 		t.Errorf("with no store and no majority, the node took clients after %v", took)
 	}
 	a.get("/readyz").isProblem(503, "not-ready")

@@ -1,11 +1,14 @@
 package server_test
 
 import (
+	"encoding/base64"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/service/server"
 )
 
 func TestTheFirstProposalWinsAndEveryNodeSaysSo(t *testing.T) {
@@ -129,4 +132,88 @@ func TestWithoutAMajorityANodeRefusesRatherThanGuesses(t *testing.T) {
 	b.awaitReady(200)
 	a.propose("fresh", "v", "Idempotency-Key: k").is(201, "v")
 	a.read("known").is(200, "v")
+}
+
+func TestEveryRouteIsServedInHTTP2(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.propose("s", "alice").is(201, "alice")
+	for _, pattern := range server.Patterns() {
+		method, path, _ := strings.Cut(pattern, " ")
+		target := strings.NewReplacer("{name}", "s", "{node}", "b", "{profile}", "heap").Replace(path)
+		if one, two := a.askInHTTP1(method, target, ""), a.askInHTTP2(method, target, ""); one.StatusCode != two.StatusCode {
+			t.Errorf("%s: %d in HTTP/1.1, but %d in HTTP/2", pattern, one.StatusCode, two.StatusCode)
+		}
+	}
+	for _, name := range []string{"a/b", "a//b", "a/../a/b", "a%252Fb"} {
+		a.askInHTTP2("PUT", "/v1/slots/"+name, name).is(201, name)
+		a.read(name).is(200, name)
+	}
+	const refusal = "HTTP/1.1 400 Bad Request\r\n\r\n"
+	a.askInHTTP2("PUT", "/v1/slots/refusal", refusal).is(201, refusal)
+	a.askInHTTP2("PUT", "/v1/slots/free", strings.Repeat("v", 65537)).isProblem(413, "value-too-large")
+}
+
+func TestAProposalWhoseMeaningIsInDoubtIsRefused(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		for _, query := range []string{"?id=1", "?ttl=60", "?wait=1s", "?"} {
+			ask("PUT", "/v1/slots/inv"+query, "v").isProblem(400, "bad-request")
+		}
+		for _, header := range []string{"Content-Range: bytes 3-4/5", "Content-Encoding: gzip", `If-None-Match: "x"`, "If-Match: *", "Verdict-Timeout: 5"} {
+			ask("PUT", "/v1/slots/inv", "ce", header).isProblem(400, "bad-request")
+		}
+		ask("GET", "/v1/slots/inv?id=1", "").isProblem(400, "bad-request")
+		ask("GET", "/v1/slots/inv", "").isProblem(404, "undecided")
+	})
+}
+
+func TestALoserThatAsksForItGets412(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		const unless = "If-None-Match: *"
+		ask("PUT", "/v1/slots/owner", "alice", unless, "Idempotency-Key: a").is(201, "alice")
+		ask("PUT", "/v1/slots/owner", "bob", unless, "Idempotency-Key: b").is(412, "alice")
+		ask("PUT", "/v1/slots/owner", "alice", unless, "Idempotency-Key: a").is(201, "alice")
+		ask("GET", "/v1/slots/owner", "", unless).is(200, "alice")
+	})
+}
+
+func TestANameThatWasRewrittenOnTheWayDecidesNothing(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		meant := "Verdict-Slot: " + base64.RawURLEncoding.EncodeToString([]byte("a//b"))
+		ask("PUT", "/v1/slots/a/b", "v", meant).isProblem(400, "name-mismatch")
+		ask("GET", "/v1/slots/a/b", "", meant).isProblem(400, "name-mismatch")
+		ask("GET", "/v1/slots/a/b", "").isProblem(404, "undecided")
+		ask("PUT", "/v1/slots/a%2F%2Fb", "v", meant).is(201, "v")
+	})
+}
+
+func TestNothingIsDoneAfterACallersDeadline(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		ask("PUT", "/v1/slots/late", "v", "Verdict-Timeout: 0s").isProblem(503, "unavailable")
+		ask("POST", "/v2/batch", `{"calls": [{"propose": {"slot": "late", "value": "v"}}]}`, "Verdict-Timeout: 0s").has("problem:unavailable")
+		ask("GET", "/v1/slots/late?wait=1h", "", "Verdict-Timeout: 200ms").isProblem(503, "unavailable")
+		ask("PUT", "/v1/slots/late", "in time", "Verdict-Timeout: 1m").is(201, "in time")
+	})
+}
+
+func TestWithoutTLSAPageCannotReachANodeUnderItsOwnName(t *testing.T) {
+	t.Parallel()
+	members := layOut(t)
+	a := members[0]
+	a.cfg.Hosts = []string{"Verdict.Example"}
+	for _, m := range members {
+		m.start()
+	}
+	a.awaitReady(200)
+	for _, ask := range []asker{a.askInHTTP1, a.askInHTTP2} {
+		for _, host := range []string{"evil.example:7400", "evil.example.", "localhost.evil.example", "127.0.0.1.evil.example", "evillocalhost.", "tld."} {
+			for _, pattern := range server.Patterns() {
+				method, path, _ := strings.Cut(pattern, " ")
+				ask(method, strings.NewReplacer("{", "", "}", "").Replace(path), "", "Host: "+host).isProblem(421, "misdirected")
+			}
+		}
+		for _, host := range []string{"localhost:7400", "localhost.", "[::1]:7400", "[::1]", "10.0.0.1", "verdict", "verdict.example:80"} {
+			ask("GET", "/v1/slots/name", "", "Host: "+host).isProblem(404, "undecided")
+		}
+	}
 }

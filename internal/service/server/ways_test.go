@@ -19,20 +19,23 @@ import (
 // ways are all the ways to propose for a slot or read it. Each returns the HTTP
 // status that fits its answer.
 var ways = map[string]func(m *member, propose bool, slot, key string) int{
-	"plain HTTP": func(m *member, propose bool, slot, key string) int { return overHTTP(m, propose, slot, key) },
-	"net/http": func(m *member, propose bool, slot, key string) int {
-		return overHTTP(m, propose, slot, key, "Connection: close")
-	},
-	"HTTP batch": overHTTPBatch, "gRPC": overGRPC, "gRPC batch": overGRPCBatch, "Go client": overStream,
+	"HTTP 1.1": overHTTP1, "HTTP 2": overHTTP2, "HTTP batch": overHTTPBatch, "gRPC": overGRPC, "gRPC batch": overGRPCBatch, "Go client": overStream,
 }
 
 const secretValue = "the-secret-value"
 
-func overHTTP(m *member, propose bool, slot, key string, headers ...string) int {
+func overHTTP1(m *member, propose bool, slot, key string) int {
 	if propose {
-		return m.propose(slot, secretValue, append(headers, "Idempotency-Key: "+key)...).StatusCode
+		return m.propose(slot, secretValue, "Idempotency-Key: "+key).StatusCode
 	}
-	return m.ask(head("GET", "/v1/slots/"+slot, headers...)).StatusCode
+	return m.read(slot).StatusCode
+}
+
+func overHTTP2(m *member, propose bool, slot, key string) int {
+	if propose {
+		return m.askInHTTP2("PUT", "/v1/slots/"+slot, secretValue, "Idempotency-Key: "+key).StatusCode
+	}
+	return m.askInHTTP2("GET", "/v1/slots/"+slot, "").StatusCode
 }
 
 func overHTTPBatch(m *member, propose bool, slot, key string) int {

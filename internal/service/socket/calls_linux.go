@@ -5,8 +5,6 @@ package socket
 import (
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxCall keeps each call short, since the collector cannot stop the world during one.
@@ -23,17 +21,3 @@ func call(trap, fd uintptr, b []byte) (int, error) {
 	}
 	return int(n), nil
 }
-
-func accept(listener uintptr) (int, error) {
-	fd, _, errno := syscall.RawSyscall6(unix.SYS_ACCEPT4, listener, 0, 0, syscall.SOCK_CLOEXEC, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(fd), nil
-}
-
-func discard(fd uintptr, b []byte) {
-	syscall.RawSyscall6(unix.SYS_RECVFROM, fd, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), syscall.MSG_DONTWAIT, 0, 0)
-}
-
-func hangUp(fd uintptr) { syscall.RawSyscall(syscall.SYS_CLOSE, fd, 0, 0) }

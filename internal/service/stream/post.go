@@ -111,7 +111,10 @@ func ReadPosted(r *http.Request, cluster string) (Call, error) {
 		return Call{}, fmt.Errorf("the call is for another cluster than %s; check the load balancer", cluster)
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxCallBytes))
-	if err != nil || r.Header.Get("Content-Type") != contentType {
+	if err != nil {
+		return Call{}, fmt.Errorf("the call cannot be read: %w", err)
+	}
+	if r.Header.Get("Content-Type") != contentType {
 		return Call{}, errors.New("the body is not a call of the Go client; other clients use /v1/slots")
 	}
 	return decodeCall(body)

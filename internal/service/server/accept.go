@@ -1,0 +1,163 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"runtime"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/socket"
+)
+
+// acceptor is the listener that net/http serves. It bounds the number of connections, and hands
+// each over once its TLS handshake is done and its client has begun to speak.
+type acceptor struct {
+	net.Listener
+	tls      *tls.Config // nil for plain text
+	maxConns int
+	conns    *connSet
+	log      *slog.Logger
+
+	// handshakes holds a token for each handshake that is computing. One costs as much as dozens of
+	// requests, and thousands at once would starve the replicas, so that HTTP/1.1 clients open yet more.
+	handshakes chan struct{}
+	ready      chan net.Conn
+	open       context.Context
+	stop       context.CancelFunc
+}
+
+func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
+	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log,
+		handshakes: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), ready: make(chan net.Conn)}
+	a.open, a.stop = context.WithCancel(context.Background())
+	if guard != nil {
+		a.tls = guard.ForClients()
+		a.tls.GetConfigForClient = a.admitHandshake
+	}
+	return a
+}
+
+// maxConns leaves descriptors for the store and the peers, since a store that
+// cannot open a file stops the node.
+func maxConns() int {
+	room := socket.MakeRoom()
+	return room - min(room/2, 4096)
+}
+
+// Accept implements net.Listener.
+func (a *acceptor) Accept() (net.Conn, error) {
+	select {
+	case c := <-a.ready:
+		return c, nil
+	case <-a.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close also closes the connections that have not been handed over.
+func (a *acceptor) Close() error {
+	a.stop()
+	return a.Listener.Close()
+}
+
+var errTooManyConns = slotapi.Overloaded.Because("this node has as many connections as it can hold; reuse them, or raise its limit on open files")
+
+// run accepts connections until the acceptor is closed.
+func (a *acceptor) run() {
+	for {
+		tcp, err := a.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			a.log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		case a.conns.count() < a.maxConns:
+			go a.handOver(a.conns.add(socket.Wrap(tcp)))
+		default:
+			if a.tls == nil { // a handshake is too dear to spend on a refusal
+				tcp.Write(errTooManyConns.Last()) // a new socket has room for it
+			}
+			tcp.Close()
+		}
+	}
+}
+
+func (a *acceptor) handOver(c *conn) {
+	defer containPanic(a.log, c)
+	keep := context.AfterFunc(a.open, func() { c.Close() })
+	served, err := a.prepare(c)
+	if !keep() || err != nil {
+		c.Close()
+		return
+	}
+	select {
+	case a.ready <- served:
+	case <-a.open.Done():
+		c.Close()
+	}
+}
+
+// prepare returns c as net/http is to see it.
+func (a *acceptor) prepare(c *conn) (net.Conn, error) {
+	h := &http1Conn{Conn: c, base: c, unread: make([]byte, 1)}
+	if a.tls != nil {
+		secure, err := a.handshake(c)
+		if err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
+			return secure, err
+		}
+		h.Conn = secure
+	}
+	c.http1 = h
+	// Pools open connections ahead of need, and net/http would close a silent one after requestTimeout.
+	c.SetReadDeadline(time.Now().Add(idleTimeout))
+	_, err := h.Conn.Read(h.unread)
+	return h, err
+}
+
+var errNeedsTLS = slotapi.BadRequest.Because("this node speaks only TLS; use https://, or give a command --ca and --credential")
+
+func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
+	defer c.yieldHandshake()
+	c.SetDeadline(time.Now().Add(requestTimeout))
+	defer c.SetDeadline(time.Time{})
+	secure := tls.Server(c, a.tls)
+	err := secure.Handshake()
+	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
+		c.Write(errNeedsTLS.Last())
+		_ = linger(c)
+	}
+	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)
+	c.handshakeBytes.Store(c.received.Swap(0))
+	return secure, err
+}
+
+var errClientLeft = errors.New("the client left before its handshake began")
+
+// admitHandshake is called once a client's hello has been read. It waits for a token, which the
+// connection gives back when it next reads, so none is held while a client is awaited.
+func (a *acceptor) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*conn)
+	select {
+	case a.handshakes <- struct{}{}:
+		c.endHandshakeWork = func() { <-a.handshakes }
+	case <-a.open.Done():
+		return nil, net.ErrClosed
+	}
+	if _, closed := socket.LastHeard(c.Conn); closed {
+		return nil, errClientLeft
+	}
+	return nil, nil
+}
+
+func (c *conn) yieldHandshake() {
+	if c.endHandshakeWork != nil {
+		c.endHandshakeWork()
+		c.endHandshakeWork = nil
+	}
+}

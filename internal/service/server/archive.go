@@ -1,0 +1,112 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/records"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+)
+
+const (
+	// maxImporting keeps an import from crowding out the clients.
+	maxImporting = 128
+	// importPause is how long an import stands back when the node sheds load.
+	importPause = 50 * time.Millisecond
+)
+
+// groupOf returns the group that a request's query names, or else refuses the request.
+func (a *API) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
+	groups := len(a.Node.Map().Groups)
+	group, err := strconv.Atoi(r.URL.Query().Get("group"))
+	if err != nil || group < 0 || group >= groups {
+		slotapi.BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		return 0, false
+	}
+	return uint32(group), true
+}
+
+func (a *API) serveExport(w http.ResponseWriter, r *http.Request) {
+	group, ok := a.groupOf(w, r)
+	if !ok {
+		return
+	}
+	query := r.URL.Query()
+	listing, err := a.Node.Records().List(r.Context(), records.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
+	if err != nil {
+		slotapi.Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	page := archive.Page{Decisions: make([]archive.Decision, 0, len(listing.Decisions)), Next: listing.Next}
+	for _, entry := range listing.Decisions {
+		if entry.Record.Conflicted() {
+			page.Conflicts = append(page.Conflicts, archive.ConflictOf(entry.Slot, entry.Record))
+		} else {
+			page.Decisions = append(page.Decisions, archive.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
+		}
+	}
+	writeJSON(w, page)
+}
+
+func (a *API) serveImport(w http.ResponseWriter, r *http.Request) {
+	var decisions []archive.Decision
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, archive.MaxBatchBytes))
+	if errors.Is(err, slotapi.ErrOverloaded) {
+		slotapi.Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again").ServeHTTP(w, r)
+		return
+	}
+	if err != nil || json.Unmarshal(body, &decisions) != nil || len(decisions) > archive.MaxBatchDecisions {
+		slotapi.BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+			archive.MaxBatchDecisions, archive.MaxBatchBytes).ServeHTTP(w, r)
+		return
+	}
+	keys := archive.Keys{Identity: r.URL.Query().Get("identity"), Verbatim: r.URL.Query().Get("verbatim") == "true"}
+	if err := keys.Apply(decisions, a.Gate.Identities()); err != nil {
+		slotapi.BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
+		return
+	}
+	won := make([]bool, len(decisions))
+	importing, ctx := errgroup.WithContext(r.Context())
+	importing.SetLimit(maxImporting)
+	for i, d := range decisions {
+		importing.Go(func() (err error) {
+			won[i], err = a.restore(ctx, d)
+			return err
+		})
+	}
+	if err := importing.Wait(); err != nil {
+		slotapi.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		return
+	}
+	result := archive.Imported{Conflicts: []string{}}
+	for i, d := range decisions {
+		if !won[i] {
+			result.Conflicts = append(result.Conflicts, d.Slot)
+		}
+	}
+	writeJSON(w, result)
+}
+
+// restore proposes a decision as its winner once did.
+func (a *API) restore(ctx context.Context, d archive.Decision) (won bool, err error) {
+	for ctx.Err() == nil {
+		switch result := a.Node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
+		case node.Overloaded:
+			time.Sleep(importPause)
+		case node.Unavailable:
+			return false, errors.New(result.Reason)
+		default:
+			return result.Outcome == node.Won, nil
+		}
+	}
+	return false, ctx.Err()
+}

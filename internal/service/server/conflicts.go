@@ -1,0 +1,51 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/node/records"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+)
+
+// maxSettlementBytes has room for the longest name with every byte escaped.
+const maxSettlementBytes = 4 << 10
+
+func (a *API) serveConflicts(w http.ResponseWriter, r *http.Request) {
+	group, ok := a.groupOf(w, r)
+	if !ok {
+		return
+	}
+	found, next, err := a.Node.Records().Conflicts(r.Context(), group, r.URL.Query().Get("after"))
+	if err != nil {
+		slotapi.Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	page := archive.Conflicts{Conflicts: []archive.Conflict{}, Next: next}
+	for _, entry := range found {
+		page.Conflicts = append(page.Conflicts, archive.ConflictOf(entry.Slot, entry.Record))
+	}
+	writeJSON(w, page)
+}
+
+func (a *API) serveSettle(w http.ResponseWriter, r *http.Request) {
+	var s archive.Settlement
+	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSettlementBytes)).Decode(&s) != nil || s.Slot == "" {
+		slotapi.BadRequest.Because(`send {"slot": NAME, "keep": ID}, with an id from /v1/conflicts`).ServeHTTP(w, r)
+		return
+	}
+	unconfirmed, err := a.Node.Records().Settle(r.Context(), s.Slot, func(p paxos.Proposal) bool { return archive.ChoiceID(s.Slot, p) == s.Keep })
+	if errors.Is(err, records.ErrNoConflict) {
+		slotapi.BadRequest.Because("%v; nothing was changed", err).ServeHTTP(w, r)
+		return
+	}
+	a.Log.Warn("an operator settled conflicting decisions", "slot", s.Slot, "kept", s.Keep, "unconfirmed", unconfirmed)
+	if err != nil {
+		slotapi.Unavailable.Because("%v; send it again", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, archive.Settled{Unconfirmed: unconfirmed})
+}

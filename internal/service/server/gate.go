@@ -1,0 +1,228 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/stream"
+)
+
+// Gate is the one way from a client to a slot. Whichever protocol a request came by, here its caller
+// is identified, its rights and limits are checked, it is handed to the node, and its outcome is counted.
+// It is the node's [slotapi.Backend], and its contexts must carry an [exchange].
+type Gate struct {
+	node     *node.Node
+	guard    *access.Guard // nil lets anyone do anything
+	metrics  *metrics
+	stopping context.Context // reads stop waiting when it ends
+}
+
+var errGaveUp = slotapi.Unavailable.Because("the request's time ran out. A proposal may still win: ask again with the same key")
+
+// Do takes one request to the node, and waits for its end.
+func (g *Gate) Do(ctx context.Context, req node.Request) (node.Result, *slotapi.Problem) {
+	x := exchangeOf(ctx)
+	if req.Wait > 0 {
+		x.allowMoreTime(req.Wait)
+	}
+	result, p := g.ask(ctx, x.caller, req)
+	return result, x.holdAnswer(result, p)
+}
+
+func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Result, *slotapi.Problem) {
+	if p := g.admit(from, &req); p != nil {
+		return node.Result{}, p
+	}
+	began, result := time.Now(), node.Result{Outcome: node.Unavailable}
+	switch {
+	case ctx.Err() != nil:
+	case req.Wait == 0:
+		result = g.node.Do(ctx, req)
+	default:
+		result = g.wait(ctx, req)
+		if p := g.admit(from, &req); p != nil { // the credential or the right may have ended meanwhile
+			return node.Result{}, p
+		}
+	}
+	if result.Outcome != node.Unavailable || ctx.Err() == nil {
+		return g.conclude(req, began, result)
+	}
+	// Callers that hedge, or that tire of a wait, must not raise an alarm about a healthy cluster.
+	if req.Wait > 0 || errors.Is(ctx.Err(), context.Canceled) {
+		g.metrics.of(req).abandoned.Inc()
+	} else {
+		g.metrics.of(req).observe(node.Unavailable, time.Since(began))
+	}
+	return result, errGaveUp
+}
+
+func (g *Gate) wait(ctx context.Context, req node.Request) node.Result {
+	waiting, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(g.stopping, cancel)()
+	return g.node.Do(waiting, req)
+}
+
+// DoAll takes requests to the node in one burst, and waits until all have ended or ctx has.
+func (g *Gate) DoAll(ctx context.Context, reqs []node.Request) []slotapi.Answer {
+	x, answers := exchangeOf(ctx), make([]slotapi.Answer, len(reqs))
+	unanswered := errGaveUp
+	if !x.memory.grow(len(reqs) * callBytes) {
+		unanswered = slotapi.ErrOverloaded
+	}
+	for i := range answers {
+		answers[i].Problem = unanswered
+	}
+	if unanswered != errGaveUp || ctx.Err() != nil {
+		return answers
+	}
+	type numbered struct {
+		slotapi.Answer
+		i int
+	}
+	ended, burst := make(chan numbered, len(reqs)), g.Burst()
+	for i, req := range reqs {
+		burst.Submit(x.caller, req, func(result node.Result, p *slotapi.Problem) {
+			if p = x.holdAnswer(result, p); p != nil {
+				result = node.Result{}
+			}
+			ended <- numbered{slotapi.Answer{Result: result, Problem: p}, i}
+		})
+	}
+	burst.End()
+	for range reqs {
+		select {
+		case n := <-ended:
+			answers[n.i] = n.Answer
+		case <-ctx.Done():
+			return answers
+		}
+	}
+	return answers
+}
+
+// Burst takes requests that arrived together, as a [node.Burst] does. It is for one
+// goroutine, which must not block before End.
+type Burst struct {
+	gate  *Gate
+	burst node.Burst
+}
+
+// Burst begins a burst.
+func (g *Gate) Burst() Burst { return Burst{g, g.node.Burst()} }
+
+// End sends the burst's requests on their way.
+func (b Burst) End() { b.burst.End() }
+
+// Submit is [Gate.Do] without the wait. It calls done once, which must not block.
+func (b Burst) Submit(from Caller, req node.Request, done func(node.Result, *slotapi.Problem)) {
+	g := b.gate
+	if p := g.admit(from, &req); p != nil {
+		done(node.Result{}, p)
+		return
+	}
+	began := time.Now()
+	b.burst.Submit(req, func(result node.Result) { done(g.conclude(req, began, result)) })
+}
+
+// Probe reads a slot only to show that the node can. It needs no right, since
+// its answer is the same whatever the slot holds.
+func (b Burst) Probe(slot string, done func(node.Result, *slotapi.Problem)) {
+	g, req := b.gate, node.Request{Slot: slot, Direct: true}
+	if slotapi.Check(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
+		done(node.Result{}, slotapi.BadName.Because("a probe is for a slot under %s", stream.ProbePrefix))
+		return
+	}
+	b.burst.Submit(req, func(result node.Result) {
+		answer := node.Result{Outcome: node.Undecided, Value: g.node.Replicas().SyncTime().String(), Reason: result.Reason}
+		done(answer, g.refusal(req, result))
+	})
+}
+
+func (g *Gate) conclude(req node.Request, began time.Time, result node.Result) (node.Result, *slotapi.Problem) {
+	g.metrics.of(req).observe(result.Outcome, time.Since(began))
+	return result, g.refusal(req, result)
+}
+
+// Reject counts a request that never reaches the node, and returns p.
+func (g *Gate) Reject(req node.Request, p *slotapi.Problem) *slotapi.Problem {
+	g.metrics.of(req).invalid.Inc()
+	return p
+}
+
+// refusal returns the problem of a request that the node did not answer, or nil.
+func (g *Gate) refusal(req node.Request, result node.Result) *slotapi.Problem {
+	advice := "ask again, here or at another node"
+	if req.Propose {
+		advice = "the proposal may still win: ask again with the same key"
+	}
+	switch {
+	case result.Outcome == node.Overloaded:
+		return slotapi.ErrOverloaded
+	case result.Outcome == node.Conflict:
+		return slotapi.ErrConflict
+	case result.Outcome != node.Unavailable:
+		return nil
+	case g.stopping.Err() != nil:
+		return slotapi.Unavailable.Because("this node is stopping; %s", advice)
+	default:
+		return slotapi.Unavailable.Because("%s; %s", result.Reason, advice)
+	}
+}
+
+// Caller is the credentials that came with a request. A server without TLS
+// ignores them, and lets anyone do anything.
+type Caller struct {
+	Authorization string // the header of that name
+	Chain         *access.Chain
+}
+
+// Identify returns who is calling, which is nil on a server without TLS.
+func (g *Gate) Identify(from Caller) (*access.Identity, *slotapi.Problem) {
+	if g.guard == nil {
+		return nil, nil
+	}
+	id, err := g.guard.Identify(from.Authorization, from.Chain)
+	if err != nil {
+		return nil, g.deny(slotapi.Unauthenticated, "%v", err)
+	}
+	return id, nil
+}
+
+// Identities returns the test of whether an identity exists, or nil on a server without TLS.
+func (g *Gate) Identities() func(name string) bool {
+	if g.guard == nil {
+		return nil
+	}
+	return g.guard.HasIdentity
+}
+
+// admit checks a request's caller, limits and rights, and makes its key the caller's own.
+func (g *Gate) admit(from Caller, req *node.Request) *slotapi.Problem {
+	id, p := g.Identify(from)
+	if p != nil {
+		return p
+	}
+	switch p := slotapi.Check(*req); {
+	case p != nil:
+		return g.Reject(*req, p)
+	case id == nil:
+	case req.Propose && !id.MayPropose(req.Slot):
+		return g.deny(slotapi.Forbidden, "%s may not propose for this slot; ask for the right in %s", id.Name, access.AccessFile)
+	case req.Propose:
+		req.Proposal.Key = id.Own(req.Proposal.Key)
+	case !id.MayRead(req.Slot):
+		return g.deny(slotapi.Forbidden, "%s may not read this slot; ask for the right in %s", id.Name, access.AccessFile)
+	}
+	return nil
+}
+
+func (g *Gate) deny(kind slotapi.Kind, format string, args ...any) *slotapi.Problem {
+	g.metrics.denied.WithLabelValues(kind.Name).Inc()
+	return kind.Because(format, args...)
+}

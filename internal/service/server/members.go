@@ -1,0 +1,53 @@
+package server
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+const (
+	membersRoute    = "POST /v1/members"
+	maxMemberChange = 4 << 10
+)
+
+func (a *API) serveMembers(w http.ResponseWriter, r *http.Request) {
+	change, err := readMemberChange(w, r)
+	a.logChange(r, change)
+	if err != nil {
+		slotapi.BadChange.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	switch progress, err := a.Node.ChangeMembers(r.Context(), change); {
+	case errors.Is(err, topology.ErrMistaken):
+		slotapi.BadChange.Because("%v", err).ServeHTTP(w, r)
+	case err != nil:
+		slotapi.Unavailable.Because("%v", err).ServeHTTP(w, r)
+	default:
+		writeJSON(w, progress)
+	}
+}
+
+// logChange leaves out a repeat, since the command asks again until its change is done.
+func (a *API) logChange(r *http.Request, change topology.Change) {
+	id := exchangeOf(r.Context()).identity // nil without TLS; restrict has refused strangers
+	if id == nil {
+		return
+	}
+	if asked := [2]any{id.Name, change}; a.latestChange.Swap(asked) != asked {
+		a.logCommand(r, id.Name, "add", change.Add.Name, "remove", change.Remove)
+	}
+}
+
+func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, error) {
+	var asked topology.ChangeRequest
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMemberChange))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&asked) != nil || asked == (topology.ChangeRequest{}) {
+		return topology.Change{}, errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, or either half of that`)
+	}
+	return asked.Parse()
+}

@@ -1,0 +1,57 @@
+package server
+
+import (
+	"io"
+	"net/http"
+	"net/http/pprof"
+
+	"github.com/verdict-project/verdict/internal/service/overview"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+func (a *API) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := a.Node.Replicas().Ready(); err != nil {
+		slotapi.NotReady.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+// serveCluster looks for a newer map first: the file is mostly wanted for a node that
+// was added a moment ago, perhaps through another. Without a majority the last known will do.
+func (a *API) serveCluster(w http.ResponseWriter, r *http.Request) {
+	layout, _ := a.Node.LatestMap(r.Context())
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(layout.Marshal())
+}
+
+func (a *API) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, a.Node.Replicas().Status())
+}
+
+func (a *API) serveOverview(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, overview.Survey(r.Context(), a.Node))
+}
+
+func (a *API) serveInspect(w http.ResponseWriter, r *http.Request) {
+	slot := r.URL.Query().Get("slot")
+	if err := topology.CheckName(slot); err != nil {
+		slotapi.BadName.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, overview.Inspect(r.Context(), a.Node, slot))
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	switch name := r.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	case "heap", "allocs", "goroutine":
+		pprof.Handler(name).ServeHTTP(w, r)
+	default:
+		slotapi.BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
+	}
+}

@@ -1,0 +1,27 @@
+package server
+
+import (
+	"net/http"
+
+	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+)
+
+// overrule serves a command with which an operator sets a safeguard aside. The
+// path names the node, so that a stale address or a load balancer cannot bring
+// the command to another one.
+func (a *API) overrule(command func(*host.Replicas, *http.Request) int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if meant, own := r.PathValue("node"), a.Node.Replicas().Status().Node; meant != own {
+			slotapi.Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
+			return
+		}
+		writeJSON(w, host.Overruled{Replicas: command(a.Node.Replicas(), r)})
+	}
+}
+
+func vouch(rs *host.Replicas, _ *http.Request) int { return rs.Vouch() }
+
+func acceptLoss(rs *host.Replicas, r *http.Request) int {
+	return rs.AcceptLoss(r.URL.Query()["without"])
+}
