@@ -85,6 +85,16 @@ func (c *Client) Wait(ctx context.Context, slot string) ([]byte, error) {
 	return value, err
 }
 
+// Ping checks that a node accepts the client's credential and reaches a majority of some group.
+//
+// It fails with [ErrDenied] or [ErrUnavailable].
+func (c *Client) Ping(ctx context.Context) error {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	_, err := c.ask(ctx, stream.Call{Kind: stream.Probe, Slot: stream.ProbePrefix + rand.Text()})
+	return err
+}
+
 func (c *Client) read(ctx context.Context, slot string, wait time.Duration) ([]byte, error) {
 	r := stream.Call{Kind: stream.Read, Slot: slot, Wait: wait}
 	if err := check(r); err != nil {

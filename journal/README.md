@@ -111,6 +111,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Who may decide](who-may-decide.md) | All six ways to propose pass one check of rights; TLS adds 6 to 9% to the p99 | TLS handshakes will slow the first second of a run. |
+| [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 
 ## Words

@@ -59,3 +59,11 @@ nodes without regard to their homes, on the same 12 cores (six runs of 3 s, with
 | the Go client, 1,024 callers, 5 s | 51.0-58.5 |
 
 A read in a batch may not wait, since it would hold up every other answer.
+
+## Behind a proxy that drops Upgrade
+
+A stock nginx drops the header, and the client then said "use a client of this release". It now posts each call to the
+stream's own path instead, as one frame in the body (`stream/post.go`). We weighed falling back to `PUT /v1/slots/NAME`,
+which needs no new route. But then the name is in the URL, where proxies merge slashes; a header cannot carry every key;
+and the map and probes would each need another route. A load balancer chooses anew for each request, so every one names
+the cluster, and a node of another cluster refuses it before proposing anything.

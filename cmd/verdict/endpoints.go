@@ -11,6 +11,8 @@ import (
 	"github.com/verdict-project/verdict/internal/service/admin"
 )
 
+const defaultTimeout = 5 * time.Second
+
 // endpoints holds the flags by which a command finds a running cluster.
 type endpoints struct {
 	flag           string
@@ -19,8 +21,14 @@ type endpoints struct {
 }
 
 func (e *endpoints) addFlags(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&e.timeout, "timeout", cmp.Or(e.timeout, defaultTimeout), "how long to keep trying")
+	e.addClusterFlags(cmd)
+}
+
+// addClusterFlags is for a command that has no --timeout.
+func (e *endpoints) addClusterFlags(cmd *cobra.Command) {
+	e.timeout = cmp.Or(e.timeout, defaultTimeout)
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
-	cmd.Flags().DurationVar(&e.timeout, "timeout", cmp.Or(e.timeout, 5*time.Second), "how long to keep trying")
 	e.addCredentialFlags(cmd)
 }
 

@@ -13,7 +13,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -54,6 +56,7 @@ type Cluster struct {
 	Flags  []string
 
 	cfg       Config
+	proxies   []*Node
 	authority *access.Authority // nil without TLS
 }
 
@@ -155,6 +158,21 @@ func (c *Cluster) Start(ctx context.Context) error {
 	return c.WaitReady(ctx)
 }
 
+// StartProxy runs the given binary's "verdict proxy" for the cluster, until Close, and waits until it is ready.
+func (c *Cluster) StartProxy(ctx context.Context, binary string) (*Node, error) {
+	ports, err := Reserve(1)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Name: "proxy", Addr: ports.Addr(), Log: filepath.Join(c.cfg.Dir, "proxy.log"), ports: ports}
+	n.Command = append([]string{binary, "proxy", "--listen", n.Addr, "--endpoints", strings.Join(c.Endpoints(), ",")}, c.Flags...)
+	c.proxies = append(c.proxies, n)
+	if err := n.Start(); err != nil {
+		return nil, err
+	}
+	return n, n.WaitReady(ctx)
+}
+
 // WaitReady waits until every node is ready. It fails as soon as one has
 // exited, since the others may then wait for ever.
 func (c *Cluster) WaitReady(ctx context.Context) error {
@@ -182,8 +200,9 @@ func (c *Cluster) Stop() error {
 
 // Close kills what still runs and frees the ports. The files stay.
 func (c *Cluster) Close() {
-	_ = each(c.Nodes, (*Node).Kill) // Kill fails only for a process that is not ours
-	for _, n := range c.Nodes {
+	all := slices.Concat(c.Nodes, c.proxies)
+	_ = each(all, (*Node).Kill) // Kill fails only for a process that is not ours
+	for _, n := range all {
 		n.ports.Release()
 	}
 }

@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"os"
@@ -29,11 +30,36 @@ func (s Settings) OrEnvironment() Settings {
 }
 
 // Client loads the files. It speaks TLS if there is one, or if an endpoint begins with https://.
+// The credential is read again for each connection, so that a long-running program sees it renewed.
 func (s Settings) Client() (Client, error) {
 	if s.CA == "" && s.Credential == "" && !strings.Contains(s.Endpoints, "https://") {
 		return Client{}, nil
 	}
-	return LoadClient(s.CA, s.Credential)
+	first, err := LoadClient(s.CA, s.Credential)
+	if err != nil || s.Credential == "" {
+		return first, err
+	}
+	c := first
+	if first.Token != nil {
+		c.Token = func() string {
+			if now := s.reload(); now.Token != nil {
+				return now.Token()
+			}
+			return first.Token()
+		}
+		return c, nil
+	}
+	c.TLS.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return &append(s.reload().TLS.Certificates, first.TLS.Certificates...)[0], nil
+	}
+	return c, nil
+}
+
+// reload returns a Client with only the credential, or without one while its file is being rewritten.
+func (s Settings) reload() Client {
+	c := Client{TLS: new(tls.Config)}
+	_ = c.loadCredential(s.Credential)
+	return c
 }
 
 // Addresses returns the nodes to ask, by default three of "verdict dev", which is enough to find the others.

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/service/proxy"
+)
+
+func newProxyCommand() *cobra.Command {
+	var listen string
+	var cluster endpoints
+	cmd := &cobra.Command{
+		Use:   "proxy [--listen HOST:PORT] [--endpoints HOST:PORT,...]",
+		Short: "Give plain HTTP callers on this machine the Go client's routing, fail-over and TLS",
+		Long: `Serve the slots' HTTP interface and /readyz in plain text, and pass each call
+through the Go client. Callers need no TLS, no list of nodes and no timeout to
+get past a failing node.
+
+The proxy keeps no state, and may be killed at any time: callers then retry with
+the same Idempotency-Key. Whoever reaches it acts with its credential, so it
+listens only on loopback or a Unix socket, and refuses requests from web pages.
+The credential's file is read again for each new connection to a node.`,
+		Example: `  verdict proxy --endpoints a:7400,b:7400,c:7400 --ca ca.pem --credential client-billing.pem
+  curl -X PUT -H 'Idempotency-Key: run-7' -d void 127.0.0.1:7399/v1/slots/payment/9`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := cluster.client()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			listener, err := proxy.Listen(listen)
+			if errors.Is(err, proxy.ErrAddress) {
+				return exit(exitUsage, err)
+			} else if err != nil {
+				return err
+			}
+			cmd.PrintErrf("Serving slots on %s\n", listener.Addr())
+			return proxy.Serve(cmd.Context(), listener, c)
+		},
+	}
+	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7399", "a loopback `HOST:PORT`, or unix:PATH")
+	cluster.addClusterFlags(cmd)
+	return cmd
+}
