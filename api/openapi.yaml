@@ -277,6 +277,7 @@ paths:
                 required: [decisions]
                 properties:
                   decisions: {type: array, items: {$ref: "#/components/schemas/Decision"}}
+                  cluster: {type: string, description: "The cluster's id. Pages of two clusters make no export."}
                   conflicts: {type: array, items: {$ref: "#/components/schemas/Conflict"}}
                   next: {type: string, description: Absent on the last page.}
         "400": {$ref: "#/components/responses/Invalid"}

@@ -39,6 +39,10 @@ The digests needed no change: they hash the whole record, key and value included
 twice, more than a sketch can name, and repair finds them all with no request made. A conflict has a key in an index,
 written with its record, so a node counts them at its start without a scan.
 
+On five real nodes with 50,000 slots, we had 69 decided again after `accept-loss`, and then started the node that held
+their first decisions. In three runs all 69 were listed 0.4, 0.7 and 1.9 s later, and settling them took under 3 s.
+Before this change, the same steps left the nodes disagreeing a minute later, with "All is well".
+
 ## What it cannot see
 
 - **A decision that survives only as votes.** We had not thought of this until the test found 2,499 conflicts of 2,500. The

@@ -31,9 +31,17 @@ func TestAnyKeyAndValueSurviveALine(t *testing.T) {
 	})
 }
 
+func TestEscapesThatMeanOneThingAreAccepted(t *testing.T) {
+	var got archive.Decision
+	if err := json.Unmarshal([]byte(`{"slot": "a", "value": "\ud83d\uDE00 \\udcff", "key": "k"}`), &got); err != nil || got.Value != `😀 \udcff` {
+		t.Errorf("got %q, %v", got.Value, err)
+	}
+}
+
 func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
 	for _, line := range []string{
 		`null`,
+		`{"slot": "a", "value": "v", "value": "w", "key": "k"}`,
 		`{"slot": "a", "key": "k"}`,
 		`{"slot": "a", "value": "v"}`,
 		`{"slot": "a", "value": "v", "key": ""}`,
@@ -41,6 +49,8 @@ func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
 		`{"slot": "a", "value": "v", "key": "k", "from_a_later_release": 1}`,
 		`{"slot": "a", "value": "` + "\xff" + `", "key": "k"}`,
 		`{"slot": "a", "value": "` + strings.Repeat("v", topology.MaxValue+1) + `", "key": "k"}`,
+		`{"slot": "a\udcff", "value": "v", "key": "k"}`,
+		`{"slot": "a", "value": "\\\ud83d", "key": "k"}`,
 		`{"slot": "\u0000map/1", "value": "v", "key": "k"}`,
 	} {
 		if json.Unmarshal([]byte(line), new(archive.Decision)) == nil {
@@ -56,6 +66,7 @@ func exporter(t *testing.T) archive.Exporter {
 		t.Fatal(err)
 	}
 	fetch := func(_ context.Context, group uint32, _, after string) (page archive.Page, err error) {
+		page.Cluster = layout.Cluster.String()
 		for i := range 20 {
 			if slot := fmt.Sprintf("slot/%02d", i); layout.Locate(slot).Group == group && slot > after && page.Next == "" {
 				page.Decisions = append(page.Decisions, archive.Decision{Slot: slot, Proposal: paxos.Proposal{Key: "k", Value: "v"}})
@@ -123,5 +134,19 @@ func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
 		if d.Slot != fmt.Sprint(i) {
 			t.Fatalf("line %d arrived as slot %s", i, d.Slot)
 		}
+	}
+}
+
+func TestAnExportThatFailsOverToAnotherClusterStops(t *testing.T) {
+	e, other := exporter(t), exporter(t)
+	own := e.Fetch
+	e.Fetch = func(ctx context.Context, group uint32, prefix, after string) (archive.Page, error) {
+		if group > 0 {
+			return other.Fetch(ctx, group, prefix, after)
+		}
+		return own(ctx, group, prefix, after)
+	}
+	if at, err := e.Export(t.Context(), archive.Position{}, new(bytes.Buffer)); err == nil || at.Group != 1 {
+		t.Errorf("it came to %+v: %v", at, err)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -66,7 +68,8 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 	var l line
 	decoder := json.NewDecoder(bytes.NewReader(b))
 	decoder.DisallowUnknownFields()
-	if !utf8.Valid(b) || decoder.Decode(&l) != nil {
+	// encoding/json would replace bad UTF-8 and lone surrogates, and take the last of two equal names.
+	if !jsontext.Value(b).IsValid() || decoder.Decode(&l) != nil {
 		if c := new(Conflict); json.Unmarshal(b, c) == nil && len(c.Choices) > 0 {
 			return fmt.Errorf("slot %q was decided more than once: replace the line with the decision to keep", c.Slot)
 		}

@@ -16,6 +16,7 @@ import (
 
 // Page is a node's answer to a request for a group's decisions.
 type Page struct {
+	Cluster   string     `json:"cluster"` // the id of the node's
 	Decisions []Decision `json:"decisions"`
 	Conflicts []Conflict `json:"conflicts,omitempty"`
 	Next      string     `json:"next,omitempty"` // empty on the last page
@@ -49,6 +50,9 @@ func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Positi
 		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
 		if err != nil {
 			return at, err
+		}
+		if page.Cluster != e.Map.Cluster.String() {
+			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
 		}
 		// Recover stops at a conflict, so a resumed export repeats the page and counts it again.
 		for _, c := range page.Conflicts {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/node/host"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
@@ -262,4 +264,41 @@ func (c *cluster) holds(want uint64, nodes ...int) {
 			return nil
 		})
 	}
+}
+
+func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 20)
+	c.stop(c.all()...)
+	file := string(c.layout.Marshal())
+	regrouped, _, _ := topology.New(c.layout.Nodes, 8)
+	regrouped.Cluster = c.layout.Cluster
+	for edit, text := range map[string]string{
+		"more groups": string(regrouped.Marshal()),
+		"other seats": strings.NewReplacer(`["n0"`, `["n1"`, `, "n1"`, `, "n0"`, `["n1"`, `["n0"`, `, "n0"`, `, "n1"`).Replace(file),
+		"more groups, under the old fingerprint": strings.Replace(string(regrouped.Marshal()), "version: 0\n",
+			fmt.Sprintf("version: 1\nfingerprint: \"%016x\"\n", c.layout.Fingerprint()), 1),
+	} {
+		edited, err := topology.Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, err := node.Start(node.Config{Map: edited, Name: "n0", Dir: "/data", PeerListener: listener, FS: c.members[0].fs, MarkDir: c.members[0].markDir})
+		if err == nil { // a store that is slow to open reports later
+			select {
+			case err = <-n.Failed():
+			case <-time.After(20 * time.Second):
+			}
+			n.Close()
+		}
+		if listener.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
+			t.Fatalf("with %s: %v", edit, err)
+		}
+	}
+	c.start(c.all()...)
+	c.challenge(0, "slot/", 20)
 }

@@ -46,7 +46,7 @@ func (a *API) serveExport(w http.ResponseWriter, r *http.Request) {
 		slotapi.Unavailable.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
-	page := archive.Page{Decisions: make([]archive.Decision, 0, len(listing.Decisions)), Next: listing.Next}
+	page := archive.Page{Cluster: a.Node.Map().Cluster.String(), Decisions: make([]archive.Decision, 0, len(listing.Decisions)), Next: listing.Next}
 	for _, entry := range listing.Decisions {
 		if entry.Record.Conflicted() {
 			page.Conflicts = append(page.Conflicts, archive.ConflictOf(entry.Slot, entry.Record))

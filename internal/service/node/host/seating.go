@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -23,11 +24,26 @@ const storedMap = "map"
 // reseatRetry is how soon a host tries again to follow its map.
 const reseatRetry = 250 * time.Millisecond
 
-// recallMap learns the map that the store holds, which may be newer than the file.
+// recallMap learns the map that the store holds, which may be newer than the file. It fails if
+// the file has been edited: peers compare files only with each other, so the same edit on every
+// node would send decided slots to groups or seats that have never heard of them.
 func (n *Node) recallMap(s *store.Store) error {
+	given := n.Map()
 	file, err := s.Meta(storedMap)
-	if err != nil || file == nil {
+	if err != nil {
 		return err
+	}
+	if file == nil {
+		return s.SetMeta(storedMap, given.Marshal())
+	}
+	stored, err := topology.Parse(file)
+	if err != nil {
+		return err
+	}
+	if stored.Fingerprint() != given.Fingerprint() || len(stored.Groups) != len(given.Groups) ||
+		stored.Version == given.Version && !slices.EqualFunc(stored.Groups, given.Groups, slices.Equal) {
+		return fmt.Errorf("the cluster file places groups differently from the one with which %s was written, so slots would be decided again: "+
+			"restore the file; 'verdict node' changes the members, and only export and import can change the number of groups", n.Store.Dir)
 	}
 	return n.LearnMap(file)
 }

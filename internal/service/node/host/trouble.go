@@ -120,7 +120,7 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a loss has been accepted here, and the catch-up is ending"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
-			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
+			"Check their --data. If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
 	case voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority:
