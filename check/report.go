@@ -90,6 +90,9 @@ type Budget struct {
 // finished and found no violation; any other must overwrite it.
 func (s *System) NewReport(search string, reached, cut map[string]bool) Report {
 	r := Report{System: s.Name, Search: search, Outcome: Safe, Bounds: slices.Clone(s.Bounds)}
+	if s.IgnoreCapacity {
+		r.Bounds = append(r.Bounds, "assumed: no handler depends on what lies beyond the length of a slice")
+	}
 	for _, name := range slices.Sorted(maps.Keys(s.Budgets)) {
 		r.Budgets = append(r.Budgets, Budget{Name: name, Limit: s.Budgets[name], Cut: cut[name]})
 	}
@@ -114,6 +117,9 @@ func (r Report) String() string {
 				label = ""
 			}
 		}
+	}
+	if r.Violation != nil {
+		row("stack", strings.Split(r.Violation.Stack, "\n")...)
 	}
 	row("search", r.Search)
 	row("bounds", r.Bounds...)

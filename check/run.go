@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/verdict-project/verdict/check/internal/snapshot"
 )
 
 // Run is one execution of a system, with no reduction. It defines what the
@@ -20,6 +22,20 @@ type Run struct {
 	deliveries []Step   // the keys of sent, oldest first
 	endings    []Ending `check:"-"`
 	ended      bool
+
+	// sys and scope are nil in a run that was resumed, which copies nothing.
+	sys   *System         `check:"-"`
+	scope *snapshot.Scope `check:"-"`
+	twins []twin
+}
+
+// twin repeats the steps of a node whose messages or events hold pointers. Those that
+// both of them produce lead to shared objects, such as sentinel errors, which a copy
+// must leave as they are.
+type twin struct {
+	node Node
+	// behind holds the steps that the node has taken, and the twin has not.
+	behind []Step
 }
 
 // ErrNotEnabled is wrapped by the error for a step that cannot be taken now.
@@ -28,6 +44,7 @@ var ErrNotEnabled = errors.New("step is not enabled")
 // Start returns a run in which nothing has happened yet.
 func (s *System) Start() *Run {
 	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, endings: s.Argument.endings(s.Endings)}
+	r.sys, r.scope, r.twins = s, new(snapshot.Scope), make([]twin, len(s.Nodes))
 	for id := range s.Nodes {
 		r.Nodes = append(r.Nodes, s.NewNode(id))
 	}
@@ -79,9 +96,10 @@ func (r *Run) Do(step Step) (Effects, error) {
 	if !ok {
 		return effects, fmt.Errorf("%w: %+v", ErrNotEnabled, step)
 	}
-	if effects.Panic != nil {
+	if effects = effects.Addressed(len(r.Nodes)); effects.Panic != nil {
 		return effects, effects.Panic
 	}
+	r.detach(step, &effects)
 	for _, m := range effects.Sent {
 		delivery := m.Delivery()
 		if _, known := r.sent[delivery]; !known {
@@ -89,7 +107,7 @@ func (r *Run) Do(step Step) (Effects, error) {
 			r.deliveries = append(r.deliveries, delivery)
 		}
 	}
-	if violation := Judge(r.Monitor, step.Node, effects.Events); violation != nil {
+	if violation := Judge(r.Monitor, step.Node, r.copyOf(effects.Events).([]any)); violation != nil {
 		return effects, violation
 	}
 	return effects, nil
@@ -105,6 +123,7 @@ func (r *Run) handle(step Step) (Effects, bool) {
 		if !ok {
 			return Effects{}, false
 		}
+		m.Body = r.copyOf(m.Body)
 		return Deliver(node, m), true
 	}
 	actions := node.Actions()
@@ -116,4 +135,45 @@ func (r *Run) handle(step Step) (Effects, bool) {
 		r.Left[budget]--
 	}
 	return Act(node, step.Node, step.Action), true
+}
+
+func (r *Run) copyOf(v any) any {
+	if r.sys == nil || !snapshot.Mutable(v) {
+		return v
+	}
+	return snapshot.Clone(r.scope, v)
+}
+
+// detach replaces what a step has sent and shown with copies.
+func (r *Run) detach(step Step, effects *Effects) {
+	if r.sys == nil {
+		return
+	}
+	t := &r.twins[step.Node]
+	t.behind = append(t.behind, step)
+	if !slices.ContainsFunc(effects.Events, snapshot.Mutable) && !slices.ContainsFunc(effects.Sent, func(m Message) bool { return snapshot.Mutable(m.Body) }) {
+		return
+	}
+	if r.scope.HasStrangers(*effects) {
+		if t.node == nil {
+			t.node = r.sys.NewNode(step.Node)
+		}
+		var again Effects
+		for _, step := range t.behind {
+			if m := r.sent[step]; step.Action == "" {
+				m.Body = r.copyOf(m.Body)
+				again = Deliver(t.node, m)
+			} else {
+				again = Act(t.node, step.Node, step.Action)
+			}
+		}
+		t.behind = nil
+		r.scope.Learn(*effects, again)
+	}
+	for i := range effects.Sent {
+		effects.Sent[i].Body = r.copyOf(effects.Sent[i].Body)
+	}
+	for i := range effects.Events {
+		effects.Events[i] = r.copyOf(effects.Events[i])
+	}
 }

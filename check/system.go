@@ -33,7 +33,8 @@ type System struct {
 	// NewMonitor returns the monitor in its first state. Without one, only a
 	// panic is a violation.
 	NewMonitor func() Monitor
-	// Budgets limits how often, over all nodes, actions of each kind are taken.
+	// Budgets limits how often, over all nodes, actions of each kind are taken. It
+	// lists every budget that an action names, even those that are zero.
 	Budgets map[string]int
 	// Goals must each be reached by some run (see [Env.Reach]). They expose a
 	// search that is safe only because nothing happened in it.
@@ -52,18 +53,50 @@ type System struct {
 	// ballot or its second phase, as opposed to replies. Packages cases and modular
 	// keep apart the runs that differ in those. No choice makes a proof wrong.
 	Leads func(message any) bool
+
+	// Repeats is how often a step of a new kind is executed, to see whether it always
+	// does the same; 0 means 100. More expose rarer nondeterminism.
+	Repeats int
+	// IgnoreCapacity is a promise that no handler depends on what lies beyond the length
+	// of a slice, as it would by appending twice to the same one. States that differ
+	// only there are then one, which can make a search much smaller. The report says so.
+	IgnoreCapacity bool
 }
 
 // Node is one process, together with whatever outlives its crashes.
 //
-// It must be a pointer, and its methods must be deterministic: no clock,
-// chance, goroutine, map order or state outside the node. It needs no methods
-// to copy or compare it. The checker does both by reflection, through
-// unexported fields too. A field tagged `check:"-"` is neither compared nor
-// copied deeply, which suits loggers and fixed configuration; [Ignore] does the
-// same in other people's types. What a func captures is not compared, so it must
-// be fixed or reachable by another field. A node that holds a func is not copied
-// at all, but made anew and given the same inputs again.
+// It must be a pointer, and its methods must be deterministic: no clock, chance,
+// goroutine, map order or state outside the node. Only the order in which a step sends
+// to different nodes may vary.
+//
+// It needs no methods to copy or compare it. The checker compares all that it leads to,
+// by reflection and through unexported fields. Two states are the same only if Go code
+// could not tell them apart: nil is not empty, 0 is not -0, and capacity, what lies
+// beyond a slice's length, and which pointers, slices and maps share memory all count.
+// What a node shares with others, such as a sentinel error or a table of settings, is
+// compared by identity and must never change.
+//
+// A field tagged `check:"-"` is left out, which suits loggers and statistics; [Ignore]
+// does the same in other people's types. Without the tag, a search ends in an error
+// that names the field if it holds a channel, an unsafe.Pointer (as sync.Map and
+// atomic.Pointer do), or a closure. Plain funcs are fine, and so are method values of
+// pointers that the node also holds.
+//
+// # What the checker cannot see
+//
+// A search tests the rules above, and its error then wraps [ErrInvalid]. It executes
+// each new kind of step [System.Repeats] times and later ones less often, and before it
+// begins it compares random runs from the start with what it would have remembered.
+// Those are tests and no proof, so "safe" rests on your word for these:
+//
+//   - No handler or monitor depends on changing state that no compared field leads to: a
+//     global, a variable captured by a closure that was made outside NewNode, a file, or
+//     whatever is tagged or ignored.
+//   - No handler differs from one execution to the next too rarely to be seen, as by a
+//     chance of one in a thousand, a slow clock or a goroutine that it left running. The
+//     order of a small map is seen, unless it matters in only a few of very many states.
+//   - Nothing depends on an address as a number, or is reached through package unsafe.
+//   - No two of the states have the same 128-bit hash.
 //
 // A node that is a [fmt.Stringer] is shown that way in traces.
 type Node interface {
@@ -72,49 +105,60 @@ type Node interface {
 	Actions() []Action
 	// Act takes the action of that name.
 	Act(env *Env, action string)
-	// Receive handles a message, which it must not change.
+	// Receive handles a message. It is given a copy, which it may keep and change.
 	Receive(env *Env, from int, message any)
 }
 
 // Action is something that happens at a node without a message.
 type Action struct {
-	// Name is unique among those that the node offers at one time.
+	// Name is not empty, and is unique among those that the node offers at one time.
 	Name string
 	// Budget is the key in [System.Budgets] from which the action spends one,
-	// or empty if it is free. A budget that is not listed there is zero.
+	// or empty if it is free.
 	Budget string
 }
 
 // Monitor judges the events of all nodes, in the real-time order in which they
-// happen. It is copied and compared as a [Node] is, so it should remember only
-// what it needs.
+// happen. It keeps the same rules as a [Node] and is compared as one, so it should
+// remember only what it needs. It is given a copy of each event.
 type Monitor interface {
 	// Observe returns an error if the event breaks a promise. A [*Violation]
 	// can name the promise.
 	Observe(node int, event any) error
 }
 
-// Env collects what a node does in one step.
+// Env collects what a node does in one step. It must not be used after that step.
 type Env struct {
-	self    int
-	effects Effects
+	self int
+	// effects is nil once the step is over. It is no part of a node that keeps its Env.
+	effects *Effects `check:"-"`
 }
 
-// Send sends a message, which must not be changed afterwards. Traces name a
-// message by how fmt's %+v prints it, so different messages must print
-// differently, each on one line.
+func (e *Env) step() *Effects {
+	if e.effects == nil {
+		panic("check: the Env of an earlier step was used")
+	}
+	return e.effects
+}
+
+// Send sends a message. When the handler returns, the message is copied as a network
+// would copy it, and from then on shares no memory with its sender. Only pointers to
+// what all nodes share, such as a sentinel error, stay as they are.
+//
+// Traces name a message by its String method, or else much as fmt's %+v prints it. That
+// must be one line, and differ for different messages between the same two nodes.
 func (e *Env) Send(to int, message any) {
-	e.effects.Sent = append(e.effects.Sent, Message{From: e.self, To: to, Body: message})
+	e.step().Sent = append(e.step().Sent, Message{From: e.self, To: to, Body: message})
 }
 
-// Observe shows an event to the [Monitor], such as an answer to a client.
-func (e *Env) Observe(event any) { e.effects.Events = append(e.effects.Events, event) }
+// Observe shows an event to the [Monitor], such as an answer to a client. It is copied as a message is.
+func (e *Env) Observe(event any) { e.step().Events = append(e.step().Events, event) }
 
 // Reach records that this run has reached one of [System.Goals].
-func (e *Env) Reach(goal string) { e.effects.Goals = append(e.effects.Goals, goal) }
+func (e *Env) Reach(goal string) { e.step().Goals = append(e.step().Goals, goal) }
 
 // Mark names a step after which the node says things that it must never have heard
 // before, such as the start of a new incarnation. It is a hint for the proof by cases,
 // which then keeps the runs before that step apart from those after. No verdict
 // depends on it.
-func (e *Env) Mark(name string) { e.effects.Marks = append(e.effects.Marks, name) }
+func (e *Env) Mark(name string) { e.step().Marks = append(e.step().Marks, name) }

@@ -55,7 +55,7 @@ type search struct {
 }
 
 // Search goes on until it has refuted every alarm, found a violation, or ctx has
-// ended. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// ended. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -129,7 +129,7 @@ func (s *search) conclude(cause error) (check.Report, error) {
 	violation, violated := errors.AsType[*check.Violation](cause)
 	missed := slices.IndexFunc(report.Missed, func(goal string) bool { return s.doubted[goal] })
 	switch {
-	case errors.Is(cause, check.ErrNondeterministic):
+	case errors.Is(cause, check.ErrInvalid):
 		return check.Report{}, cause
 	case violated:
 		report.Outcome, report.Violation = check.Violated, violation

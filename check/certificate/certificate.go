@@ -48,9 +48,7 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 	if head, _ := buffered.Peek(len(deduce.Magic)); string(head) == deduce.Magic {
 		verify = verifyCases
 	} else if head, _ := buffered.Peek(len(contract.Magic)); string(head) == contract.Magic {
-		verify = func(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
-			return verifyContract(ctx, from, open, fail)
-		}
+		verify = verifyContract
 	}
 	verified, err := verify(ctx, buffered, graphOf)
 	if ctx.Err() != nil {
@@ -94,7 +92,7 @@ func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (Verified
 	return figures(graph, survey.Found.Load()), nil
 }
 
-func verifyContract(ctx context.Context, from *bufio.Reader, open opener, fail func(error)) (Verified, error) {
+func verifyContract(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
 	file, err := contract.Read(from)
 	if err != nil {
 		return Verified{}, rejected(fmt.Errorf("it is corrupt: %w", err))
@@ -107,7 +105,7 @@ func verifyContract(ctx context.Context, from *bufio.Reader, open opener, fail f
 	if err != nil {
 		return Verified{}, rejected(err)
 	}
-	machines := machine.All(graph, 0, fail)
+	machines := machine.All(graph, 0)
 	if err := c.Verify(ctx, machines); err != nil {
 		return Verified{}, rejected(err)
 	}

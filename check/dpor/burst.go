@@ -19,15 +19,15 @@ func (o *output) covers(other *output) bool {
 	return o == other || o.event == other.event && other.sent.Within(o.sent)
 }
 
-// local is a state of a node, with what the node spent to get there.
-type local struct {
+// point is a state of a node, with what the node spent to get there.
+type point struct {
 	state *state
 	spent cost
 }
 
 // end is where a burst ends.
 type end struct {
-	local
+	point
 	output *output
 	// asleep is set if another branch of the search has this end among its own.
 	asleep bool
@@ -67,9 +67,9 @@ func (s *search) findBursts(at *position, inbox set, limit cost) *bursts {
 
 func (b *bursts) addGroup(g *group, at *position, asleep bool) {
 	out := b.output(g.output.sent, at.pending(g))
-	for _, l := range g.locals {
-		if l.spent.within(b.limit) {
-			b.add(end{local: l, output: out, asleep: asleep})
+	for _, l := range g.points {
+		if l.spent.Within(b.limit) {
+			b.add(end{point: l, output: out, asleep: asleep})
 		}
 	}
 }
@@ -81,6 +81,9 @@ func (b *bursts) extend(first int) {
 		if from.outdone || from.output.event != nil && !from.asleep {
 			continue
 		}
+		if !from.asleep {
+			b.noteCuts(from.state)
+		}
 		for _, e := range b.graph.edges(from.state, b.inbox) {
 			if e.enabled(b.inbox) {
 				b.take(from, e)
@@ -90,8 +93,8 @@ func (b *bursts) extend(first int) {
 }
 
 func (b *bursts) take(from *end, e *edge) {
-	next := end{local: local{e.to, from.spent + e.cost}, output: from.output, asleep: from.asleep, from: from, via: e}
-	affordable := next.spent.within(b.limit)
+	next := end{point: point{e.to, from.spent + e.Budget.One()}, output: from.output, asleep: from.asleep, from: from, via: e}
+	affordable := next.spent.Within(b.limit)
 	if !from.asleep {
 		b.note(e, affordable)
 	}
@@ -132,7 +135,7 @@ func (b *bursts) add(next end) {
 // Messages are never used up, so to have sent more takes nothing away.
 func (b *bursts) outdoes(x, y *end) bool {
 	switch {
-	case !x.spent.within(y.spent):
+	case !x.spent.Within(y.spent):
 		return false
 	case x.asleep != y.asleep:
 		return b.without&SleepSets == 0 && x.output.covers(y.output)
@@ -146,7 +149,7 @@ func (b *bursts) outdoes(x, y *end) bool {
 func (b *bursts) output(sent set, event *event) *output {
 	var h hash
 	for id := range sent.All() {
-		h = h.plus(b.graph.message(id).hash)
+		h = h.plus(hashOf(b.graph.message(id).Hash))
 	}
 	if event != nil {
 		h = h.plus(event.hash)

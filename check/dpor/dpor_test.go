@@ -101,7 +101,7 @@ func TestTheEstimateIsNearTheTrueCount(t *testing.T) {
 func TestABudgetTooLargeToCountIsRefused(t *testing.T) {
 	sys := race(1, false)
 	sys.Budgets = map[string]int{"crashes": 1000}
-	if _, err := dpor.Search(t.Context(), sys, dpor.Options{}); err == nil || !strings.Contains(err.Error(), "not 1000 crashes") {
+	if _, err := dpor.Search(t.Context(), sys, dpor.Options{}); err == nil || !strings.Contains(err.Error(), `"crashes" must be from 0 to 30, not 1000`) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -2,6 +2,7 @@ package dpor
 
 import (
 	"context"
+	"errors"
 	"math"
 	"math/rand/v2"
 
@@ -18,17 +19,21 @@ const deepest = 1000
 // number of choices at each step. That is unbiased, but a few rare runs carry
 // most of the weight, so it usually comes out low.
 func EstimateUnreduced(ctx context.Context, sys *check.System, probes int) (float64, error) {
-	s, err := newSearch(sys, Options{})
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	s, err := newSearch(sys, Options{}, fail)
 	if err != nil {
 		return 0, err
 	}
-	s.graph.fail = func(cause error) { err = cause }
 	random := rand.New(rand.NewPCG(1, 1))
 	sum, done := 0.0, 0
 	for ; done < probes && (done == 0 || ctx.Err() == nil); done++ {
 		sum += s.probe(random)
 	}
-	return min(sum/float64(done), math.MaxFloat64), err
+	if cause := context.Cause(ctx); errors.Is(cause, check.ErrInvalid) {
+		return 0, cause
+	}
+	return min(sum/float64(done), math.MaxFloat64), nil
 }
 
 func (s *search) probe(random *rand.Rand) float64 {
@@ -45,7 +50,7 @@ func (s *search) probe(random *rand.Rand) float64 {
 			inbox := s.graph.addressedTo(id, sent)
 			for _, e := range s.graph.edges(at, inbox) {
 				changes := e.to != nil && (e.to != at || !e.sent.Within(sent))
-				if changes && e.enabled(inbox) && (spent + e.cost).within(s.limit) {
+				if changes && e.enabled(inbox) && (spent + e.Budget.One()).Within(s.limit) {
 					steps = append(steps, e)
 				}
 			}
@@ -54,7 +59,7 @@ func (s *search) probe(random *rand.Rand) float64 {
 			break
 		}
 		e := steps[random.IntN(len(steps))]
-		states[e.to.node], sent, spent = e.to, sent.Union(e.sent), spent+e.cost
+		states[e.to.node], sent, spent = e.to, sent.Union(e.sent), spent+e.Budget.One()
 		runs *= float64(len(steps))
 	}
 	return runs

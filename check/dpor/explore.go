@@ -83,7 +83,7 @@ func (s *search) branches(w *world, mover int, positions []*position) []branch {
 func (s *search) standsFor(long branch, short *world) bool {
 	mover, f := short.mover, long.future
 	early, late := short.nodes[mover], long.nodes[mover]
-	if early.due || f.open || !early.awake.precedes(late.awake) || !late.awake.paid.within(early.awake.paid) {
+	if early.due || f.open || !early.awake.precedes(late.awake) || !late.awake.paid.Within(early.awake.paid) {
 		return false
 	}
 	for id, p := range long.nodes {

@@ -1,39 +1,30 @@
 package dpor
 
 import (
-	"fmt"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
 	"github.com/verdict-project/verdict/check/internal/table"
 )
 
-// graph runs the handlers, and remembers what each did with each input, since a
-// handler is a pure function. It never copies a node: to get one into a state,
-// it runs a new one through the steps that first led there.
+// graph is what the handlers did with each input, in the form that bursts need: with
+// sets of messages across all nodes, and a hash of the content of everything.
 type graph struct {
-	sys     *check.System
-	budgets []string // sorted
-	fail    func(error)
-
-	states   sync.Map // hash to *state
-	events   sync.Map // hash to *event
-	naming   sync.Mutex
-	byStep   map[check.Step]*message
-	messages atomic.Pointer[[]*message] // by id
-
-	handlerCalls, localStates atomic.Int64
+	*local.Graph
+	states table.Index[local.State, state]
+	events table.Index[local.Output, event]
 }
 
 // state is a state of one node.
 type state struct {
+	id   local.State
 	node int
 	hash hash
-	// parent and via are the step that first led here.
-	parent *state
-	via    *edge
 
 	learning sync.Mutex
 	known    atomic.Pointer[reactions]
@@ -48,10 +39,9 @@ type reactions struct {
 
 // edge is one step of one node.
 type edge struct {
-	action  string
-	message *message // nil for an action
-	budget  string
-	cost    cost
+	local.Edge
+	// message is what is delivered, if Delivery is set.
+	message uint32
 
 	to    *state // nil after a panic
 	sent  set
@@ -60,33 +50,29 @@ type edge struct {
 	panic *check.Violation
 }
 
-type message struct {
-	check.Message
-	id    uint32
-	alone set // the set of just this message
-	step  check.Step
-	hash  hash
-}
-
 // event is all that one step showed the monitor.
 type event struct {
-	node   int
-	values []any
+	output local.Output
 	hash   hash
 }
 
-func (g *graph) message(id uint32) *message { return (*g.messages.Load())[id] }
+// set is a set of messages, by their number as outputs. It is never changed once made,
+// so searches share it freely.
+type set = table.Bits
 
-func (g *graph) start(node int) *state { return g.intern(node, g.sys.NewNode(node), nil, nil) }
+// cost holds a count for each budget.
+type cost = local.Spent
 
-func (g *graph) intern(id int, node check.Node, parent *state, via *edge) *state {
-	s := &state{node: id, hash: hashOf(node).then(hash{uint64(id)}), parent: parent, via: via}
-	known, loaded := g.states.LoadOrStore(s.hash, s)
-	if !loaded {
-		g.localStates.Add(1)
-	}
-	return known.(*state)
+func (g *graph) message(id uint32) *local.OutputInfo { return g.Output(local.Output(id)) }
+
+func (g *graph) state(id local.State) *state {
+	return g.states.At(g.states.Intern(id, func(_ uint32, s *state) {
+		s.id, s.node = id, g.Node(id)
+		s.hash = hashOf(g.Hash(id)).then(hash{uint64(s.node)})
+	}))
 }
+
+func (g *graph) start(node int) *state { return g.state(local.State(node)) }
 
 // edges returns the steps from s, among them those for every message in inbox.
 func (g *graph) edges(s *state, inbox set) []*edge {
@@ -96,109 +82,84 @@ func (g *graph) edges(s *state, inbox set) []*edge {
 	s.learning.Lock()
 	defer s.learning.Unlock()
 	var next reactions
-	var untried []*edge
-	node := g.rebuild(s)
 	if known := s.known.Load(); known != nil {
 		next = reactions{known.tried, slices.Clip(known.edges)}
-	} else {
-		untried = g.actions(node)
 	}
-	for id := range inbox.Minus(next.tried).All() {
-		untried = append(untried, &edge{message: g.message(id)})
+	var inputs table.Bits
+	for id := range inbox.All() {
+		inputs.Add(uint32(g.message(id).Input))
 	}
-	for _, e := range untried {
-		if node == nil {
-			node = g.rebuild(s)
-		}
-		if g.learn(s, node, e); e.to != s {
-			node = nil
-		}
-		if e.to != s || e.sent != nil || e.event != nil || e.goals != nil {
-			next.edges = append(next.edges, e)
-		}
+	edges, _ := g.Edges(s.id, inputs, 0) // which only ever grow at their end
+	for _, e := range edges[len(next.edges):] {
+		next.edges = append(next.edges, g.newEdge(s.node, e))
 	}
 	next.tried = next.tried.Union(inbox)
 	s.known.Store(&next)
 	return next.edges
 }
 
-func (g *graph) actions(node check.Node) (edges []*edge) {
-	for _, action := range node.Actions() {
-		e := &edge{action: action.Name, budget: action.Budget}
-		if i := slices.Index(g.budgets, action.Budget); i >= 0 {
-			e.cost = unit(i)
-		} else if action.Budget != "" {
-			continue
+func (g *graph) newEdge(node int, step local.Edge) *edge {
+	_, message := g.Input(node, step.Input)
+	e := &edge{Edge: step, message: uint32(message), to: g.state(step.To)}
+	for _, o := range g.Outputs(step.Effect) {
+		switch info := g.Output(o); {
+		case info.Kind == local.Message:
+			e.sent = e.sent.With(uint32(o))
+		case info.Kind == local.Events && g.System.NewMonitor != nil:
+			e.event = g.events.At(g.events.Intern(o, func(_ uint32, e *event) { *e = event{o, hashOf(info.Hash)} }))
+		case info.Kind == local.Goal && info.Mark == "":
+			e.goals = append(e.goals, info.Goal)
+		case info.Kind == local.Panic:
+			e.to, e.panic = nil, info.Panic
 		}
-		edges = append(edges, e)
 	}
-	return edges
+	return e
 }
 
-// learn takes the step e at node, which is in state s, and fills in its result.
-func (g *graph) learn(s *state, node check.Node, e *edge) {
-	g.handlerCalls.Add(1)
-	effects := e.run(node, s.node)
-	if e.panic = effects.Panic; e.panic != nil {
-		return
-	}
-	e.to, e.goals = g.intern(s.node, node, s, e), effects.Goals
-	for _, m := range effects.Sent {
-		e.sent = e.sent.With(g.name(m).id)
-	}
-	if len(effects.Events) > 0 && g.sys.NewMonitor != nil {
-		seen := &event{s.node, effects.Events, hashOf(effects.Events).then(hash{uint64(s.node)})}
-		known, _ := g.events.LoadOrStore(seen.hash, seen)
-		e.event = known.(*event)
-	}
+func (e *edge) enabled(inbox set) bool { return !e.Delivery || inbox.Has(e.message) }
+
+// judgement is a state of the monitor.
+type judgement struct {
+	monitor local.Monitor
+	broken  bool
 }
 
-func (g *graph) name(m check.Message) *message {
-	step := m.Delivery()
-	g.naming.Lock()
-	defer g.naming.Unlock()
-	if g.byStep[step] == nil {
-		id := len(g.byStep)
-		g.byStep[step] = &message{Message: m, id: uint32(id), alone: set{}.With(uint32(id)), step: step, hash: hashOf(step)}
-		all := append(*g.messages.Load(), g.byStep[step])
-		g.messages.Store(&all)
+// judge returns the state in which e, which may be nil, leaves the monitor.
+func (g *graph) judge(j judgement, e *event) judgement {
+	if e == nil || j.broken {
+		return j
 	}
-	return g.byStep[step]
+	next, violation := g.Judge(j.monitor, e.output)
+	return judgement{next, violation != nil}
 }
 
-// rebuild returns a node in state s. That it gets there again is also a test of
-// the handlers' determinism.
-func (g *graph) rebuild(s *state) check.Node {
-	var path []*edge
-	for at := s; at.parent != nil; at = at.parent {
-		path = append(path, at.via)
-	}
-	node := g.sys.NewNode(s.node)
-	for _, e := range slices.Backward(path) {
-		e.run(node, s.node)
-	}
-	g.handlerCalls.Add(int64(len(path)))
-	if hashOf(node).then(hash{uint64(s.node)}) != s.hash {
-		g.fail(fmt.Errorf("the same %d steps left %s in two different states: %w", len(path), g.sys.Nodes[s.node], check.ErrNondeterministic))
-	}
-	return node
+// commute reports whether, from j, the order of a and b makes no difference.
+// The order in real time is thus kept exactly where the monitor cares about it.
+func (g *graph) commute(j judgement, a, b *event) bool {
+	ab, ba := g.judge(g.judge(j, a), b), g.judge(g.judge(j, b), a)
+	return ab == ba && !ab.broken
 }
 
-func (e *edge) run(node check.Node, id int) check.Effects {
-	if e.message != nil {
-		return check.Deliver(node, e.message.Message)
-	}
-	return check.Act(node, id, e.action)
+// hash identifies a value by its content, in 128 bits. That of a set is the sum
+// of its members', so it does not depend on the order in which they were met.
+type hash [2]uint64
+
+func hashOf(sum snapshot.Hash) hash {
+	return hash{binary.LittleEndian.Uint64(sum[:8]), binary.LittleEndian.Uint64(sum[8:])}
 }
 
-func (e *edge) step(node int) check.Step {
-	if e.message != nil {
-		return e.message.step
-	}
-	return check.Step{Node: node, Action: e.action}
+func (h hash) plus(other hash) hash { return hash{h[0] + other[0], h[1] + other[1]} }
+
+// then returns the hash of the ordered pair of h and next.
+func (h hash) then(next hash) hash {
+	a := scramble(scramble(h[0]+0x9e3779b97f4a7c15) + next[0])
+	b := scramble(scramble(h[1]+0xd1b54a32d192ed03) + next[1] + a)
+	return hash{a + b, b}
 }
 
-func (e *edge) enabled(inbox set) bool { return e.message == nil || inbox.Has(e.message.id) }
-
-// set is a set of messages, by id. It is never changed once made, so searches share it freely.
-type set = table.Bits
+// scramble is the bijection that ends SplitMix64.
+func scramble(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

@@ -11,7 +11,7 @@ import (
 // else in the system can tell them apart, so the search does not branch on them.
 type group struct {
 	output *output
-	locals []local
+	points []point
 	// paid is what the group is sure to have spent: one of its states spent
 	// just that, and none less. A crash is thus charged only once it shows.
 	paid   cost
@@ -92,21 +92,21 @@ func (b *bursts) groups() []*group {
 		output *output
 		asleep bool
 	}
-	byOutput := map[key][]local{}
+	byOutput := map[key][]point{}
 	for _, e := range b.ends {
 		if k := (key{e.output, e.asleep}); !e.outdone {
-			byOutput[k] = append(byOutput[k], e.local)
+			byOutput[k] = append(byOutput[k], e.point)
 		}
 	}
 	var groups []*group
 	for _, k := range slices.Collect(maps.Keys(byOutput)) {
-		locals := byOutput[k]
-		for len(locals) > 0 {
+		points := byOutput[k]
+		for len(points) > 0 {
 			g := &group{output: k.output, asleep: k.asleep}
 			if !g.asleep {
-				g.paid = slices.MinFunc(locals, func(a, b local) int { return cmp.Compare(a.spent, b.spent) }).spent
+				g.paid = slices.MinFunc(points, func(a, b point) int { return cmp.Compare(a.spent, b.spent) }).spent
 			}
-			locals = g.takeFrom(locals)
+			points = g.takeFrom(points)
 			groups = append(groups, g)
 		}
 	}
@@ -114,12 +114,12 @@ func (b *bursts) groups() []*group {
 	return groups
 }
 
-// takeFrom fills the group with those locals that spent at least what it has
+// takeFrom fills the group with those points that spent at least what it has
 // paid, and returns the rest.
-func (g *group) takeFrom(locals []local) (rest []local) {
-	for _, l := range locals {
-		if g.paid.within(l.spent) {
-			g.locals = append(g.locals, l)
+func (g *group) takeFrom(points []point) (rest []point) {
+	for _, l := range points {
+		if g.paid.Within(l.spent) {
+			g.points = append(g.points, l)
 			g.hash = g.hash.plus(l.state.hash.then(hash{uint64(l.spent)}))
 		} else {
 			rest = append(rest, l)
@@ -140,11 +140,11 @@ func (gr *graph) reacts(g *group, messages set) bool {
 		known = *stored
 	}
 	if !messages.Within(known.tried) {
-		for _, l := range g.locals {
+		for _, l := range g.points {
 			for _, e := range gr.edges(l.state, messages) {
 				repeats := e.to == l.state && e.sent.Within(g.output.sent) && e.event == nil && e.goals == nil
-				if e.message != nil && !repeats && !known.matter.Has(e.message.id) {
-					known.matter = known.matter.With(e.message.id)
+				if e.Delivery && !repeats && !known.matter.Has(e.message) {
+					known.matter = known.matter.With(e.message)
 				}
 			}
 		}

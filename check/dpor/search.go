@@ -16,14 +16,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"maps"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/table"
 	"github.com/verdict-project/verdict/check/internal/watch"
 )
@@ -61,7 +60,6 @@ type search struct {
 	without Reductions
 	limit   cost
 	graph   *graph
-	monitor *monitor
 	began   time.Time
 
 	cache     sync.Map // hash of a node's situation to *choices
@@ -76,18 +74,16 @@ type search struct {
 }
 
 // Search explores sys until it has covered every run, found a violation, or ctx
-// has ended. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// has ended. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
-	s, err := newSearch(sys, opts)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s, err := newSearch(sys, opts, cancel)
 	if err != nil {
 		return check.Report{}, err
 	}
 	ctx, stopWatching := watch.Start(ctx, opts.Options, s.figures)
 	defer stopWatching()
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	s.stop = func(cause error) { cancel(cause); s.stopped.Store(true) }
-	s.graph.fail = s.stop
 	defer context.AfterFunc(ctx, func() { s.stopped.Store(true) })()
 
 	s.work(s.firstWorld())
@@ -95,20 +91,18 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 	return watch.Conclude(ctx, s.figures())
 }
 
-func newSearch(sys *check.System, opts Options) (*search, error) {
-	s := &search{sys: sys, without: opts.Without, monitor: &monitor{sys: sys}, began: time.Now()}
-	s.graph = &graph{sys: sys, budgets: slices.Sorted(maps.Keys(sys.Budgets)), byStep: map[check.Step]*message{}}
-	s.graph.messages.Store(new([]*message))
+func newSearch(sys *check.System, opts Options, cancel context.CancelCauseFunc) (*search, error) {
+	if len(sys.Nodes) > maxNodes {
+		return nil, fmt.Errorf("the stateless search takes at most %d nodes", maxNodes)
+	}
+	s := &search{sys: sys, without: opts.Without, began: time.Now()}
+	s.stop = func(cause error) { cancel(cause); s.stopped.Store(true) }
+	handlers, err := local.New(sys, s.stop)
+	if err != nil {
+		return nil, err
+	}
+	s.graph, s.limit = &graph{Graph: handlers}, handlers.Limit
 	s.idle.Store(int64(cmp.Or(opts.Workers, runtime.GOMAXPROCS(0)) - 1))
-	if len(sys.Nodes) > maxNodes || len(sys.Budgets) > maxBudgets {
-		return nil, fmt.Errorf("the stateless search takes at most %d nodes and %d budgets", maxNodes, maxBudgets)
-	}
-	for i, name := range s.graph.budgets {
-		if limit := sys.Budgets[name]; limit < 0 || limit > maxBudget {
-			return nil, fmt.Errorf("the stateless search takes budgets from 0 to %d, not %d %s", maxBudget, limit, name)
-		}
-		s.limit += unit(i) * cost(sys.Budgets[name])
-	}
 	return s, nil
 }
 
@@ -139,11 +133,21 @@ func (s *search) burstsOf(w *world, node int) *bursts {
 // note records, for the report, a step that a run took or could not afford.
 func (s *search) note(e *edge, affordable bool) {
 	if !affordable {
-		table.AddName(&s.cut, e.budget)
+		table.AddName(&s.cut, s.graph.Budgets[e.Budget])
 		return
 	}
 	for _, goal := range e.goals {
 		table.AddName(&s.reached, goal)
+	}
+}
+
+// noteCuts records the budgets of zero that an action in a state would spend. Such actions have no edge.
+func (s *search) noteCuts(at *state) {
+	_, offered := s.graph.Edges(at.id, nil, 0)
+	for b, name := range s.graph.Budgets {
+		if offered&(1<<b) != 0 && s.limit.Of(local.Budget(b)) == 0 {
+			table.AddName(&s.cut, name)
+		}
 	}
 }
 
@@ -160,6 +164,6 @@ func (s *search) figures() check.Report {
 		}
 	}
 	r.Runs, r.MostInFlight, r.Elapsed = s.runs.Load(), int(s.mostInFlight.Load()), time.Since(s.began)
-	r.HandlerCalls, r.LocalStates = s.graph.handlerCalls.Load(), s.graph.localStates.Load()
+	r.HandlerCalls, r.LocalStates = s.graph.Calls(), s.graph.States()
 	return r
 }

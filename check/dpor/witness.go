@@ -31,16 +31,16 @@ func (s *search) report(w *world, panic *end) {
 // each burst's group the state that the node's next burst began in.
 func (s *search) unfold(w *world, panic *end) []check.Step {
 	var steps []check.Step
-	wanted := make([]local, len(w.nodes))
+	wanted := make([]point, len(w.nodes))
 	for id, p := range w.nodes {
-		cheapest := slices.IndexFunc(p.awake.locals, func(l local) bool { return l.spent == p.awake.paid })
-		wanted[id] = p.awake.locals[cheapest]
+		cheapest := slices.IndexFunc(p.awake.points, func(l point) bool { return l.spent == p.awake.paid })
+		wanted[id] = p.awake.points[cheapest]
 	}
 	retrace := func(e *end) {
 		for ; e.from != nil; e = e.from {
-			steps = append(steps, e.via.step(e.from.state.node))
+			steps = append(steps, s.graph.StepOf(e.from.state.node, e.via.Input))
 		}
-		wanted[e.state.node] = e.local
+		wanted[e.state.node] = e.point
 	}
 	if panic != nil {
 		retrace(panic)
@@ -48,7 +48,7 @@ func (s *search) unfold(w *world, panic *end) []check.Step {
 	for ; w.parent != nil; w = w.parent {
 		output := w.nodes[w.mover].awake.output
 		for _, e := range s.burstsOf(w.parent, w.mover).ends {
-			if !e.asleep && e.local == wanted[w.mover] && e.output.hash == output.hash {
+			if !e.asleep && e.point == wanted[w.mover] && e.output.hash == output.hash {
 				retrace(e)
 				break
 			}

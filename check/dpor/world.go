@@ -5,7 +5,7 @@ import "slices"
 // world is a point in a run. It lives only while the search is below it.
 type world struct {
 	nodes     []place
-	judgement *judgement
+	judgement judgement
 	left      cost
 
 	parent *world
@@ -20,10 +20,10 @@ type place struct {
 }
 
 func (s *search) firstWorld() *world {
-	w := &world{judgement: &judgement{}, left: s.limit}
+	w := &world{left: s.limit}
 	for id := range s.sys.Nodes {
 		g := &group{output: &output{}}
-		g.takeFrom([]local{{state: s.graph.start(id)}})
+		g.takeFrom([]point{{state: s.graph.start(id)}})
 		w.nodes = append(w.nodes, place{position: newPosition(g, nil, nil), due: true})
 	}
 	return w
@@ -34,7 +34,7 @@ func (s *search) after(w *world, mover int, to *position) *world {
 	event := to.awake.output.event
 	next := &world{
 		nodes:     slices.Clone(w.nodes),
-		judgement: s.monitor.after(w.judgement, event),
+		judgement: s.graph.judge(w.judgement, event),
 		left:      w.allowance(mover) - to.awake.paid,
 		parent:    w,
 		mover:     mover,
@@ -42,9 +42,9 @@ func (s *search) after(w *world, mover int, to *position) *world {
 	next.nodes[mover].position, next.nodes[mover].due = to, event != nil
 	for id := range to.fresh.All() {
 		m := s.graph.message(id)
-		receiver := &next.nodes[m.To]
-		receiver.inbox = receiver.inbox.plus(m.hash)
-		receiver.due = receiver.due || s.graph.reacts(receiver.awake, m.alone)
+		receiver := &next.nodes[m.Message.To]
+		receiver.inbox = receiver.inbox.plus(hashOf(m.Hash))
+		receiver.due = receiver.due || s.graph.reacts(receiver.awake, set{}.With(id))
 	}
 	for id := range next.nodes {
 		if event != nil && id != mover {
@@ -56,10 +56,10 @@ func (s *search) after(w *world, mover int, to *position) *world {
 
 // wake takes out of a node's sleep set the bursts whose event would have meant
 // something else had it come after the given one.
-func (s *search) wake(p *place, before *judgement, event *event) {
+func (s *search) wake(p *place, before judgement, event *event) {
 	conflicts := func(g *group) bool {
 		pending := p.pending(g)
-		return pending != nil && !s.monitor.commute(before, pending, event)
+		return pending != nil && !s.graph.commute(before, pending, event)
 	}
 	if slices.ContainsFunc(p.asleep, conflicts) {
 		p.position, p.due = newPosition(p.awake, slices.DeleteFunc(slices.Clone(p.asleep), conflicts), nil), true
@@ -80,7 +80,7 @@ func (s *search) inbox(w *world, node int) (inbox set) {
 func (g *graph) addressedTo(node int, messages set) set {
 	mine := make(set, len(messages))
 	for id := range messages.All() {
-		if g.message(id).To == node {
+		if g.message(id).Message.To == node {
 			mine.Add(id)
 		}
 	}

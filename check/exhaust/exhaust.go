@@ -41,7 +41,7 @@ type search struct {
 }
 
 // Search explores sys breadth first until it has covered every state, found a
-// violation, or ctx has ended. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// violation, or ctx has ended. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts check.Options) (check.Report, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -169,7 +169,7 @@ func (s *search) take(w *world, node int, e local.Edge) bool {
 			w.monitor, broken = s.graph.Judge(w.monitor, o)
 		}
 		if broken != nil {
-			s.stop(&check.Violation{Property: broken.Property, Detail: broken.Detail, Steps: w.steps(s.graph)})
+			s.stop(broken.After(w.steps(s.graph)))
 			return false
 		}
 	}

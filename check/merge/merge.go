@@ -81,7 +81,7 @@ func ParseReductions(names []string) (set Reductions, err error) {
 }
 
 // Search explores sys until it has covered every run, found a violation, or ctx
-// has ended. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// has ended. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	began := time.Now()
 	ctx, fail := context.WithCancelCause(ctx)
@@ -131,7 +131,7 @@ func (s *search) run() error {
 }
 
 func (s *search) conclude(began time.Time) (check.Report, error) {
-	if cause := context.Cause(s.ctx); errors.Is(cause, check.ErrNondeterministic) {
+	if cause := context.Cause(s.ctx); errors.Is(cause, check.ErrInvalid) {
 		return check.Report{}, cause
 	}
 	report, proved := s.figures(began), s.proof != nil
@@ -141,9 +141,7 @@ func (s *search) conclude(began time.Time) (check.Report, error) {
 	var err error
 	switch {
 	case s.bad != nil:
-		violation := *s.bad.violation
-		violation.Steps = s.unfold(s.bad.move)
-		report.Outcome, report.Violation = check.Violated, &violation
+		report.Outcome, report.Violation = check.Violated, s.bad.violation.After(s.unfold(s.bad.move))
 	case !proved:
 		report.Outcome, report.Stopped = check.Incomplete, watch.Why(stopped)
 	default:

@@ -41,7 +41,7 @@ type Options struct {
 const Name = "one node at a time"
 
 // Search explores sys until it has covered every run, found a violation, or ctx
-// has ended. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// has ended. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	began := time.Now()
 	report, err := witness(ctx, sys, opts)
@@ -89,7 +89,7 @@ func prove(ctx context.Context, sys *check.System, opts Options, reached []strin
 	if err != nil {
 		return check.Report{}, err
 	}
-	s := &search{contract: contract.New(graph), machines: machine.All(graph, opts.Workers, fail)}
+	s := &search{contract: contract.New(graph), machines: machine.All(graph, opts.Workers)}
 	s.reached, s.began = reached, began
 	ctx, stop := watch.Start(ctx, opts.Options, s.figures)
 	defer stop()
@@ -98,7 +98,7 @@ func prove(ctx context.Context, sys *check.System, opts Options, reached []strin
 	s.cases.Store(int64(cases))
 	report := s.figures()
 	switch cause := context.Cause(ctx); {
-	case errors.Is(cause, check.ErrNondeterministic):
+	case errors.Is(cause, check.ErrInvalid):
 		return check.Report{}, cause
 	case cause != nil:
 		report.Outcome, report.Stopped, err = check.Incomplete, watch.Why(ctx), nil

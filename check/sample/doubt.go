@@ -21,7 +21,7 @@ type gists struct {
 }
 
 func (g *gists) state(s local.State) any {
-	return g.states.get(uint32(s), func() any { return g.graph.System.Argument.Node(g.graph.Peek(s)) })
+	return g.states.get(uint32(s), func() any { return g.graph.Describe(s, g.graph.System.Argument.Node) })
 }
 
 func (g *gists) message(o local.Output) any {

@@ -137,7 +137,7 @@ func (p *player) take(node int, e local.Edge) {
 		default:
 			var broken *check.Violation
 			if p.monitor, broken = p.graph.Judge(p.monitor, o); broken != nil {
-				p.violation = &check.Violation{Property: broken.Property, Detail: broken.Detail, Steps: p.steps()}
+				p.violation = broken.After(p.steps())
 				return
 			}
 		}

@@ -69,7 +69,7 @@ type tally struct {
 func newTally() tally { return tally{reached: map[string]bool{}, cut: map[string]bool{}} }
 
 // Search tries schedules until one breaks a promise, opts.Runs have been tried,
-// or ctx ends. A broken lemma does not end it. Its error wraps [check.ErrNondeterministic] if handlers are so.
+// or ctx ends. A broken lemma does not end it. Its error wraps [check.ErrInvalid] if sys breaks a rule.
 func Search(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if len(sys.Nodes) > maxNodes || len(sys.Argument.Lemmas) > maxLemmas {
 		return check.Report{}, fmt.Errorf("sampling takes at most %d nodes and %d lemmas", maxNodes, maxLemmas)
@@ -93,7 +93,7 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 		violation = s.generation(ctx, next, size)
 		next += size
 	}
-	if cause := context.Cause(ctx); errors.Is(cause, check.ErrNondeterministic) {
+	if cause := context.Cause(ctx); errors.Is(cause, check.ErrInvalid) {
 		return check.Report{}, cause
 	}
 	report := s.report()

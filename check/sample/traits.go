@@ -7,7 +7,9 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
 )
 
 // traits boils steps and states down to hashes of what they are like. It knows
@@ -54,7 +56,8 @@ func (t *traits) effect(e local.Effect) uint64 {
 // state identifies a node by the words in which it prints, leaving out numbers.
 func (t *traits) state(s local.State) uint64 {
 	return t.states.get(uint32(s), func() uint64 {
-		return hashOf(strings.Join(word.FindAllString(fmt.Sprintf("%+v", t.graph.Peek(s)), -1), " "))
+		text := t.graph.Describe(s, func(node check.Node) any { return snapshot.Text(node) }).(string)
+		return hashOf(strings.Join(word.FindAllString(text, -1), " "))
 	})
 }
 

@@ -149,7 +149,10 @@ func take(run *check.Run, step check.Step) (executed, *check.Violation) {
 	if done.effects.Panic != nil {
 		done.state, done.hash = "panicked: "+violation.Detail, "panicked"
 	} else {
-		sum := snapshot.Sum([]any{node, done.effects, violation})
+		// A handler may send to its peers in the order of a map.
+		effects := done.effects
+		effects.Sent = slices.SortedFunc(slices.Values(effects.Sent), func(a, b check.Message) int { return strings.Compare(snapshot.Key(a), snapshot.Key(b)) })
+		sum := snapshot.Sum([]any{node, effects, violation})
 		done.state, done.hash = describe(node), hex.EncodeToString(sum[:4])
 	}
 	return done, violation
@@ -164,6 +167,11 @@ func (e execution) trace(sys *check.System) *Trace {
 		step := name(sys, done.Step)
 		step.State, step.Notes = done.hash, append(done.sent(sys), done.seen()...)
 		t.Steps = append(t.Steps, step)
+	}
+	if last := len(t.Steps) - 1; e.violation != nil && e.violation.Stack != "" {
+		for call := range strings.SplitSeq(e.violation.Stack, "\n") {
+			t.Steps[last].Notes = append(t.Steps[last].Notes, "panic in "+call)
+		}
 	}
 	return t
 }
@@ -188,7 +196,7 @@ func (e executed) sent(sys *check.System) []string {
 func (e executed) seen() []string {
 	var lines []string
 	for _, event := range e.effects.Events {
-		lines = append(lines, oneLine(fmt.Sprintf("%+v", event)))
+		lines = append(lines, oneLine(snapshot.Text(event)))
 	}
 	return lines
 }

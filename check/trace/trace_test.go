@@ -89,12 +89,13 @@ func TestReplayOnAnotherSystemIsAnError(t *testing.T) {
 	}
 }
 
-// fickle sends to its two peers in the order of a map.
+// fickle sends to whichever of its two peers comes first in a map.
 type fickle struct{ check.Node }
 
 func (f *fickle) Act(env *check.Env, _ string) {
 	for to := range map[int]bool{0: true, 2: true} {
 		env.Send(to, locks.Request)
+		break
 	}
 }
 

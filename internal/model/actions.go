@@ -28,7 +28,9 @@ type offer func(name, budget string, do func(*check.Env))
 // Actions implements check.Node.
 func (n *node) Actions() (actions []check.Action) {
 	n.offers(func(name, budget string, _ func(*check.Env)) {
-		actions = append(actions, check.Action{Name: name, Budget: budget})
+		if budget == "" || n.group.limits[budget] > 0 {
+			actions = append(actions, check.Action{Name: name, Budget: budget})
+		}
 	})
 	return actions
 }

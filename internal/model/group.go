@@ -12,6 +12,8 @@ import (
 // group is what the nodes of one system share. It never changes.
 type group struct {
 	Scenario
+	// limits has the budgets that are not zero. No action of any other is offered.
+	limits map[string]int
 	// formation lists, for each node, the steps that took it from an empty disk
 	// to a voter. A new node repeats them, so that it starts in a state that the
 	// real code reached by itself.
@@ -24,7 +26,7 @@ type group struct {
 }
 
 func newGroup(s Scenario) *group {
-	g := &group{Scenario: s, formation: make([][]func(*node), s.nodes())}
+	g := &group{Scenario: s, limits: s.budgets(), formation: make([][]func(*node), s.nodes())}
 	if !s.Forming {
 		g.formation = g.form()
 	}

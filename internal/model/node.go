@@ -65,7 +65,7 @@ func (n *node) start(evidence replica.Standing) {
 	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
 	saved.evidence = max(saved.evidence, evidence)
-	n.process = process{replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
+	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
 	if !n.group.InReach {
 		// The worst that a failure detector can say. To name fewer seats only makes
 		// a catch-up wait, as it does here until it is told to settle.

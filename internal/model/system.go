@@ -48,6 +48,8 @@ func (s Scenario) System() *check.System {
 		Bounds:     s.bounds(),
 		Argument:   g.argument(),
 		Leads:      leads,
+		// A replica uses its buffers again, and what they held before would multiply the states.
+		IgnoreCapacity: true,
 	}
 	for id := range s.nodes() {
 		sys.Nodes = append(sys.Nodes, nodeName(id))

@@ -29,7 +29,7 @@ func (p packet) String() string {
 	case replica.Reject:
 		text += " ballot " + ballotText(m.Ballot) + ", promised " + ballotText(m.Other)
 	case replica.Decided:
-		text += " = " + proposalText(m.Proposal)
+		text += " = " + decisionText(paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case replica.Query, replica.NoVote, replica.HasVote:
 		text += fmt.Sprintf(" request %d of boot %x", m.Query.Request, m.Query.Boot)
 	case replica.Pull:
@@ -130,6 +130,18 @@ func proposalText(p paxos.Proposal) string {
 	return fmt.Sprintf("%q(key %s, time %d)", p.Value, p.Key, p.At)
 }
 
+// decisionText lists all the decisions of a slot that has had more than one.
+func decisionText(r paxos.Record) string {
+	if r.Dispute == "" {
+		return proposalText(r.Proposal)
+	}
+	var texts []string
+	for _, decision := range r.Decisions() {
+		texts = append(texts, proposalText(decision))
+	}
+	return "a conflict of " + strings.Join(texts, " and ")
+}
+
 func voteText(b paxos.Ballot, p paxos.Proposal) string {
 	if b.IsZero() && p == (paxos.Proposal{}) {
 		return "no vote"
@@ -141,7 +153,7 @@ func recordsText(held records) string {
 	var texts []string
 	for i, r := range held {
 		if r.Decided {
-			texts = append(texts, slotNames[i]+" decided "+proposalText(r.Proposal))
+			texts = append(texts, slotNames[i]+" decided "+decisionText(r))
 		} else if r != (paxos.Record{}) {
 			texts = append(texts, slotNames[i]+" promised "+ballotText(r.Promised)+", "+voteText(r.Voted, r.Proposal))
 		}

@@ -150,19 +150,24 @@ func (w *Witness) replay(g *local.Graph, earlier []local.Output) (local.Output, 
 	if w.Node < 0 || w.Node >= len(g.System.Nodes) {
 		return 0, errDangling
 	}
-	node := g.System.NewNode(w.Node)
-	var last check.Effects
+	var path []local.Input
 	for _, in := range w.Path {
 		if in.Action != "" {
-			last = check.Act(node, w.Node, in.Action)
-		} else if uint64(in.Message) < uint64(len(earlier)) {
-			last = check.Deliver(node, g.Output(earlier[in.Message]).Message)
+			path = append(path, g.Action(w.Node, in.Action))
+		} else if uint64(in.Message) < uint64(len(earlier)) && g.Output(earlier[in.Message]).Message.To == w.Node {
+			path = append(path, g.Output(earlier[in.Message]).Input)
 		} else {
 			return 0, errDangling
 		}
 	}
-	for _, o := range g.Outputs(g.Record(w.Node, check.Effects{Sent: last.Sent})) {
-		if g.Output(o).Message.Delivery() == w.Delivery {
+	// Each step is taken in turn, so that the stepper learns what the node shares.
+	stepper, last := g.NewStepper(w.Node, true), local.NoEffect
+	for i, in := range path {
+		stepper.Visit(path[:i])
+		last = stepper.Take(local.Step{From: local.State(w.Node), Input: in}).Effect
+	}
+	for _, o := range g.Outputs(last) {
+		if g.Output(o).Kind == local.Message && g.Output(o).Message.Delivery() == w.Delivery {
 			return o, nil
 		}
 	}

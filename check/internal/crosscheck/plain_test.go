@@ -30,7 +30,7 @@ func plainSearch(sys *check.System, limit int) (outcomes, bool) {
 		found.monitors[snapshot.Key(run.Monitor)] = run.Monitor
 		found.nodes[snapshot.Key(run.Nodes)] = true
 		for _, step := range run.Enabled() {
-			next, _ := snapshot.Clone(run)
+			next := snapshot.Clone(new(snapshot.Scope), run)
 			effects, err := next.Do(step)
 			if violation, ok := errors.AsType[*check.Violation](err); ok {
 				found.broken[violation.Property] = true

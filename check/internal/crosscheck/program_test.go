@@ -31,6 +31,7 @@ type send struct {
 func (p program) system(name string, budgets map[string]int, newMonitor func() check.Monitor) *check.System {
 	sys := &check.System{
 		Name: name, Budgets: budgets, NewMonitor: newMonitor,
+		Repeats: 1, // a table is deterministic, and there are thousands of searches
 		NewNode: func(id int) check.Node { return &actor{id: id, rules: p[id]} },
 	}
 	for id, rules := range p {

@@ -54,8 +54,15 @@ type Graph struct {
 	effects  table.Index[string, []Output]
 	monitors table.Index[snapshot.Hash, monitor]
 
-	calls atomic.Int64
-	fail  func(error)
+	// names holds the first message that was seen to print in each way.
+	names sync.Map // check.Step to the message's body
+
+	scope snapshot.Scope
+	// steppers has a pool for each node, and then one for the monitor.
+	steppers []sync.Pool
+	repeats  repeatCounts
+	calls    atomic.Int64
+	fail     func(error)
 }
 
 type stateKey struct {
@@ -67,8 +74,6 @@ type state struct {
 	stateKey
 	origin Step
 	depth  int32
-	// kept is the node itself, at some depths; the others are rebuilt from it.
-	kept check.Node
 
 	expanding sync.Mutex
 	known     atomic.Pointer[moves]
@@ -92,30 +97,48 @@ type input struct {
 	message Output
 }
 
-// New returns the graph of a system. It calls fail if the handlers turn out not
-// to be deterministic, after which its answers mean nothing.
+// New returns the graph of a system, once random runs have shown nothing that it would
+// get wrong. It calls fail, with an error that wraps [check.ErrInvalid], if the system
+// later turns out to break a rule. Its answers then mean nothing.
 func New(system *check.System, fail func(error)) (*Graph, error) {
+	repeats := cmp.Or(system.Repeats, defaultRepeats)
+	g, err := newGraph(system, repeats, fail)
+	if err != nil {
+		return nil, err
+	}
+	return g, compareWithPlainRuns(system, repeats)
+}
+
+func newGraph(system *check.System, repeats int, fail func(error)) (*Graph, error) {
 	g := &Graph{System: system, Budgets: slices.Sorted(maps.Keys(system.Budgets)), fail: fail}
+	g.scope.IgnoreCapacity, g.repeats.most = system.IgnoreCapacity, repeats
+	if len(system.Nodes) == 0 || system.NewNode == nil || repeats < 0 {
+		return nil, fmt.Errorf("%w: it needs Nodes and NewNode, and Repeats cannot be negative", check.ErrInvalid)
+	}
 	if len(g.Budgets) > MostBudgets {
-		return nil, fmt.Errorf("a system can have at most %d budgets", MostBudgets)
+		return nil, fmt.Errorf("%w: it can have at most %d budgets", check.ErrInvalid, MostBudgets)
 	}
 	for i, name := range g.Budgets {
 		limit := system.Budgets[name]
 		if limit < 0 || limit > MostSpent {
-			return nil, fmt.Errorf("the budget %q must be from 0 to %d", name, MostSpent)
+			return nil, fmt.Errorf("%w: the budget %q must be from 0 to %d, not %d", check.ErrInvalid, name, MostSpent, limit)
 		}
 		g.Limit += Budget(i).One() * Spent(limit)
 	}
 	g.inputs = make([]table.Index[inputKey, input], len(system.Nodes))
 	g.EffectOf(nil)
-	for id := range system.Nodes {
-		node := system.NewNode(id)
-		g.states.Intern(stateKey{id, snapshot.Sum(node)}, func(_ uint32, s *state) {
-			s.stateKey = stateKey{id, snapshot.Sum(system.NewNode(id))}
-			s.kept = node
-		})
+	g.steppers = make([]sync.Pool, len(system.Nodes)+1)
+	for id := range g.steppers {
+		g.steppers[id].New = func() any { return g.NewStepper(id, false) }
+		hash, err := g.start(id)
+		if err != nil {
+			return nil, err
+		} else if id == len(system.Nodes) {
+			g.monitors.Intern(hash, func(_ uint32, m *monitor) { m.hash = hash })
+		} else {
+			g.states.Intern(stateKey{id, hash}, func(_ uint32, s *state) { s.stateKey = stateKey{id, hash} })
+		}
 	}
-	g.startMonitor()
 	return g, nil
 }
 
@@ -197,9 +220,10 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 		return old
 	}
 	m := &moves{edges: slices.Clip(old.edges), delivered: slices.Clone(old.delivered), acted: old.acted | wanted, offered: old.offered}
-	t := g.newTrial(s)
+	t := g.visit(s)
+	defer g.release(t)
 	try := func(edge Edge) {
-		if edge.To, edge.Effect = t.take(edge.Input); edge.To != s || edge.Effect != NoEffect {
+		if edge.To, edge.Effect = g.take(t, Step{s, edge.Input}); edge.To != s || edge.Effect != NoEffect {
 			m.edges = append(m.edges, edge)
 		}
 	}
@@ -210,26 +234,90 @@ func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
 		}
 	}
 	if wanted&old.offered != 0 {
-		for _, action := range t.node.Actions() {
-			if budget, ok := g.Budget(action.Budget); ok {
-				if m.offered |= 1 << budget; wanted&(1<<budget) != 0 {
-					try(Edge{Input: g.Action(st.node, action.Name), Budget: budget})
-				}
+		for _, offer := range t.Actions() {
+			if m.offered |= 1 << offer.Budget; wanted&(1<<offer.Budget) != 0 {
+				try(Edge{Input: offer.Input, Budget: offer.Budget})
 			}
 		}
 	}
-	t.end()
 	m.edges = slices.Clone(m.edges)
 	st.known.Store(m)
 	return m
 }
 
-// Budget returns the number of the budget that an action names, or false if there
-// is none to spend from.
-func (g *Graph) Budget(name string) (Budget, bool) {
-	if name == "" {
-		return Free, true
+// visit returns a stepper whose node is in state s. The caller must release it.
+func (g *Graph) visit(s State) *Stepper {
+	st := g.states.At(uint32(s))
+	t := g.steppers[st.node].Get().(*Stepper)
+	t.wanted = slices.Grow(t.wanted[:0], int(st.depth))[:st.depth]
+	for at := st; at.depth > 0; at = g.states.At(uint32(at.origin.From)) {
+		t.wanted[at.depth-1] = at.origin.Input
 	}
-	i, ok := slices.BinarySearch(g.Budgets, name)
-	return Budget(i), ok
+	if t.Visit(t.wanted); st.known.Load() == nil {
+		t.Confirm(st.hash)
+	}
+	return t
+}
+
+func (g *Graph) release(t *Stepper) {
+	t.Done()
+	g.steppers[t.id].Put(t)
+}
+
+// take returns the result of a step from the state that t is in.
+func (g *Graph) take(t *Stepper, step Step) (State, Effect) {
+	from := g.states.At(uint32(step.From))
+	result := t.Take(step)
+	if !result.Touched || result.Hash == from.hash {
+		return step.From, result.Effect
+	}
+	key := stateKey{from.node, result.Hash}
+	return State(g.states.Intern(key, func(_ uint32, s *state) { s.stateKey, s.origin, s.depth = key, step, from.depth+1 })), result.Effect
+}
+
+// Take returns the result of a step, or false if it is an action that is not on offer.
+func (g *Graph) Take(step Step) (State, Effect, bool) {
+	t := g.visit(step.From)
+	defer g.release(t)
+	action, _ := g.Input(t.id, step.Input)
+	if action != "" && !slices.ContainsFunc(t.Actions(), func(o Offer) bool { return o.Input == step.Input }) {
+		return 0, 0, false
+	}
+	to, effect := g.take(t, step)
+	return to, effect, true
+}
+
+// Hash identifies a state of a node by its content.
+func (g *Graph) Hash(s State) snapshot.Hash { return g.states.At(uint32(s)).hash }
+
+// Describe returns a copy of what look makes of a node in state s. It must not change the node.
+func (g *Graph) Describe(s State, look func(check.Node) any) any {
+	t := g.visit(s)
+	defer g.release(t)
+	return snapshot.Clone(&g.scope, look(t.subject.(check.Node)))
+}
+
+// Rebuild returns a node in state s that shares nothing with any other.
+func (g *Graph) Rebuild(s State) check.Node {
+	st := g.states.At(uint32(s))
+	if st.depth == 0 {
+		return g.System.NewNode(st.node)
+	}
+	node := g.Rebuild(st.origin.From)
+	g.Run(node, st.node, st.origin.Input)
+	return node
+}
+
+// Move is an input at a node.
+type Move struct {
+	Node  int32
+	Input Input
+}
+
+// Steps names moves as a [check.Run] takes them.
+func (g *Graph) Steps(path []Move) (steps []check.Step) {
+	for _, m := range path {
+		steps = append(steps, g.StepOf(int(m.Node), m.Input))
+	}
+	return steps
 }

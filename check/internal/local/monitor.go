@@ -1,6 +1,8 @@
 package local
 
 import (
+	"slices"
+
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
 	"github.com/verdict-project/verdict/check/internal/table"
@@ -10,6 +12,7 @@ import (
 type Monitor uint32
 
 type monitor struct {
+	hash snapshot.Hash
 	// history is the outputs whose events first led here.
 	history []Output
 	after   table.Memo[Output, judgement]
@@ -18,11 +21,6 @@ type monitor struct {
 type judgement struct {
 	next      Monitor
 	violation *check.Violation
-}
-
-func (g *Graph) startMonitor() {
-	m, _ := g.replay(nil)
-	g.monitors.Intern(snapshot.Sum(m), func(uint32, *monitor) {})
 }
 
 // History returns outputs that lead the monitor from its start to m.
@@ -35,22 +33,21 @@ func (g *Graph) Judge(m Monitor, o Output) (Monitor, *check.Violation) {
 	}
 	from := g.monitors.At(uint32(m))
 	j := from.after.Get(o, func() judgement {
-		history := append(append([]Output(nil), from.history...), o)
-		next, violation := g.replay(history)
-		if violation != nil {
-			return judgement{m, violation}
+		t := g.steppers[len(g.System.Nodes)].Get().(*Stepper)
+		defer g.release(t)
+		t.wanted = t.wanted[:0]
+		for _, events := range from.history {
+			t.wanted = append(t.wanted, Input(events))
 		}
-		return judgement{next: Monitor(g.monitors.Intern(snapshot.Sum(next), func(_ uint32, m *monitor) { m.history = history }))}
+		t.Visit(t.wanted)
+		t.Confirm(from.hash)
+		result := t.Take(Step{Input: Input(o)})
+		if !result.Touched {
+			return judgement{m, result.Objection}
+		}
+		return judgement{next: Monitor(g.monitors.Intern(result.Hash, func(_ uint32, next *monitor) {
+			next.hash, next.history = result.Hash, append(slices.Clip(from.history), o)
+		}))}
 	})
 	return j.next, j.violation
-}
-
-func (g *Graph) replay(history []Output) (m check.Monitor, violation *check.Violation) {
-	if g.System.NewMonitor != nil {
-		m = g.System.NewMonitor()
-	}
-	for _, o := range history {
-		violation = check.Judge(m, g.Output(o).Node, g.Output(o).Events)
-	}
-	return m, violation
 }

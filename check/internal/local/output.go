@@ -2,6 +2,8 @@ package local
 
 import (
 	"encoding/binary"
+	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/verdict-project/verdict/check"
@@ -42,6 +44,8 @@ type OutputInfo struct {
 	Hash snapshot.Hash `check:"-"`
 	// Origin is the first step that was seen to have this output.
 	Origin Step `check:"-"`
+	// mutable is set if each delivery of the message needs a copy of its own.
+	mutable bool `check:"-"`
 }
 
 // Effect is the number of a set of outputs: all those of one step.
@@ -94,17 +98,14 @@ func AppendKey[T ~uint32](key []byte, list []T) []byte {
 	return key
 }
 
-// Record returns the effect of a step that a node took in a state that the graph
-// does not hold. Outputs that are new get no useful Origin.
-func (g *Graph) Record(node int, effects check.Effects) Effect {
-	return g.record(Step{From: State(node)}, effects)
-}
-
-// record returns the effect of a step that a real handler took.
-func (g *Graph) record(step Step, effects check.Effects) Effect {
+// Record returns the effect of a step that a real handler took. Its State is only for
+// the Origin of new outputs, so State(node) will do for one that the graph does not hold.
+func (g *Graph) Record(step Step, effects check.Effects) Effect {
 	var outputs []Output
+	encoder := g.scope.NewEncoder()
 	add := func(info OutputInfo) {
-		info.Hash, info.Origin = snapshot.Sum(&info), step
+		info = snapshot.Clone(&g.scope, info) // it may share memory with the node, which undoing will overwrite
+		info.Hash, info.Origin = encoder.Sum(&info), step
 		outputs = append(outputs, g.internOutput(&info))
 	}
 	for _, m := range effects.Sent {
@@ -122,20 +123,34 @@ func (g *Graph) record(step Step, effects check.Effects) Effect {
 	if effects.Panic != nil {
 		add(OutputInfo{Kind: Panic, Panic: effects.Panic})
 	}
-	if outputs == nil {
-		return NoEffect
-	}
 	return g.EffectOf(outputs)
 }
 
 func (g *Graph) internOutput(info *OutputInfo) Output {
 	return Output(g.outputs.Intern(info.Hash, func(id uint32, stored *OutputInfo) {
-		// What was sent may share memory with the node, which undoing will overwrite.
-		if *stored, _ = snapshot.Clone(*info); info.Kind == Message {
+		if *stored = *info; info.Kind == Message {
 			stored.Noise = g.System.Noise != nil && g.System.Noise(info.Message.Body)
 			stored.Leads = g.System.Leads != nil && g.System.Leads(info.Message.Body)
+			stored.mutable = snapshot.Mutable(info.Message.Body)
 			inputs := &g.inputs[info.Message.To]
 			stored.Input = Input(inputs.Intern(inputKey{message: info.Hash}, func(_ uint32, in *input) { in.message = Output(id) }))
+			g.requireOwnName(info.Message)
 		}
 	}))
+}
+
+// requireOwnName fails if another message prints as m does. A run, a trace and a
+// certificate all know a message by its name, and would deliver the wrong one.
+func (g *Graph) requireOwnName(m check.Message) {
+	step := m.Delivery()
+	first, taken := g.names.LoadOrStore(step, m.Body)
+	if !taken {
+		return
+	}
+	difference := fmt.Sprintf("one is a %T and the other a %T", first, m.Body)
+	if encoder := g.scope.NewEncoder(); reflect.TypeOf(first) == reflect.TypeOf(m.Body) {
+		difference = "they differ in " + encoder.Difference(encoder.Key(first), m.Body)
+	}
+	g.fail(fmt.Errorf("%w: two messages from %s to %s both print as %q, but %s; give them a String method that tells them apart",
+		check.ErrInvalid, g.System.Nodes[m.From], g.System.Nodes[m.To], step.Message, difference))
 }

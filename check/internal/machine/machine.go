@@ -2,16 +2,14 @@
 // handlers, and computes facts about all paths through the table (flow.go).
 //
 // It does for a hundred million states what package local does for a million,
-// by keeping no nodes, and one edge for all the messages that do the same.
+// by keeping one edge for all the messages that do the same.
 package machine
 
 import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/sets"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
@@ -69,8 +67,6 @@ type Machine struct {
 	// triggers holds the sets that states have tried.
 	triggers *sets.Store
 	trials   sync.Pool
-	calls    atomic.Int64
-	fail     func(error)
 
 	mu      sync.Mutex
 	origins map[local.Output]origin
@@ -89,13 +85,12 @@ type origin struct {
 	input local.Input
 }
 
-// All returns the machine of each node, with only its start. They call fail if the
-// handlers turn out not to be deterministic, after which their answers mean nothing.
-func All(g *local.Graph, workers int, fail func(error)) (machines []*Machine) {
+// All returns the machine of each node, with only its start.
+func All(g *local.Graph, workers int) (machines []*Machine) {
 	for node := range g.System.Nodes {
-		m := &Machine{Graph: g, Node: node, workers: workers, triggers: sets.NewStore(1 << 12), fail: fail, origins: map[local.Output]origin{}}
+		m := &Machine{Graph: g, Node: node, workers: workers, triggers: sets.NewStore(1 << 12), origins: map[local.Output]origin{}}
 		m.trials.New = func() any { return newTrial(m) }
-		hash := snapshot.Fingerprint(g.System.NewNode(node))
+		hash := g.NewStepper(node, true).Start()
 		m.states.Intern(hash, func(_ uint32, s *state) { s.hash = hash })
 		machines = append(machines, m)
 	}
@@ -105,9 +100,9 @@ func All(g *local.Graph, workers int, fail func(error)) (machines []*Machine) {
 // Totals returns the number of states found, and of steps that real handlers took.
 func Totals(machines []*Machine) (states, calls int64) {
 	for _, m := range machines {
-		states, calls = states+int64(m.States()), calls+m.calls.Load()
+		states += int64(m.States())
 	}
-	return states, calls
+	return states, machines[0].Graph.Calls()
 }
 
 // States returns the number of states found.
@@ -161,13 +156,4 @@ func (m *Machine) pathTo(s State, inputs []local.Input) []local.Input {
 	}
 	o := m.states.At(s).origin
 	return append(m.pathTo(o.from, inputs), o.input)
-}
-
-// Run gives a node of this machine one input.
-func (m *Machine) Run(node check.Node, in local.Input) check.Effects {
-	action, message := m.Graph.Input(m.Node, in)
-	if action != "" {
-		return check.Act(node, m.Node, action)
-	}
-	return check.Deliver(node, m.Graph.Output(message).Message)
 }

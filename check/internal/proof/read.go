@@ -166,7 +166,7 @@ func (r *reader) state() {
 		step.Input = r.input(node, pick(r, r.outputs))
 	}
 	if r.flaw == nil {
-		to, ok := r.Graph.Take(step)
+		to, _, ok := r.Graph.Take(step)
 		r.require(ok, different+"they do not offer to "+action)
 		r.states = append(r.states, to)
 	}

@@ -4,30 +4,102 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"hash/maphash"
 	"reflect"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"unsafe"
 )
 
-// Hash is the first 128 bits of the SHA-256 of a key.
+// Hash is 128 bits that stand for a key.
 type Hash [16]byte
 
-// Sum returns the hash of v's key.
-func Sum(v any) Hash {
-	e := encoders.Get().(*encoder)
+// Encoder makes keys. Two values have the same key only if a program cannot tell them
+// apart: they hold the same data, nil where the other has nil, in slices of the same
+// capacity with the same contents beyond their length; their pointers, slices and maps
+// overlap in the same way; and they point to the same shared objects (see [Scope]).
+// The order of a map is left out. An Encoder is not safe for concurrent use.
+type Encoder struct {
+	// Problem describes the first thing met that has no key. It is never reset.
+	Problem string
+
+	scope   *Scope
+	out     []byte
+	regions []region
+	methods []method
+	// root and path lead to the part that is being written.
+	root reflect.Type
+	path []*part
+	// padded writes all the plain bytes of a value at once, with zeros between.
+	padded bool
+	// labelled notes in labels where each field begins, and names each region.
+	labelled bool
+	labels   []label
+	// holders has a spare key and value for each kind of map.
+	holders map[*part][2]reflect.Value
+}
+
+// region is memory that a value refers to.
+type region struct {
+	kind reflect.Kind // Pointer, Slice, Map or Func
+	at   unsafe.Pointer
+	// typ is that of the elements, or else that of the map or func.
+	typ      reflect.Type
+	len, cap int
+	size     uintptr
+	shared   bool
+	field    string
+}
+
+// method is a func such as r.tick, which captures nothing but the pointer r.
+type method struct {
+	receiver unsafe.Pointer
+	field    string
+}
+
+type label struct {
+	offset int
+	field  string
+}
+
+// NewEncoder returns an encoder for values that share what s knows to be shared.
+func (s *Scope) NewEncoder() *Encoder {
+	return &Encoder{scope: s, holders: map[*part][2]reflect.Value{}}
+}
+
+var encoders = sync.Pool{New: func() any { return (&Scope{IgnoreCapacity: true}).NewEncoder() }}
+
+// Key returns a key that is the same in any process and with any release of Go. It
+// leaves out the capacity of slices and the identity of shared objects, so it names
+// things but must not decide that two states are one.
+func Key(v any) string {
+	e := encoders.Get().(*Encoder)
 	defer encoders.Put(e)
+	return e.Key(v)
+}
+
+// Sum returns the hash of the key that [Key] returns.
+func Sum(v any) Hash {
+	e := encoders.Get().(*Encoder)
+	defer encoders.Put(e)
+	return e.Sum(v)
+}
+
+// Key returns an encoding of all that can be reached from v.
+func (e *Encoder) Key(v any) string { return string(e.encode(v)) }
+
+// Sum returns the first 128 bits of the SHA-256 of v's key.
+func (e *Encoder) Sum(v any) Hash {
 	sum := sha256.Sum256(e.encode(v))
 	return Hash(sum[:16])
 }
 
 // Fingerprint is like Sum and much faster, but means nothing to another process:
 // it is two hashes of 64 bits, with seeds drawn at random.
-func Fingerprint(v any) (h Hash) {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
+func (e *Encoder) Fingerprint(v any) (h Hash) {
 	e.padded = true
 	encoded := e.encode(v)
 	e.padded = false
@@ -39,77 +111,111 @@ func Fingerprint(v any) (h Hash) {
 
 var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
-// Key returns an encoding of all that can be reached from v. Two values have
-// the same key if they hold the same data and their pointers are shared in the
-// same way. The order of a map, the capacity of a slice, and the difference
-// between nil and empty are left out.
-func Key(v any) string {
-	e := encoders.Get().(*encoder)
-	defer encoders.Put(e)
-	return string(e.encode(v))
+// Difference names the first field in which v differs from the value with that key,
+// or returns "" if there is none.
+func (e *Encoder) Difference(key string, v any) string {
+	own := e.encodeLabelled(v)
+	if string(own) == key {
+		return ""
+	}
+	same := 0
+	for same < min(len(own), len(key)) && own[same] == key[same] {
+		same++
+	}
+	for _, l := range slices.Backward(e.labels) {
+		if l.offset <= same {
+			return l.field
+		}
+	}
+	return fmt.Sprintf("the type (%T)", v)
 }
 
-var encoders = sync.Pool{New: func() any { return &encoder{holders: map[*part][2]reflect.Value{}} }}
-
-type encoder struct {
-	out  []byte
-	seen []target
-	// padded writes all the plain bytes of a value at once, with zeros between.
-	padded bool
-	// holders has a spare key and value for each kind of map.
-	holders map[*part][2]reflect.Value
+// LargestMap returns the most entries that any map had in the value last encoded.
+func (e *Encoder) LargestMap() (entries int) {
+	for i := range e.regions {
+		if r := &e.regions[i]; r.kind == reflect.Map {
+			entries = max(entries, r.len)
+		}
+	}
+	return entries
 }
 
-func (e *encoder) encode(v any) []byte {
-	e.out, e.seen = e.out[:0], e.seen[:0]
+func (e *Encoder) encodeLabelled(v any) []byte {
+	e.labelled = true
+	defer func() { e.labelled = false }()
+	return e.encode(v)
+}
+
+func (e *Encoder) encode(v any) []byte {
+	e.out, e.regions, e.methods, e.labels, e.root = e.out[:0], e.regions[:0], e.methods[:0], e.labels[:0], reflect.TypeOf(v)
 	e.dynamic(reflect.ValueOf(v))
+	for _, m := range e.methods {
+		i := slices.IndexFunc(e.regions, func(r region) bool { return uintptr(m.receiver)-uintptr(r.at) < r.size })
+		if i < 0 {
+			e.complain(m.field, "is a method of something that no other field leads to")
+			continue
+		}
+		e.number(i)
+		e.number(int(uintptr(m.receiver) - uintptr(e.regions[i].at)))
+	}
 	return e.out
 }
 
-func (e *encoder) number(n int) { e.out = binary.AppendUvarint(e.out, uint64(n)) }
+// field names the part that is being written, as in "node.disk.votes".
+func (e *Encoder) field() string {
+	name := e.root.String()
+	if !strings.ContainsAny(name, "[{ ") {
+		name = name[strings.LastIndex(name, ".")+1:]
+	}
+	for _, p := range e.path {
+		name += p.path
+	}
+	return name
+}
 
-func (e *encoder) text(s string) {
+func (e *Encoder) complain(field, what string) {
+	if e.Problem == "" {
+		e.Problem = field + " " + what
+	}
+}
+
+func (e *Encoder) number(n int) { e.out = binary.AppendUvarint(e.out, uint64(n)) }
+
+func (e *Encoder) text(s string) {
 	e.number(len(s))
 	e.out = append(e.out, s...)
 }
 
-func (e *encoder) value(p *plan, base unsafe.Pointer) {
+func (e *Encoder) value(p *plan, base unsafe.Pointer) {
 	parts := p.parts
-	if e.padded && p.mask != nil {
+	if e.labelled {
+		parts = p.fields
+	} else if e.padded && p.mask != nil {
 		e.masked(p.mask, base)
 		parts = p.others
 	}
 	for i := range parts {
 		part := &parts[i]
 		at := unsafe.Add(base, part.offset)
-		switch part.kind {
-		case reflect.Uint8:
+		if e.labelled {
+			e.labels = append(e.labels, label{len(e.out), e.field() + part.path})
+		}
+		switch {
+		case part.kind == reflect.Uint8:
 			e.out = append(e.out, unsafe.Slice((*byte)(at), part.size)...)
-		case reflect.String:
+		case part.kind == reflect.String:
 			e.text(*(*string)(at))
-		case reflect.Pointer:
-			e.pointer(part.elem, *(*unsafe.Pointer)(at))
-		case reflect.Slice:
-			s := (*sliceHeader)(at)
-			e.number(s.len)
-			for i := range uintptr(s.len) {
-				e.value(part.elem, unsafe.Add(s.data, i*part.elem.typ.Size()))
-			}
-		case reflect.Map:
-			e.entries(part, part.value(at))
-		case reflect.Interface:
-			e.dynamic(part.value(at).Elem())
-		case reflect.Func:
-			e.text(runtime.FuncForPC(part.value(at).Pointer()).Name())
+		case *(*unsafe.Pointer)(at) == nil: // the first word of each of the other kinds
+			e.out = append(e.out, 0)
 		default:
-			if *(*unsafe.Pointer)(at) != nil {
-				panic("check: cannot compare a " + part.typ.String() + "; if it holds no state, tag its field `check:\"-\"`")
-			}
+			e.path = append(e.path, part)
+			e.reference(part, at)
+			e.path = e.path[:len(e.path)-1]
 		}
 	}
 }
 
-func (e *encoder) masked(mask []uint64, base unsafe.Pointer) {
+func (e *Encoder) masked(mask []uint64, base unsafe.Pointer) {
 	start, words := len(e.out), unsafe.Slice((*uint64)(base), len(mask))
 	e.out = slices.Grow(e.out, 8*len(mask))[:start+8*len(mask)]
 	out := unsafe.Slice((*[8]byte)(e.out[start:]), len(mask))
@@ -118,36 +224,125 @@ func (e *encoder) masked(mask []uint64, base unsafe.Pointer) {
 	}
 }
 
-// pointer writes 0 for nil, 1 before a new target, or a reference to an old one.
-func (e *encoder) pointer(elem *plan, at unsafe.Pointer) {
-	if at == nil {
-		e.number(0)
-	} else if i := slices.Index(e.seen, target{at, elem.typ}); i >= 0 {
-		e.number(2 + i)
-	} else {
+// reference writes a deep part that is not nil. It never begins with a zero.
+func (e *Encoder) reference(p *part, at unsafe.Pointer) {
+	switch p.kind {
+	case reflect.Pointer:
+		e.pointer(p.elem, *(*unsafe.Pointer)(at))
+	case reflect.Slice:
+		e.slice(p.elem, (*sliceHeader)(at))
+	case reflect.Map:
+		if m := p.value(at); e.enter(region{kind: reflect.Map, at: m.UnsafePointer(), typ: p.typ, len: m.Len(), size: 1}) {
+			e.entries(p, m)
+		}
+	case reflect.Interface:
+		e.dynamic(p.value(at).Elem())
+	case reflect.Func:
+		e.function(p.typ, *(*unsafe.Pointer)(at))
+	default:
 		e.number(1)
-		e.seen = append(e.seen, target{at, elem.typ})
+		e.complain(e.field(), "is a "+p.typ.String()+", which the checker cannot look into")
+	}
+}
+
+// The first byte of a reference. Nil is 0.
+const (
+	tagPrivate  = 1 + iota // then the contents
+	tagShared              // then the object's rank, and the contents
+	tagOverlaps            // then the number of an earlier region, the distance from it, and another tag
+	tagRepeats             // then the number of an earlier region, and nothing more
+)
+
+// enter writes how a region relates to those met before, and reports whether its
+// contents have yet to be written.
+func (e *Encoder) enter(r region) bool {
+	for i := range e.regions {
+		old := &e.regions[i]
+		if old.at == r.at && old.kind == r.kind && old.typ == r.typ && old.len == r.len && old.cap == r.cap {
+			e.out = append(e.out, tagRepeats)
+			e.number(i)
+			return false
+		}
+		if ahead := uintptr(r.at) - uintptr(old.at); r.size > 0 && old.size > 0 && (ahead < old.size || -ahead < r.size) {
+			e.out = append(e.out, tagOverlaps)
+			e.number(i)
+			e.number(int(ahead))
+		}
+	}
+	// Only of pointers and funcs can a program ask whether two are the same.
+	if object := e.scope.find(r.at, r.typ); object != nil && (r.kind == reflect.Pointer || r.kind == reflect.Func) {
+		r.shared, e.out = true, append(e.out, tagShared)
+		e.number(object.rank)
+	} else {
+		e.out = append(e.out, tagPrivate)
+	}
+	if e.labelled || r.kind == reflect.Func && !r.shared {
+		r.field = e.field()
+	}
+	e.regions = append(e.regions, r)
+	return true
+}
+
+func (e *Encoder) pointer(elem *plan, at unsafe.Pointer) {
+	if e.enter(region{kind: reflect.Pointer, at: at, typ: elem.typ, len: 1, cap: 1, size: elem.typ.Size()}) {
 		e.value(elem, at)
 	}
 }
 
-// dynamic writes the content of an interface.
-func (e *encoder) dynamic(v reflect.Value) {
-	if !v.IsValid() {
-		e.text("")
+func (e *Encoder) slice(elem *plan, s *sliceHeader) {
+	count, step := s.cap, elem.typ.Size()
+	if e.scope.IgnoreCapacity {
+		count = s.len
+	}
+	if count == 0 || step == 0 {
+		e.out = append(e.out, tagPrivate) // it has no memory to share
+	} else if !e.enter(region{kind: reflect.Slice, at: s.data, typ: elem.typ, len: s.len, cap: s.cap, size: uintptr(s.cap) * step}) {
 		return
 	}
-	e.text(v.Type().String())
-	if v.Kind() == reflect.Pointer {
-		e.pointer(planOf(v.Type().Elem()), v.UnsafePointer())
-	} else {
-		e.value(planOf(v.Type()), address(addressable(v)))
+	e.number(s.len)
+	e.number(count)
+	if elem.plain() {
+		e.out = append(e.out, unsafe.Slice((*byte)(s.data), uintptr(count)*step)...)
+		return
+	}
+	for i := range uintptr(count) {
+		e.value(elem, unsafe.Add(s.data, i*step))
 	}
 }
 
-// entries writes a map. Values are visited in the order of their keys, because
-// the numbering of pointers depends on that order.
-func (e *encoder) entries(p *part, m reflect.Value) {
+// function writes a func, which points to the address of its code and then to what it
+// captures. The types of those are not known, unless it is a method of a pointer.
+func (e *Encoder) function(typ reflect.Type, closure unsafe.Pointer) {
+	name := runtime.FuncForPC(*(*uintptr)(closure)).Name()
+	if strings.HasSuffix(name, "-fm") && strings.Contains(name, ".(*") {
+		e.out = append(e.out, tagPrivate)
+		e.methods = append(e.methods, method{(*[2]unsafe.Pointer)(closure)[1], e.field()})
+	} else if !e.enter(region{kind: reflect.Func, at: closure, typ: typ}) {
+		return
+	}
+	e.text(name)
+}
+
+// dynamic writes the content of an interface.
+func (e *Encoder) dynamic(v reflect.Value) {
+	if !v.IsValid() {
+		e.number(0)
+		return
+	}
+	p := planOf(v.Type())
+	e.text(p.name)
+	if v.Kind() != reflect.Pointer {
+		e.value(p, address(addressable(v)))
+	} else if v.IsNil() {
+		e.number(0)
+	} else {
+		e.pointer(p.parts[0].elem, v.UnsafePointer())
+	}
+}
+
+// entries writes a map in the order of its keys' encodings. Keys that are alike, as
+// pointers and NaNs can be, go in the order of their values.
+func (e *Encoder) entries(p *part, m reflect.Value) {
 	e.number(m.Len())
 	if m.Len() == 0 {
 		return
@@ -156,28 +351,39 @@ func (e *encoder) entries(p *part, m reflect.Value) {
 		return
 	}
 	type entry struct {
-		key   []byte
-		value reflect.Value
+		order      []byte
+		key, value reflect.Value
 	}
 	entries := make([]entry, 0, 4)
-	key, start, seen := reflect.New(p.key.typ).Elem(), len(e.out), len(e.seen)
 	for it := m.MapRange(); it.Next(); {
+		key, value := reflect.New(p.key.typ).Elem(), reflect.New(p.elem.typ).Elem()
 		key.SetIterKey(it)
-		e.value(p.key, address(key))
-		value := reflect.New(p.elem.typ).Elem()
 		value.SetIterValue(it)
-		entries = append(entries, entry{bytes.Clone(e.out[start:]), value})
-		e.out, e.seen = e.out[:start], e.seen[:seen]
+		entries = append(entries, entry{e.preview(p.key, key), key, value})
 	}
-	slices.SortFunc(entries, func(a, b entry) int { return bytes.Compare(a.key, b.key) })
+	slices.SortFunc(entries, func(a, b entry) int {
+		if order := bytes.Compare(a.order, b.order); order != 0 {
+			return order
+		}
+		return bytes.Compare(e.preview(p.elem, a.value), e.preview(p.elem, b.value))
+	})
 	for _, entry := range entries {
-		e.out = append(e.out, entry.key...)
+		e.value(p.key, address(entry.key))
 		e.value(p.elem, address(entry.value))
 	}
 }
 
+// preview returns what would be written if v came next.
+func (e *Encoder) preview(p *plan, v reflect.Value) []byte {
+	start, regions, methods, labels := len(e.out), len(e.regions), len(e.methods), len(e.labels)
+	e.value(p, address(v))
+	written := bytes.Clone(e.out[start:])
+	e.out, e.regions, e.methods, e.labels = e.out[:start], e.regions[:regions], e.methods[:methods], e.labels[:labels]
+	return written
+}
+
 // onlyEntry writes the same as entries does, without allocating.
-func (e *encoder) onlyEntry(p *part, m reflect.Value) {
+func (e *Encoder) onlyEntry(p *part, m reflect.Value) {
 	holder := e.holders[p]
 	if e.holders[p] = [2]reflect.Value{}; !holder[0].IsValid() { // the value may hold another such map
 		holder = [2]reflect.Value{reflect.New(p.key.typ).Elem(), reflect.New(p.elem.typ).Elem()}
@@ -187,9 +393,7 @@ func (e *encoder) onlyEntry(p *part, m reflect.Value) {
 	it.Next()
 	holder[0].SetIterKey(&it)
 	holder[1].SetIterValue(&it)
-	seen := len(e.seen)
 	e.value(p.key, address(holder[0]))
-	e.seen = e.seen[:seen]
 	e.value(p.elem, address(holder[1]))
 	e.holders[p] = holder
 }

@@ -1,6 +1,10 @@
-// Package snapshot compares and copies any Go value by reflection, so that the
-// code being checked needs no methods for it, and a field added to that code
+// Package snapshot compares, restores and copies any Go value by reflection, so that
+// the code being checked needs no methods for it, and a field added to that code
 // cannot be left out by mistake.
+//
+// A key (key.go) holds all that a program could learn from a value. A node is never
+// copied, since a copy would have to share memory just as the original does: a [Mark]
+// puts its own memory back instead. Only messages and events are copied (clone.go).
 //
 // Each type is compiled once into a plan of offsets, which is several times
 // faster than walking reflect.Values and can reach unexported fields.
@@ -8,8 +12,11 @@ package snapshot
 
 import (
 	"bytes"
+	"fmt"
 	"iter"
 	"reflect"
+	"slices"
+	"strings"
 	"sync"
 	"unsafe"
 )
@@ -18,9 +25,11 @@ import (
 type plan struct {
 	typ     reflect.Type
 	pointer pointerType
-	// parts are the pieces that are compared, and deep those among them that a
-	// shallow copy would share.
-	parts, deep []part
+	// name is different for each type, even for two that are declared alike.
+	name string
+	// fields are the pieces that are compared. Parts are the same with adjacent plain
+	// bytes joined, and deep are those that a shallow copy would share.
+	fields, parts, deep []part
 	// mask, if the type is made of whole words, picks out its plain bytes from
 	// them. Others are the parts that it leaves out.
 	mask   []uint64
@@ -34,11 +43,16 @@ type part struct {
 	typ          reflect.Type
 	pointer      pointerType
 	key, elem    *plan
+	// path leads to the part from the plan's type, as in ".disk.votes".
+	path string
 }
 
 var (
 	plans     sync.Map // reflect.Type to finished *plan
 	compiling sync.Mutex
+	// namesakes and ignored are guarded by compiling.
+	namesakes = map[string][]reflect.Type{}
+	ignored   = map[fieldOf]bool{}
 )
 
 func planOf(typ reflect.Type) *plan {
@@ -62,13 +76,21 @@ func (c compiler) compile(typ reflect.Type) *plan {
 	if p, ok := c[typ]; ok {
 		return p
 	}
-	p := &plan{typ: typ, pointer: pointerTo(typ)}
+	p := &plan{typ: typ, pointer: pointerTo(typ), name: uniqueName(typ)}
 	c[typ] = p
-	c.flatten(p, typ, 0)
+	c.flatten(p, typ, 0, "")
 	if typ.Align() == 8 && typ.Size() > 0 {
 		p.makeMask()
 	}
 	return p
+}
+
+func uniqueName(typ reflect.Type) string {
+	name := typ.String()
+	if !slices.Contains(namesakes[name], typ) {
+		namesakes[name] = append(namesakes[name], typ)
+	}
+	return name + strings.Repeat("'", slices.Index(namesakes[name], typ))
 }
 
 func (p *plan) makeMask() {
@@ -83,21 +105,21 @@ func (p *plan) makeMask() {
 	}
 }
 
-func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr) {
-	next := part{kind: typ.Kind(), offset: offset, size: typ.Size(), typ: typ}
+func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr, path string) {
+	next := part{kind: typ.Kind(), offset: offset, size: typ.Size(), typ: typ, path: path}
 	switch typ.Kind() {
 	case reflect.Struct:
-		for i := range typ.NumField() {
-			if field := typ.Field(i); field.Tag.Get("check") != "-" && !ignored[fieldOf{typ, field.Name}] {
-				c.flatten(p, field.Type, offset+field.Offset)
+		for field := range typ.Fields() {
+			if compared(typ, field) {
+				c.flatten(p, field.Type, offset+field.Offset, path+"."+field.Name)
 			}
 		}
 	case reflect.Array:
 		for i := range uintptr(typ.Len()) {
-			c.flatten(p, typ.Elem(), offset+i*typ.Elem().Size())
+			c.flatten(p, typ.Elem(), offset+i*typ.Elem().Size(), path)
 		}
 	case reflect.String:
-		p.parts = append(p.parts, next)
+		p.add(next)
 	case reflect.Map:
 		next.key = c.compile(typ.Key())
 		fallthrough
@@ -106,20 +128,62 @@ func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr) {
 		fallthrough
 	case reflect.Interface, reflect.Func, reflect.Chan, reflect.UnsafePointer:
 		next.pointer = pointerTo(typ)
-		p.parts, p.deep = append(p.parts, next), append(p.deep, next)
+		p.add(next)
+		p.deep = append(p.deep, next)
 	default:
-		p.addBytes(offset, typ.Size())
+		next.kind = reflect.Uint8
+		p.add(next)
 	}
 }
 
-func (p *plan) addBytes(offset, size uintptr) {
-	if n := len(p.parts); n > 0 {
-		if last := &p.parts[n-1]; last.kind == reflect.Uint8 && last.offset+last.size == offset {
-			last.size += size
+func (p *plan) add(next part) {
+	p.fields = append(p.fields, next)
+	if n := len(p.parts); n > 0 && next.kind == reflect.Uint8 {
+		if last := &p.parts[n-1]; last.kind == reflect.Uint8 && last.offset+last.size == next.offset {
+			last.size += next.size
 			return
 		}
 	}
-	p.parts = append(p.parts, part{kind: reflect.Uint8, offset: offset, size: size})
+	p.parts = append(p.parts, next)
+}
+
+// plain reports whether every byte of the type is compared as it is.
+func (p *plan) plain() bool {
+	return len(p.parts) == 1 && p.parts[0].kind == reflect.Uint8 && p.parts[0].size == p.typ.Size()
+}
+
+type fieldOf struct {
+	owner reflect.Type
+	name  string
+}
+
+// compared must be called with compiling held.
+func compared(owner reflect.Type, field reflect.StructField) bool {
+	return field.Tag.Get("check") != "-" && !ignored[fieldOf{owner, field.Name}]
+}
+
+// Ignore treats the field at the end of a dotted path from typ as if it were
+// tagged `check:"-"`, wherever its struct occurs.
+func Ignore(typ reflect.Type, path string) error {
+	var last fieldOf
+	for name := range strings.SplitSeq(path, ".") {
+		for kind := typ.Kind(); kind == reflect.Pointer || kind == reflect.Slice || kind == reflect.Map; kind = typ.Kind() {
+			typ = typ.Elem()
+		}
+		if typ.Kind() != reflect.Struct {
+			return fmt.Errorf("%v is not a struct, so it has no field %q", typ, name)
+		}
+		field, ok := typ.FieldByName(name)
+		if !ok || len(field.Index) > 1 {
+			return fmt.Errorf("%v has no field %q", typ, name)
+		}
+		last, typ = fieldOf{typ, name}, field.Type
+	}
+	compiling.Lock()
+	defer compiling.Unlock()
+	ignored[last] = true
+	plans.Clear()
+	return nil
 }
 
 // references yields each deep part of the value at base that is not nil, with its address.
@@ -165,10 +229,3 @@ func addressable(v reflect.Value) reflect.Value {
 }
 
 func address(v reflect.Value) unsafe.Pointer { return unsafe.Pointer(v.UnsafeAddr()) }
-
-// target identifies what a pointer points to. The type matters because a
-// struct and its first field have the same address.
-type target struct {
-	at  unsafe.Pointer
-	typ reflect.Type
-}

@@ -1,6 +1,7 @@
 package snapshot_test
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
@@ -13,21 +14,25 @@ type ring struct {
 }
 
 type sample struct {
-	flag    bool
-	words   [2]uint16
-	name    string
-	list    []ring
-	table   map[string]*ring
-	only    map[int]int
-	loop    *ring
-	alias   *ring
-	dynamic any
-	logger  *int `check:"-"`
+	flag                bool
+	words               [2]uint16
+	name                string
+	list                []ring
+	table               map[string]*ring
+	only                map[int]int
+	loop                *ring
+	alias               *ring
+	dynamic             any
+	none, buffer, other []int
+	noMap               map[int]int
+	count               *int
+	logger              *int `check:"-"`
 }
 
 func newSample() *sample {
 	s := &sample{name: "a", only: map[int]int{7: 1}, list: []ring{{n: 1}}, loop: &ring{n: 2}, dynamic: &ring{n: 3}, logger: new(int)}
 	s.table = map[string]*ring{"x": {n: 4}, "y": {n: 5}, "z": s.loop}
+	s.buffer, s.other, s.count = make([]int, 1, 2), make([]int, 1, 2), new(1)
 	s.loop.next, s.alias = s.loop, s.loop
 	return s
 }
@@ -46,70 +51,78 @@ var changes = map[string]func(*sample){
 	"cycle":          func(s *sample) { s.loop.next.n++ },
 	"sharing":        func(s *sample) { s.alias = &ring{n: 2, next: s.loop} },
 	"interface":      func(s *sample) { s.dynamic.(*ring).n++ },
+	"nil to empty":   func(s *sample) { s.none = []int{} },
+	"nil to a map":   func(s *sample) { s.noMap = map[int]int{} },
+	"capacity":       func(s *sample) { s.buffer = s.buffer[:1:1] },
+	"spare element":  func(s *sample) { s.buffer[:cap(s.buffer)][cap(s.buffer)-1] = 7 },
+	"shared storage": func(s *sample) { s.other = s.buffer },
+	"inner pointer":  func(s *sample) { s.count = &s.list[0].n },
 	"interface type": func(s *sample) { s.dynamic = ring{n: 3} },
 }
 
 func TestEveryChangeIsNoticedAndCanBeUndone(t *testing.T) {
 	var mark snapshot.Mark
-	want := snapshot.Fingerprint(newSample())
+	scope := new(snapshot.Scope)
+	keys := scope.NewEncoder()
+	want := keys.Fingerprint(newSample())
 	for name, change := range changes {
 		s := newSample()
-		if !mark.Set(s) || mark.Touched() || snapshot.Fingerprint(s) != want {
+		if mark.Set(scope, s); mark.Touched() || keys.Fingerprint(s) != want {
 			t.Fatalf("%s: it differs before any change", name)
 		}
-		if change(s); !mark.Touched() || snapshot.Fingerprint(s) == want {
+		if change(s); !mark.Touched() || keys.Fingerprint(s) == want || keys.Difference(keys.Key(newSample()), s) == "" {
 			t.Errorf("%s went unnoticed", name)
 		}
-		if mark.Undo(); mark.Touched() || snapshot.Key(s) != snapshot.Key(newSample()) {
+		if mark.Undo(); mark.Touched() || keys.Key(s) != keys.Key(newSample()) {
 			t.Errorf("%s was not undone", name)
 		}
 	}
-	if mark.Set(&struct{ tick func() }{func() {}}) {
-		t.Error("it claims to see behind a func")
-	}
 }
 
-func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
+func TestEveryChangeToACopySparesTheOriginal(t *testing.T) {
 	want := snapshot.Key(newSample())
 	for name, change := range changes {
 		original := newSample()
-		duplicate, ok := snapshot.Clone(original)
-		if !ok || snapshot.Key(duplicate) != want {
+		duplicate := snapshot.Clone(new(snapshot.Scope), original)
+		if snapshot.Key(duplicate) != want {
 			t.Fatalf("%s: the copy differs before any change", name)
 		}
-		change(duplicate)
-		if snapshot.Key(duplicate) == want || snapshot.Sum(duplicate) == snapshot.Sum(original) {
-			t.Errorf("%s: the key did not change", name)
-		}
-		if snapshot.Key(original) != want {
+		if change(duplicate); snapshot.Key(original) != want {
 			t.Errorf("%s: the original changed", name)
 		}
 	}
 }
 
-func TestKeyIgnoresWhatCarriesNoMeaning(t *testing.T) {
-	empty := &sample{list: make([]ring, 0, 8), table: map[string]*ring{}, logger: new(int)}
-	if snapshot.Key(empty) != snapshot.Key(&sample{}) || snapshot.Fingerprint(empty) != snapshot.Fingerprint(&sample{}) {
-		t.Error("empty differs from nil, or a tagged field was compared")
+func TestADifferenceIsNamedByItsField(t *testing.T) {
+	keys := new(snapshot.Scope).NewEncoder()
+	for change, want := range map[string]string{"bool": "sample.flag", "array": "sample.words", "map value": "sample.table.n", "interface": "sample.dynamic.n"} {
+		s := newSample()
+		changes[change](s)
+		if got := keys.Difference(keys.Key(newSample()), s); got != want {
+			t.Errorf("%s: got %q, want %q", change, got, want)
+		}
 	}
 }
 
-func TestAClosureCannotBeCloned(t *testing.T) {
-	if _, ok := snapshot.Clone(&struct{ tick func() }{func() {}}); ok {
-		t.Error("Clone claims to have copied a func")
+func TestValuesThatHoldThemselvesHaveKeysCopiesAndText(t *testing.T) {
+	list, table := []any{nil}, map[int]any{}
+	list[0], table[0] = list, table
+	for _, v := range []any{list, table, newSample()} {
+		if duplicate := snapshot.Clone(new(snapshot.Scope), v); snapshot.Key(duplicate) != snapshot.Key(v) || snapshot.Text(duplicate) != snapshot.Text(v) {
+			t.Errorf("the copy of %s is %s", snapshot.Text(v), snapshot.Text(duplicate))
+		}
 	}
 }
 
-func TestAPointerToAFieldFollowsItsCopy(t *testing.T) {
-	type machine struct {
-		id   int
-		disk ring
-		seen *ring
-	}
-	original := &machine{id: 1}
-	original.seen = &original.disk
-	if duplicate, ok := snapshot.Clone(original); !ok || duplicate.seen != &duplicate.disk {
-		t.Error("the copy does not point to its own field")
+func TestTextTellsApartWhatFmtDoesNot(t *testing.T) {
+	type ping int
+	for want, v := range map[string]any{
+		"plain": "plain", "ping(1)": ping(1), "[1 2]": []int{1, 2}, "nil": []int(nil), "boom": errors.New("boom"),
+		"ring{n:1 next:&{n:2 next:nil}}": ring{1, &ring{n: 2}}, "&ring{n:1 next:nil}": &ring{n: 1}, "*snapshot_test.ring(nil)": (*ring)(nil),
+	} {
+		if got := snapshot.Text(v); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }
 

@@ -7,17 +7,18 @@ import (
 )
 
 // Mark remembers the memory that a value occupies, so that changes to it can be
-// noticed and undone in place. That is several times faster than making a copy
-// for each change. Fields that are not compared are put back too, but not what
-// they point to. The zero Mark is ready to be Set.
+// noticed and undone in place, which keeps every address and all sharing as they
+// were. Fields that are not compared are put back too, but not what they point to.
+// The zero Mark is ready to be Set.
 type Mark struct {
+	scope  *Scope
 	blocks []block
 	maps   []markedMap
 	// spares has what earlier calls of Set allocated, to be used again.
-	spares map[*plan]*spares
+	spares map[shape]*spares
 }
 
-// block is what a pointer points to, or an element of a slice.
+// block is what a pointer points to, or the storage of a slice up to its capacity.
 type block struct {
 	plan        *plan
 	live, saved unsafe.Pointer
@@ -29,6 +30,14 @@ type markedMap struct {
 	// entries has each key and then its value, and now holds a value to compare.
 	entries []reflect.Value
 	now     reflect.Value
+	// loose is set if a key can be replaced by an equal one that differs, as 0 by -0.
+	loose bool
+}
+
+// shape is a number of values of one type, in a row.
+type shape struct {
+	plan  *plan
+	count int
 }
 
 type spares struct {
@@ -36,87 +45,101 @@ type spares struct {
 	used   int
 }
 
-// Set marks all that can be reached from pointer. It reports false if that holds
-// a func or a channel, behind which a change would go unnoticed.
-func (m *Mark) Set(pointer any) bool {
+// Set marks all that can be reached from pointer, but for what scope knows to be shared.
+func (m *Mark) Set(scope *Scope, pointer any) {
 	if m.spares == nil {
-		m.spares = map[*plan]*spares{}
+		m.spares = map[shape]*spares{}
 	}
 	for _, s := range m.spares {
 		s.used = 0
 	}
-	m.blocks, m.maps = m.blocks[:0], m.maps[:0]
+	m.scope, m.blocks, m.maps = scope, m.blocks[:0], m.maps[:0]
 	v := reflect.ValueOf(pointer)
-	return m.block(planOf(v.Type().Elem()), v.UnsafePointer())
+	m.block(planOf(v.Type().Elem()), v.UnsafePointer(), 1)
 }
 
-// spare returns a variable of the plan's type.
-func (m *Mark) spare(p *plan) reflect.Value {
-	s := m.spares[p]
+// spare returns the first of count variables of the plan's type.
+func (m *Mark) spare(p *plan, count int) reflect.Value {
+	s := m.spares[shape{p, count}]
 	if s == nil {
 		s = new(spares)
-		m.spares[p] = s
+		m.spares[shape{p, count}] = s
 	}
 	if s.used++; s.used > len(s.values) {
-		s.values = append(s.values, reflect.New(p.typ).Elem())
+		s.values = append(s.values, reflect.MakeSlice(reflect.SliceOf(p.typ), count, count).Index(0))
 	}
 	return s.values[s.used-1]
 }
 
-func (m *Mark) block(p *plan, at unsafe.Pointer) bool {
-	if slices.ContainsFunc(m.blocks, func(b block) bool { return b.live == at && b.plan.typ == p.typ }) {
-		return true
+func (m *Mark) block(p *plan, at unsafe.Pointer, count int) {
+	size := uintptr(count) * p.typ.Size()
+	marked := func(b block) bool { return b.live == at && b.size == size && b.plan.typ == p.typ }
+	if size == 0 || slices.ContainsFunc(m.blocks, marked) || m.scope.find(at, p.typ) != nil {
+		return
 	}
-	b := block{p, at, address(m.spare(p)), p.typ.Size()}
+	b := block{p, at, address(m.spare(p, count)), size}
 	b.copy(b.saved, b.live)
 	m.blocks = append(m.blocks, b)
-	return m.follow(p, at)
+	for offset := uintptr(0); offset < size && len(p.deep) > 0; offset += p.typ.Size() {
+		m.follow(p, unsafe.Add(at, offset))
+	}
 }
 
 // copy goes through reflect, so that the garbage collector sees the pointers move.
-func (b *block) copy(to, from unsafe.Pointer) { b.plan.pointer.at(to).Set(b.plan.pointer.at(from)) }
+func (b *block) copy(to, from unsafe.Pointer) {
+	if b.plan.plain() {
+		copy(unsafe.Slice((*byte)(to), b.size), unsafe.Slice((*byte)(from), b.size))
+		return
+	}
+	for offset := uintptr(0); offset < b.size; offset += b.plan.typ.Size() {
+		b.plan.pointer.at(unsafe.Add(to, offset)).Set(b.plan.pointer.at(unsafe.Add(from, offset)))
+	}
+}
 
 // follow marks what the value at base refers to.
-func (m *Mark) follow(p *plan, base unsafe.Pointer) bool {
-	ok := true
+func (m *Mark) follow(p *plan, base unsafe.Pointer) {
 	for part, at := range p.references(base) {
 		switch part.kind {
 		case reflect.Pointer:
-			ok = ok && m.block(part.elem, *(*unsafe.Pointer)(at))
+			m.block(part.elem, *(*unsafe.Pointer)(at), 1)
 		case reflect.Slice:
-			s := (*sliceHeader)(at)
-			for i := range uintptr(s.len) {
-				ok = ok && m.block(part.elem, unsafe.Add(s.data, i*part.elem.typ.Size()))
-			}
+			m.block(part.elem, (*sliceHeader)(at).data, (*sliceHeader)(at).cap)
 		case reflect.Map:
-			ok = ok && m.entries(part, reflect.ValueOf(part.value(at).Interface()))
+			m.entries(part, reflect.ValueOf(part.value(at).Interface()))
 		case reflect.Interface:
 			content := addressable(part.value(at).Elem())
-			ok = ok && m.follow(planOf(content.Type()), address(content))
-		default:
-			return false
+			m.follow(planOf(content.Type()), address(content))
 		}
 	}
-	return ok
 }
 
-func (m *Mark) entries(p *part, live reflect.Value) bool {
-	if slices.ContainsFunc(m.maps, func(old markedMap) bool { return old.live.UnsafePointer() == live.UnsafePointer() }) {
-		return true
+func (m *Mark) entries(p *part, live reflect.Value) {
+	marked := func(old markedMap) bool { return old.live.UnsafePointer() == live.UnsafePointer() }
+	if slices.ContainsFunc(m.maps, marked) || m.scope.find(live.UnsafePointer(), p.typ) != nil {
+		return
 	}
-	marked := markedMap{live, make([]reflect.Value, 0, 2*live.Len()), m.spare(p.elem)}
+	saved := markedMap{live, make([]reflect.Value, 0, 2*live.Len()), m.spare(p.elem, 1), slices.ContainsFunc(p.key.fields, mayHoldFloat)}
 	for it := live.MapRange(); it.Next(); {
-		key, value := m.spare(p.key), m.spare(p.elem)
+		key, value := m.spare(p.key, 1), m.spare(p.elem, 1)
 		key.SetIterKey(it)
 		value.SetIterValue(it)
-		marked.entries = append(marked.entries, key, value)
+		saved.entries = append(saved.entries, key, value)
 	}
-	m.maps = append(m.maps, marked)
-	ok := true
-	for entry := range slices.Chunk(marked.entries, 2) {
-		ok = ok && m.follow(p.key, address(entry[0])) && m.follow(p.elem, address(entry[1]))
+	m.maps = append(m.maps, saved)
+	for entry := range slices.Chunk(saved.entries, 2) {
+		m.follow(p.key, address(entry[0]))
+		m.follow(p.elem, address(entry[1]))
 	}
-	return ok
+}
+
+func mayHoldFloat(p part) bool {
+	kind := p.typ.Kind()
+	return kind >= reflect.Float32 && kind <= reflect.Complex128 || kind == reflect.Interface
+}
+
+// Holds reports whether an address lies in the marked memory.
+func (m *Mark) Holds(at unsafe.Pointer) bool {
+	return slices.ContainsFunc(m.blocks, func(b block) bool { return uintptr(at)-uintptr(b.live) < b.size })
 }
 
 // Touched reports whether any of the marked memory differs. If not, the value
@@ -146,6 +169,9 @@ func (b block) touched() bool { return differ(b.live, b.saved, b.size) }
 
 func (m markedMap) touched() bool {
 	if 2*m.live.Len() != len(m.entries) {
+		return true
+	}
+	if m.loose && len(m.entries) > 0 {
 		return true
 	}
 	for entry := range slices.Chunk(m.entries, 2) {

@@ -13,6 +13,7 @@ import (
 func Ballots(forgetful bool) *check.System {
 	return &check.System{
 		Name: "ballots", Nodes: []string{"a", "b", "c"}, Budgets: map[string]int{"crashes": 1},
+		Repeats:    1, // it is deterministic, and tests search it thousands of times
 		NewNode:    func(id int) check.Node { return &member{id: id, forgetful: forgetful} },
 		NewMonitor: func() check.Monitor { return new(agreement) },
 		Leads:      func(message any) bool { return message.(note).Kind == "prepare" || message.(note).Kind == "accept" },

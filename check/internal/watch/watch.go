@@ -58,7 +58,7 @@ func Conclude(ctx context.Context, report check.Report) (check.Report, error) {
 	case cause == nil:
 	case errors.As(cause, &report.Violation):
 		report.Outcome = check.Violated
-	case errors.Is(cause, check.ErrNondeterministic):
+	case errors.Is(cause, check.ErrInvalid):
 		return check.Report{}, cause
 	default:
 		report.Outcome, report.Stopped = check.Incomplete, Why(ctx)

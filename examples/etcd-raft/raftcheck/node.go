@@ -37,8 +37,7 @@ func init() {
 
 var silent = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// node is an application around a RawNode. The RawNode holds funcs, so the
-// checker does not copy it, but runs a new one through the same inputs.
+// node is an application around a RawNode.
 type node struct {
 	*scenario `check:"-"`
 	id        int

@@ -69,7 +69,7 @@ func (s *scenario) system(kinds ...string) *check.System {
 		Nodes:      nodeNames,
 		NewNode:    func(id int) check.Node { return newNode(s, id) },
 		NewMonitor: newMonitor,
-		Budgets:    map[string]int{},
+		Budgets:    map[string]int{elections: 0, proposals: 0, reads: 0, heartbeats: 0, crashes: 0},
 		Goals:      []string{goalElected, goalCommitted},
 		Bounds:     []string{"3 voters; any number of messages dropped, duplicated, delayed and reordered"},
 	}

@@ -52,4 +52,7 @@ func (s *stage) dropReply(slot string) {
 	if found {
 		s.held = slices.Delete(s.held, i, i+1)
 	}
+	if len(s.held) == 0 {
+		s.held = nil // as in a new stage
+	}
 }

@@ -111,10 +111,7 @@ func (r *Replica) admit(id RequestID, slot string) (record paxos.Record, ok bool
 func (r *Replica) open(slot string) *question {
 	q := r.questions[slot]
 	if q == nil {
-		if r.questions == nil {
-			r.questions = map[string]*question{}
-		}
-		q = &question{}
+		q = &question{proposers: []proposer{}, readers: []reader{}}
 		r.questions[slot] = q
 		r.effects.Timers = append(r.effects.Timers, slot)
 	}

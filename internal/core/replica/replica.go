@@ -91,6 +91,10 @@ type Effects struct {
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved}
+	// Buffers begin empty and not nil, as they are after use. To the model checker,
+	// which tells the two apart, a new replica is then one state with an idle one.
+	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()
+	r.effects = Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}

@@ -10,6 +10,8 @@ type writes struct {
 	index map[string]int
 }
 
+func newWrites() writes { return writes{[]Write{}, map[string]int{}} }
+
 // find returns the slot's write, or nil. It is valid until the next add.
 func (w *writes) find(slot string) *Write {
 	if i, ok := w.index[slot]; ok {
@@ -19,16 +21,13 @@ func (w *writes) find(slot string) *Write {
 }
 
 func (w *writes) add(write Write) {
-	if w.index == nil {
-		w.index = map[string]int{}
-	}
 	w.index[write.Slot] = len(w.list)
 	w.list = append(w.list, write)
 }
 
 func (w *writes) emptied() writes {
 	if len(w.list) > keptWrites {
-		return writes{}
+		return newWrites()
 	}
 	clear(w.list)
 	clear(w.index)

@@ -53,7 +53,7 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 	for i := 0; i < len(ladder); i++ {
 		rung := ladder[i]
 		report, err := p.attempt(ctx, rung, i == len(ladder)-1)
-		if err != nil && (p.Goal != nil || errors.Is(err, check.ErrNondeterministic)) {
+		if err != nil && (p.Goal != nil || errors.Is(err, check.ErrInvalid)) {
 			return Result{}, err
 		} else if failure = cmp.Or(failure, err); err != nil {
 			continue

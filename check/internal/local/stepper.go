@@ -1,0 +1,341 @@
+package local
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"unsafe"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/internal/snapshot"
+)
+
+// Stepper runs the real handlers of one node, or the monitor, for one goroutine. Every
+// search and verifier takes its steps through one, so here the rules of [check.Node] are tested.
+//
+// It never copies the node. It has a single one, which it takes to any state by undoing
+// steps in place and executing others. Each state is thus exactly what a run from the
+// start would have made, down to the sharing of memory.
+type Stepper struct {
+	g *Graph
+	// id is that of the node, or one more than the last for the monitor.
+	id   int
+	bare bool
+
+	// subject is the node, or a *watcher. Path has led it from the start to the state
+	// that here marks, and marks[i] is for the first i*markEvery inputs of path.
+	subject any
+	path    []Input
+	marks   []*snapshot.Mark
+	here    snapshot.Mark
+	// dirty is set if a step has left the subject unlike here.
+	dirty  bool
+	visits int
+
+	stateKeys, effectKeys *snapshot.Encoder
+	// effects remembers, by fingerprint, what has been recorded in the graph.
+	effects map[snapshot.Hash]Effect
+	calls   int64
+	// Scratch space.
+	wanted    []Input
+	strangers []unsafe.Pointer
+	outputs   outputs
+}
+
+const (
+	// markEvery is the distance between the marks on a path.
+	markEvery = 8
+	// renewEvery is how many visits a node lasts, in case undoing hides some of its state.
+	renewEvery = 256
+)
+
+// watcher makes a pointer of any monitor, or of none.
+type watcher struct{ Monitor check.Monitor }
+
+// outputs is [check.Effects] without the pointer to a panic, which is the checker's own.
+type outputs struct {
+	Sent         []check.Message
+	Events       []any
+	Goals, Marks []string
+	Panic        [2]string
+}
+
+// Result is what came of a step.
+type Result struct {
+	// Touched is set if the step wrote to the node and did not fail. Hash is then that of its state.
+	Touched bool
+	Hash    snapshot.Hash
+	// Effect is for a node, and Objection for the monitor.
+	Effect    Effect
+	Objection *check.Violation
+}
+
+// Offer is an action that a node can take.
+type Offer struct {
+	Input  Input
+	Budget Budget
+}
+
+// NewStepper returns a stepper for a node. A bare one leaves goals and marks out of
+// effects, and its hashes are fingerprints, which mean nothing to another process.
+func (g *Graph) NewStepper(id int, bare bool) *Stepper {
+	return &Stepper{g: g, id: id, bare: bare, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
+}
+
+// start returns the hash of the first state of a node or the monitor, having learned what that shares.
+func (g *Graph) start(id int) (snapshot.Hash, error) {
+	t, first := g.NewStepper(id, false), g.newSubject(id)
+	if v := reflect.ValueOf(first); v.Kind() != reflect.Pointer || v.IsNil() {
+		return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, t.g.name(t.id), first)
+	}
+	g.scope.Learn(first, g.newSubject(id))
+	key := t.stateKeys.Key(first)
+	if err := t.opaque(); err != nil {
+		return snapshot.Hash{}, err
+	}
+	for range g.repeats.most {
+		if field := t.stateKeys.Difference(key, g.newSubject(id)); field != "" {
+			return snapshot.Hash{}, fmt.Errorf("%w: %s does not always start with the same %s", check.ErrNondeterministic, t.g.name(t.id), field)
+		}
+	}
+	return t.hash(first), nil
+}
+
+// Start returns the hash of the node's first state.
+func (t *Stepper) Start() snapshot.Hash { return t.hash(t.g.newSubject(t.id)) }
+
+func (g *Graph) newSubject(id int) any {
+	if id < len(g.System.Nodes) {
+		return g.System.NewNode(id)
+	} else if g.System.NewMonitor == nil {
+		return &watcher{}
+	}
+	return &watcher{g.System.NewMonitor()}
+}
+
+// Run gives a node one input. For the monitor, an input is the Output of some events.
+func (g *Graph) Run(subject any, id int, in Input) check.Effects {
+	if w, ok := subject.(*watcher); ok {
+		shown := g.Output(Output(in))
+		return check.Effects{Panic: check.Judge(w.Monitor, shown.Node, snapshot.Clone(&g.scope, shown.Events))}
+	}
+	action, output := g.Input(id, in)
+	if action != "" {
+		return check.Act(subject.(check.Node), id, action).Addressed(len(g.System.Nodes))
+	}
+	message := g.Output(output).Message
+	if g.Output(output).mutable {
+		message.Body = snapshot.Clone(&g.scope, message.Body)
+	}
+	return check.Deliver(subject.(check.Node), message).Addressed(len(g.System.Nodes))
+}
+
+func (t *Stepper) run(subject any, in Input) check.Effects {
+	t.calls++
+	return t.g.Run(subject, t.id, in)
+}
+
+// Visit takes the node to the state that some inputs lead to from the start.
+func (t *Stepper) Visit(path []Input) {
+	common := 0
+	for common < min(len(path), len(t.path)) && path[common] == t.path[common] {
+		common++
+	}
+	switch t.visits++; {
+	case t.visits%renewEvery == 1:
+		t.subject, t.path = t.g.newSubject(t.id), t.path[:0]
+		t.mark()
+	case common < len(t.path):
+		t.marks[common/markEvery].Undo()
+		t.path = t.path[:common-common%markEvery]
+	case common == len(path):
+		return
+	default:
+		t.undo()
+	}
+	for _, in := range path[len(t.path):] {
+		t.run(t.subject, in)
+		if t.path = append(t.path, in); len(t.path)%markEvery == 0 {
+			t.mark()
+		}
+	}
+	t.here.Set(&t.g.scope, t.subject)
+	t.dirty = false
+}
+
+func (t *Stepper) mark() {
+	i := len(t.path) / markEvery
+	if i == len(t.marks) {
+		t.marks = append(t.marks, new(snapshot.Mark))
+	}
+	t.marks[i].Set(&t.g.scope, t.subject)
+}
+
+func (t *Stepper) undo() {
+	if t.dirty {
+		t.here.Undo()
+		t.dirty = false
+	}
+}
+
+// Done ends a visit, and tests that it changed nothing that nodes share.
+func (t *Stepper) Done() {
+	t.undo()
+	t.g.calls.Add(t.calls)
+	t.calls = 0
+	if err := t.g.sharedUnchanged(); err != nil {
+		t.g.fail(err)
+	}
+}
+
+func (g *Graph) sharedUnchanged() error {
+	if field := g.scope.Changed(); field != "" {
+		return fmt.Errorf("%w: %s leads to memory that outlives a run or that nodes share, and it has changed; "+
+			"make it anew in NewNode, or if no handler depends on it, tag it `check:\"-\"`", check.ErrInvalid, field)
+	}
+	return nil
+}
+
+// Actions returns those that the node offers.
+func (t *Stepper) Actions() []Offer {
+	t.undo()
+	actions, err := t.g.System.Offered(t.id, t.subject.(check.Node))
+	if t.dirty = t.here.Touched(); err == nil {
+		err = t.repeatActions(actions)
+	}
+	if err != nil {
+		t.g.fail(err)
+		return nil
+	}
+	return t.g.offersOf(t.id, actions)
+}
+
+func (g *Graph) offersOf(id int, actions []check.Action) []Offer {
+	offers := make([]Offer, len(actions))
+	for i, action := range actions {
+		offers[i] = Offer{g.Action(id, action.Name), Free}
+		if action.Budget != "" {
+			offers[i].Budget = Budget(slices.Index(g.Budgets, action.Budget))
+		}
+	}
+	return offers
+}
+
+// Take gives the node an input in the state that it is visiting, where it also stays.
+func (t *Stepper) Take(step Step) Result {
+	result := t.execute(step)
+	t.repeat(step, result)
+	return result
+}
+
+func (t *Stepper) execute(step Step) Result {
+	result, effects, fingerprint := t.scan(step.Input)
+	if len(t.strangers) > 0 {
+		// A pointer that a second execution comes up with again is not new, and may be shared.
+		first := slices.Clone(t.strangers)
+		result, effects, fingerprint = t.scan(step.Input)
+		if slices.ContainsFunc(t.strangers, func(at unsafe.Pointer) bool { return slices.Contains(first, at) }) {
+			t.learn(step.Input, effects)
+			result, effects, fingerprint = t.scan(step.Input)
+		}
+	}
+	if err := t.opaque(); err != nil {
+		t.g.fail(fmt.Errorf("%w (after %s)", err, t.g.describe(t.id, step.Input)))
+		return Result{}
+	}
+	if t.id == len(t.g.System.Nodes) {
+		result.Objection = effects.Panic
+	} else if fingerprint != (snapshot.Hash{}) {
+		var known bool
+		if result.Effect, known = t.effects[fingerprint]; !known {
+			result.Effect = t.g.Record(step, effects)
+			t.effects[fingerprint] = result.Effect
+		}
+	}
+	return result
+}
+
+// scan executes a step once, and hashes its results. The fingerprint of no effects is zero.
+func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerprint snapshot.Hash) {
+	t.undo()
+	effects, t.strangers = t.run(t.subject, in), t.strangers[:0]
+	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
+		result.Touched, result.Hash = true, t.hash(t.subject)
+		t.strangers = t.stateKeys.Strangers(t.strangers, &t.here)
+	}
+	if t.bare {
+		effects.Goals, effects.Marks = nil, nil
+	}
+	if len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil {
+		t.outputs = outputsOf(effects)
+		fingerprint = t.effectKeys.Fingerprint(&t.outputs)
+		t.strangers = slices.DeleteFunc(t.effectKeys.Strangers(t.strangers, &t.here), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
+	}
+	return result, effects, fingerprint
+}
+
+func outputsOf(effects check.Effects) outputs {
+	o := outputs{Sent: effects.Sent, Events: effects.Events, Goals: effects.Goals, Marks: effects.Marks}
+	if effects.Panic != nil {
+		o.Panic = [2]string{effects.Panic.Property, effects.Panic.Detail}
+	}
+	return o
+}
+
+func (t *Stepper) hash(subject any) snapshot.Hash {
+	if t.bare {
+		return t.stateKeys.Fingerprint(subject)
+	}
+	return t.stateKeys.Sum(subject)
+}
+
+// afresh returns a new node that has been given some inputs.
+func (t *Stepper) afresh(path []Input) any {
+	subject := t.g.newSubject(t.id)
+	for _, in := range path {
+		t.run(subject, in)
+	}
+	return subject
+}
+
+// learn finds what the step that was just taken shares with the same step of a new node.
+func (t *Stepper) learn(in Input, effects check.Effects) {
+	twin := t.afresh(t.path)
+	again := t.run(twin, in)
+	t.g.scope.Learn(t.subject, twin)
+	t.g.scope.Learn(outputsOf(effects), outputsOf(again))
+}
+
+// opaque returns an error if the last keys left out something that could hold state.
+func (t *Stepper) opaque() error {
+	for _, keys := range [...]*snapshot.Encoder{t.stateKeys, t.effectKeys} {
+		problem := keys.Problem
+		if problem == "" {
+			if problem = keys.Closure(); problem == "" {
+				continue
+			}
+			problem += " is a closure, and the checker cannot see what it captures"
+		}
+		return fmt.Errorf("%w: in %s, %s; keep its state in fields, or if it has none that changes, tag it `check:\"-\"`", check.ErrInvalid, t.g.name(t.id), problem)
+	}
+	return nil
+}
+
+func (g *Graph) name(id int) string {
+	if id == len(g.System.Nodes) {
+		return "the monitor"
+	}
+	return g.System.Nodes[id]
+}
+
+// describe names an input for an error.
+func (g *Graph) describe(id int, in Input) string {
+	if id == len(g.System.Nodes) {
+		return "the events " + snapshot.Text(g.Output(Output(in)).Events)
+	}
+	step := g.StepOf(id, in)
+	if step.Action != "" {
+		return fmt.Sprintf("the action %q", step.Action)
+	}
+	return fmt.Sprintf("the message %q from %s", step.Message, g.System.Nodes[step.From])
+}
