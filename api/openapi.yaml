@@ -392,7 +392,7 @@ paths:
   /v1/members:
     post:
       operationId: changeMembers
-      summary: Add a node, remove one, or replace one by doing both
+      summary: Add a node, remove one, replace one by doing both, or change a home rule
       description: >-
         Begins the change unless that has been done, and says how far it has come. Repeat the request,
         at any node, until `done`. A change that has begun goes on without further requests.
@@ -405,6 +405,12 @@ paths:
               properties:
                 add: {type: string, example: "f=10.0.0.6:7400@east"}
                 remove: {type: string, example: c}
+                home:
+                  type: object
+                  description: Decide the slots under the prefix from the zone. With no zone, remove the prefix's rule.
+                  properties:
+                    prefix: {type: string, example: eu/}
+                    zone: {type: string, example: frankfurt}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}

@@ -137,9 +137,9 @@ func TestEveryCommandAndFlagThatIsShownExists(t *testing.T) {
 	}
 }
 
-// commandOf picks the command from the first words of a line. Only node has subcommands.
+// commandOf picks the command from the first words of a line. Only these have subcommands.
 func commandOf(words []string) string {
-	if len(words) > 1 && words[0] != "node" {
+	if len(words) > 1 && !slices.Contains([]string{"node", "home"}, words[0]) {
 		words = words[:1]
 	}
 	if slices.Equal(words, []string{"help"}) {

@@ -8,15 +8,20 @@ import (
 
 func newInitCommand() *cobra.Command {
 	var groups int
+	var homes []string
 	cmd := &cobra.Command{
-		Use:   "init [--groups N] NAME=HOST:PORT[@ZONE]...",
+		Use:   "init [--groups N] [--home PREFIX=ZONE]... NAME=HOST:PORT[@ZONE]...",
 		Short: "Print the cluster file for a new cluster",
 		Long: `Print the cluster file for a new cluster of 3 to 1,000 nodes. Run this once, and
 give every node the same file: each run founds a different cluster.
 
 A node serves clients on PORT and other nodes on PORT+1. Each group has five
 replicas (three, with three or four nodes), placed so that no zone holds a
-majority. Neither the number of groups nor their size can ever change.`,
+majority. Neither the number of groups nor their size can ever change.
+
+Where zones are regions, --home has the slots under a prefix decided from the
+zone of their callers, in one round trip to the nearest majority. The longest
+prefix counts. 'verdict home' changes the rules later.`,
 		Example: `  verdict init a=10.0.0.1:7400@east b=10.0.0.2:7400@east c=10.0.1.1:7400@west \
                d=10.0.1.2:7400@west e=10.0.2.1:7400@north > cluster.yaml`,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -27,7 +32,13 @@ majority. Neither the number of groups nor their size can ever change.`,
 					return exit(exitUsage, err)
 				}
 			}
-			m, warnings, err := topology.New(nodes, groups)
+			rules := make([]topology.HomeRule, len(homes))
+			for i, text := range homes {
+				if rules[i], err = topology.ParseHomeRule(text); err != nil {
+					return exit(exitUsage, err)
+				}
+			}
+			m, warnings, err := topology.New(nodes, groups, rules...)
 			if err != nil {
 				return exit(exitUsage, err)
 			}
@@ -39,5 +50,6 @@ majority. Neither the number of groups nor their size can ever change.`,
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", topology.DefaultGroups, "how many groups the slots are spread over")
+	cmd.Flags().StringArrayVar(&homes, "home", nil, "`PREFIX=ZONE`: decide the slots under PREFIX from ZONE; may be repeated")
 	return cmd
 }

@@ -33,7 +33,7 @@ a slot and be told its one decision, which never changes.`,
 	}
 	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newProxyCommand())
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default),
-		newStatusCommand(), newInspectCommand(), newNodeCommand(), newExportCommand(), newImportCommand(),
+		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
 		newConflictsCommand(), newSettleCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
 		newBenchCommand(), newChaosCommand(), newBadDiskServeCommand())

@@ -38,18 +38,29 @@ cluster and move to it with 'verdict export' and 'verdict import'.`
 func newMemberCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newChangeCommand("add NAME=HOST:PORT[@ZONE]", "Add a node, and move its share of the replicas to it", aboutNewNodes+aboutGroupSize,
-			func(args []string) topology.ChangeRequest { return topology.ChangeRequest{Add: args[0]} }),
-		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
-			func(args []string) topology.ChangeRequest { return topology.ChangeRequest{Remove: args[0]} }),
-		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
-			func(args []string) topology.ChangeRequest {
-				return topology.ChangeRequest{Remove: args[0], Add: args[1]}
+			func(args []string) (topology.ChangeRequest, error) {
+				return topology.ChangeRequest{Add: args[0]}, noneEmpty(args)
 			}),
-		newMapCommand(),
+		newChangeCommand("remove NAME", "Move a node's replicas to the others, and remove it, alive or dead", "",
+			func(args []string) (topology.ChangeRequest, error) {
+				return topology.ChangeRequest{Remove: args[0]}, noneEmpty(args)
+			}),
+		newChangeCommand("replace OLD NAME=HOST:PORT[@ZONE]", "Move a node's replicas to a new node, and remove it, alive or dead", aboutNewNodes,
+			func(args []string) (topology.ChangeRequest, error) {
+				return topology.ChangeRequest{Remove: args[0], Add: args[1]}, noneEmpty(args)
+			}),
+		newMapCommand("map", "Print the cluster file as it is now, as a new node needs it", (*topology.Map).Marshal),
 	}
 }
 
-func newChangeCommand(use, short, more string, parse func(args []string) topology.ChangeRequest) *cobra.Command {
+func noneEmpty(args []string) error {
+	if slices.Contains(args, "") {
+		return errors.New("an argument is empty")
+	}
+	return nil
+}
+
+func newChangeCommand(use, short, more string, parse func(args []string) (topology.ChangeRequest, error)) *cobra.Command {
 	var nodes endpoints
 	var detach bool
 	cmd := &cobra.Command{
@@ -59,11 +70,11 @@ func newChangeCommand(use, short, more string, parse func(args []string) topolog
 		Args:              cobra.ExactArgs(strings.Count(use, " ")),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			change := parse(args)
-			if slices.Contains(args, "") {
-				return usagef("an argument is empty")
+			change, err := parse(args)
+			if err == nil {
+				_, err = change.Parse()
 			}
-			if _, err := change.Parse(); err != nil {
+			if err != nil {
 				return usagef("%v", err)
 			}
 			cluster, err := nodes.admin()
@@ -145,11 +156,11 @@ func (v *changeView) finish(p node.Progress, change topology.ChangeRequest) {
 	}
 }
 
-func newMapCommand() *cobra.Command {
+func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Command {
 	var nodes endpoints
 	cmd := &cobra.Command{
-		Use:               "map",
-		Short:             "Print the cluster file as it is now, as a new node needs it",
+		Use:               use,
+		Short:             short,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -159,7 +170,7 @@ func newMapCommand() *cobra.Command {
 			}
 			layout, err := cluster.Map(cmd.Context())
 			if err == nil {
-				_, err = cmd.OutOrStdout().Write(layout.Marshal())
+				_, err = cmd.OutOrStdout().Write(show(layout))
 			}
 			return err
 		},

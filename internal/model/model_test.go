@@ -24,7 +24,7 @@ func TestTheFirstProposerIsTheHomeOfTheSlot(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		first := model.Scenario{Replicas: size, Proposers: 1}.System().Start().Enabled()[0]
 		slot := strings.Fields(first.Action)[1]
-		if home := paxos.Order(slot, size)[0]; int(home) != first.Node {
+		if home := new(paxos.Homes).Home(slot, size); int(home) != first.Node {
 			t.Errorf("of %d: node %d would %s, but the home is %d", size, first.Node, first.Action, home)
 		}
 	}

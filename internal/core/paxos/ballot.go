@@ -39,6 +39,8 @@ func Majority(size int) int { return size/2 + 1 }
 type Ballot struct {
 	// Round is 0 for a home ballot, and from 1 for the others.
 	Round uint64
+	// Homes is the assignment that made Seat the slot's home. It is 0 for the others.
+	Homes HomesID
 	Seat  Seat
 	// Era orders the home ballots of a seat's successive lives. It is 0 for the others.
 	Era uint64
@@ -51,6 +53,7 @@ type Ballot struct {
 func (b Ballot) Less(other Ballot) bool {
 	return cmp.Or(
 		cmp.Compare(b.Round, other.Round),
+		cmp.Compare(b.Homes, other.Homes),
 		cmp.Compare(b.Seat, other.Seat),
 		cmp.Compare(b.Era, other.Era),
 		cmp.Compare(b.Boot, other.Boot),
@@ -66,6 +69,9 @@ func (b Ballot) IsHome() bool { return b.Round == 0 && !b.IsZero() }
 func (b Ballot) String() string {
 	if b.IsZero() {
 		return "none"
+	}
+	if b.Homes != 0 {
+		return fmt.Sprintf("home.%x.%x@%d", b.Era, b.Boot, b.Homes.Version())
 	}
 	if b.IsHome() {
 		return fmt.Sprintf("home.%x.%x", b.Era, b.Boot)

@@ -2,10 +2,17 @@ package paxos
 
 import "github.com/verdict-project/verdict/internal/core/wire"
 
+// withHomes is added to the seat of a ballot that has Homes, so that the others spend nothing on it.
+const withHomes = 8
+
 // Append appends the ballot's encoding.
 func (b Ballot) Append(to []byte) []byte {
 	to = wire.AppendUint(to, b.Round)
-	to = wire.AppendUint(to, uint64(b.Seat))
+	if b.Homes == 0 {
+		to = wire.AppendUint(to, uint64(b.Seat))
+	} else {
+		to = wire.AppendWord(wire.AppendUint(to, uint64(b.Seat)+withHomes), uint64(b.Homes))
+	}
 	to = wire.AppendWord(to, b.Boot)
 	if b.IsHome() {
 		to = wire.AppendUint(to, b.Era)
@@ -15,8 +22,16 @@ func (b Ballot) Append(to []byte) []byte {
 
 // ReadBallot decodes what Ballot.Append wrote.
 func ReadBallot(r *wire.Reader) Ballot {
-	b := Ballot{Round: r.Uint(), Seat: ReadSeat(r), Boot: r.Word()}
-	if b.IsHome() {
+	b := Ballot{Round: r.Uint()}
+	seat := r.UpTo(MaxSeats - 1 + withHomes)
+	if b.Seat = Seat(seat % withHomes); b.Seat >= MaxSeats {
+		r.Fail()
+		return Ballot{}
+	}
+	if seat >= withHomes {
+		b.Homes = HomesID(r.Word())
+	}
+	if b.Boot = r.Word(); b.IsHome() {
 		b.Era = r.Uint()
 	}
 	return b

@@ -21,6 +21,8 @@ func (r *Replica) serve(m *Message) {
 		if was.HasVote() {
 			reply.Kind = HasVote
 		}
+	case r.superseded(m.Ballot):
+		reply.Kind, reply.Ballot, reply.Other = Reject, m.Ballot, was.Promised
 	default:
 		r.write(m.Slot, was, vote(was, m, &reply))
 	}

@@ -93,7 +93,7 @@ func (r *Replica) progress(m *Message) {
 		r.found(m.Page.Founders)
 		return
 	}
-	if m.Epoch != r.header.Epoch || r.fenced(m) {
+	if m.Epoch != r.header.Epoch || m.Homes != r.header.Homes || r.fenced(m) {
 		return
 	}
 	s := &r.sources[m.Seat]
@@ -196,7 +196,8 @@ func (r *Replica) caughtUp() {
 func (r *Replica) found(founders Epoch) {
 	r.header.Joined, r.header.Founders = true, founders
 	if r.claimed() {
-		r.header.Standing, r.fresh = Current, true
+		// A founder who hears of the founding late may have missed an earlier home's decisions.
+		r.header.Standing, r.fresh = Current, r.header.Homes.Version() == 0
 	}
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()

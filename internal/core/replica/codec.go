@@ -16,7 +16,7 @@ func (h *Header) Append(b []byte) []byte {
 	for _, cursor := range h.Cursors {
 		b = wire.AppendString(b, string(cursor))
 	}
-	return b
+	return appendHomes(b, h.Homes)
 }
 
 // DecodeHeader decodes what Header.Append wrote.
@@ -33,7 +33,23 @@ func DecodeHeader(b []byte) (Header, error) {
 	for seat := range h.Cursors {
 		h.Cursors[seat] = Cursor(r.Text())
 	}
+	h.Homes = readHomes(&r)
 	return h, r.Finish()
+}
+
+// appendHomes ends a header, a pull or a page. A cluster with no home rules spends nothing on it.
+func appendHomes(b []byte, id paxos.HomesID) []byte {
+	if id == 0 {
+		return b
+	}
+	return wire.AppendWord(b, uint64(id))
+}
+
+func readHomes(r *wire.Reader) paxos.HomesID {
+	if r.Len() == 0 {
+		return 0
+	}
+	return paxos.HomesID(r.Word())
 }
 
 func (e *Epoch) append(b []byte) []byte {
@@ -64,9 +80,9 @@ func (m *Message) Append(b []byte) []byte {
 	b = m.Epoch.append(append(b, byte(m.Kind), byte(m.Seat)))
 	switch m.Kind {
 	case Pull:
-		return m.Pull.append(b)
+		return appendHomes(m.Pull.append(b), m.Homes)
 	case Page:
-		return m.Page.append(m.Pull.append(b))
+		return appendHomes(m.Page.append(m.Pull.append(b)), m.Homes)
 	}
 	b = wire.AppendString(b, m.Slot)
 	switch m.Kind {
@@ -112,9 +128,9 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 	case Query, NoVote, HasVote:
 		m.Query = QueryID{Boot: r.Word(), Request: RequestID(r.Uint())}
 	case Pull:
-		m.Pull = readPull(&r)
+		m.Pull, m.Homes = readPull(&r), readHomes(&r)
 	case Page:
-		m.Pull, m.Page = readPull(&r), readPage(&r)
+		m.Pull, m.Page, m.Homes = readPull(&r), readPage(&r), readHomes(&r)
 	default:
 		r.Fail()
 	}

@@ -84,6 +84,8 @@ type Header struct {
 	Seat  paxos.Seat
 	Term  uint32 // the term for which this node was given Seat
 	Epoch Epoch
+	// Homes is the least id whose home ballots may still get a vote: see home.go.
+	Homes paxos.HomesID
 	// Standing is stored because the evidence for it does not last, and only a
 	// finished catch-up may clear it.
 	Standing Standing

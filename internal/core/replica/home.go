@@ -14,13 +14,52 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // not be flushed, nor the home's vote be part of the quorum: a crash that loses
 // them also ends the right to the ballot. A home whose disk is slow therefore
 // decides as fast as any.
+//
+// Which seat is a slot's home can change, and replicas hear of that at different
+// times, so two may each believe that they are the home. Three rules keep that safe:
+//
+//   - A home ballot bears the id of the paxos.Homes that gave it to its seat, and is
+//     above every home ballot of a lesser id.
+//   - Header.Homes, the greatest id that a replica has heard of, is a promise for all
+//     slots: the replica rejects home ballots of lesser ids.
+//   - A replica uses an id only after it has copied from a majority that has flushed
+//     that promise. Pulls and pages carry it for that purpose.
+//
+// So a change of homes is one more phase one for all slots. Whatever the old home
+// gets chosen has a vote from that majority, made before the promise, and so in the copy.
 
 func (r *Replica) maySkipPrepare(slot string, record paxos.Record) bool {
-	return r.fresh && record == paxos.Record{} && paxos.Order(slot, r.size())[0] == r.header.Seat
+	return r.fresh && record == paxos.Record{} && r.isHome(slot)
 }
 
-// homeBallot is this life's one ballot of round 0. Ballots are ordered as their lives are.
+// isHome is false while the replica has heard of an assignment that it has not been given.
+func (r *Replica) isHome(slot string) bool {
+	return r.homes.ID() == r.header.Homes && r.homes.Home(slot, r.size()) == r.header.Seat
+}
+
+// homeBallot is this life's one ballot of round 0 under the present homes.
 func (r *Replica) homeBallot() paxos.Ballot {
 	life := r.life()
-	return paxos.Ballot{Seat: r.header.Seat, Era: uint64(life.Term)<<32 | uint64(life.Count), Boot: life.Boot}
+	return paxos.Ballot{Homes: r.homes.ID(), Seat: r.header.Seat, Era: uint64(life.Term)<<32 | uint64(life.Count), Boot: life.Boot}
 }
+
+// Rehome tells the replica of a new assignment of homes. It goes on voting, but
+// runs both phases for every slot until it has caught up again.
+func (r *Replica) Rehome(homes paxos.Homes) {
+	if homes.ID() > r.homes.ID() {
+		r.homes = homes
+		r.promiseHomes(homes.ID())
+	}
+}
+
+// promiseHomes promises to reject the home ballots of ids below the given one.
+func (r *Replica) promiseHomes(id paxos.HomesID) {
+	if id > r.header.Homes {
+		r.header.Homes = id
+		r.fresh, r.sources = false, [paxos.MaxSeats]source{}
+		r.saveHeader()
+	}
+}
+
+// superseded reports whether that promise forbids a vote for b.
+func (r *Replica) superseded(b paxos.Ballot) bool { return b.IsHome() && b.Homes < r.header.Homes }

@@ -32,6 +32,8 @@ type Message struct {
 	// Seat and Epoch are the sender's, as they were when it made the message.
 	Seat  paxos.Seat
 	Epoch Epoch
+	// Homes is the sender's too, but travels only with a Pull or a Page.
+	Homes paxos.HomesID
 
 	Slot     string
 	Ballot   paxos.Ballot

@@ -39,6 +39,8 @@ type Config struct {
 	// holder of Seat, that one goes on voting until this replica has copied
 	// the bulk of the group.
 	Holders Epoch
+	// Homes is the assignment of the newest map that the process knows: see Rehome.
+	Homes paxos.Homes
 }
 
 // Replica is one member of one group.
@@ -48,12 +50,13 @@ type Replica struct {
 	disk Disk
 
 	header Header
+	homes  paxos.Homes
 	// sources holds what a catch-up has heard from each seat in the present epoch.
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
-	// fresh is set while the present life both began and caught up in this boot.
-	// Only then may the replica use its home ballot.
+	// fresh is set while the present life began in this boot, and has caught up behind
+	// the present header.Homes. Only then may the replica use its home ballot.
 	fresh bool
 	// renewed is set while the present life is a renewal made in this boot.
 	renewed bool
@@ -104,6 +107,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	}
 	h.Standing = max(h.Standing, evidence)
 	h.Epoch.merge(&cfg.Holders)
+	r.Rehome(cfg.Homes)
 	if *h != saved {
 		r.saveHeader()
 	}
@@ -145,8 +149,10 @@ func (r *Replica) Receive(m *Message) {
 	case Decided:
 		r.merge(m.Slot, paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case Pull:
+		r.promiseHomes(m.Homes)
 		r.servePull(m)
 	case Page:
+		r.promiseHomes(m.Homes)
 		r.takePage(m)
 	}
 }
@@ -155,7 +161,7 @@ func (r *Replica) size() int { return r.header.Epoch.Size() }
 
 // message starts a message that bears the present epoch.
 func (r *Replica) message(kind Kind, slot string) Message {
-	return Message{Kind: kind, From: r.self, Seat: r.header.Seat, Epoch: r.header.Epoch, Slot: slot}
+	return Message{Kind: kind, From: r.self, Seat: r.header.Seat, Epoch: r.header.Epoch, Homes: r.header.Homes, Slot: slot}
 }
 
 // broadcast sends m to every seat not in except. This replica comes last,

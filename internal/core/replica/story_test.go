@@ -25,6 +25,7 @@ import (
 //	deliver a b       what is in flight to these, once
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
+//	rehome a VERSION b   a learns a map that makes b the slot's home
 //	drop              all that is in flight
 //	restart a [empty|restored] [unknown|behind]
 func TestStories(t *testing.T) {
@@ -125,6 +126,10 @@ func (g *group) event(verb string, i int, args []string) {
 		m.AcceptLoss(seats(args))
 	case "backup":
 		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records)}
+	case "rehome":
+		var zones [paxos.MaxSeats]string
+		zones[index(args[1])] = "home"
+		m.Rehome(paxos.NewHomes(uint32(args[0][0]-'0'), []paxos.HomeRule{{Zone: "home"}}, zones))
 	case "pull":
 		for _, source := range args {
 			m.Pull(paxos.Seat(index(source)), false)

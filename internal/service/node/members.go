@@ -56,7 +56,9 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progr
 		if err != nil {
 			return Progress{}, err
 		}
-		if next == layout || layout.Moving() && !n.isDown(ctx, layout, change.Remove) {
+		// A home rule need not wait for seats that are moving, as they may be for long.
+		onlyRules := change.Add.Name == "" && change.Remove == ""
+		if next == layout || layout.Moving() && !onlyRules && !n.isDown(ctx, layout, change.Remove) {
 			progress := n.progress(ctx, layout)
 			progress.Begun = next == layout
 			if progress.Done = progress.Begun && progress.Seats == 0; progress.Done {
@@ -64,7 +66,7 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progr
 			}
 			return progress, nil
 		}
-		n.log.Info("proposing a change of members", "add", change.Add.Name, "remove", change.Remove, "version", next.Version)
+		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
 		if _, err := n.askMap(ctx, proposeMap(next)); err != nil {
 			return Progress{}, err
 		}

@@ -16,7 +16,7 @@ const nodesPerSecond = 200
 // Assess makes an overview of the reports of those nodes that answered, by id.
 func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport) Overview {
 	o := Overview{
-		Cluster: layout.Cluster.String(), MapVersion: layout.Version, SeenFrom: seenFrom,
+		Cluster: layout.Cluster.String(), MapVersion: layout.Version, SeenFrom: seenFrom, Homes: layout.HomeRules,
 		Refresh: 1 + len(layout.Nodes)/nodesPerSecond,
 		Counts:  map[Health]int{Full: 0, Short: 0, Fragile: 0, Stopped: 0},
 		Nodes:   make([]Node, len(layout.Nodes)),

@@ -3,6 +3,7 @@ package overview
 import (
 	"slices"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 )
 
@@ -20,8 +21,10 @@ type Overview struct {
 	// Counts says how many groups have each Health.
 	Counts  map[Health]int `json:"counts"`
 	Traffic Traffic        `json:"traffic"`
-	Nodes   []Node         `json:"nodes"`
-	Groups  []Group        `json:"groups"` // by number
+	// Homes are the home rules, sorted by prefix.
+	Homes  []paxos.HomeRule `json:"homes,omitempty"`
+	Nodes  []Node           `json:"nodes"`
+	Groups []Group          `json:"groups"` // by number
 }
 
 // Health says how many of a group's seats vote.

@@ -13,6 +13,9 @@ import (
 type Inspection struct {
 	Slot  string `json:"slot"`
 	Group uint32 `json:"group"`
+	// Home is the node where proposals meet, and Rule the home rule that chose it, if one did.
+	Home string          `json:"home"`
+	Rule *paxos.HomeRule `json:"home_rule,omitempty"`
 	// Decision is nil if no replica that answered knows of one. The slot may be
 	// decided all the same; only a read can tell.
 	Decision *archive.Decision `json:"decision,omitempty"`
@@ -37,8 +40,13 @@ type Holding struct {
 
 // Inspect asks a slot's replicas what they hold, and changes nothing.
 func Inspect(ctx context.Context, n *node.Node, slot string) Inspection {
-	route := n.Map().Locate(slot)
-	inspection := Inspection{Slot: slot, Group: route.Group}
+	layout := n.Map()
+	route := layout.Locate(slot)
+	home, _ := layout.Node(layout.Groups[route.Group][route.Order[0]].Node)
+	inspection := Inspection{Slot: slot, Group: route.Group, Home: home.Name}
+	if rule, _ := paxos.RuleFor(layout.HomeRules, slot); route.Zoned > 0 {
+		inspection.Rule = &rule
+	}
 	var merged paxos.Record
 	for _, found := range n.Records().Inspect(ctx, slot) {
 		record := found.Record

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/archive"
 )
 
@@ -25,6 +26,12 @@ func (o Overview) String() string {
 	table(&b, func(row func(...any)) {
 		row("cluster", fmt.Sprintf("%s, map version %d, seen from %s", o.Cluster, o.MapVersion, o.SeenFrom))
 		row("traffic", o.Traffic)
+		for i, rule := range o.Homes[:min(len(o.Homes), maxNodeRows)] {
+			row(map[int]string{0: "homes"}[i], homeText(rule))
+		}
+		if rest := len(o.Homes) - maxNodeRows; rest > 0 {
+			row("", fmt.Sprintf("and %d more; 'verdict home list' shows them all", rest))
+		}
 		row("groups", fmt.Sprintf("%d at full strength", o.Counts[Full]))
 		for _, h := range []Health{Short, Fragile, Stopped} {
 			if o.Counts[h] > 0 {
@@ -38,6 +45,10 @@ func (o Overview) String() string {
 		fmt.Fprintf(&b, "\nGroup %d: %s\n", i, o.Groups[i].Trouble)
 	}
 	return b.String()
+}
+
+func homeText(rule paxos.HomeRule) string {
+	return fmt.Sprintf("slots under %q are decided from zone %s", rule.Prefix, rule.Zone)
 }
 
 var healthWords = map[Health]string{Short: "short of a replica", Fragile: "one failure from stopping", Stopped: "stopped"}
@@ -123,6 +134,11 @@ func (in Inspection) String() string {
 	var b strings.Builder
 	table(&b, func(row func(...any)) {
 		row("slot", fmt.Sprintf("%s, in group %d", in.Slot, in.Group))
+		if in.Rule != nil {
+			row("home", fmt.Sprintf("%s: %s", in.Home, homeText(*in.Rule)))
+		} else {
+			row("home", in.Home+", by the hash of the name")
+		}
 		if d := in.Decision; d != nil {
 			row("decided", quote(d.Value))
 			row("won by key", strconv.Quote(d.Key))

@@ -38,7 +38,7 @@ func (a *API) logChange(r *http.Request, change topology.Change) {
 		return
 	}
 	if asked := [2]any{id.Name, change}; a.latestChange.Swap(asked) != asked {
-		a.logCommand(r, id.Name, "add", change.Add.Name, "remove", change.Remove)
+		a.logCommand(r, id.Name, change.LogFields()...)
 	}
 }
 
@@ -47,7 +47,7 @@ func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, 
 	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMemberChange))
 	decoder.DisallowUnknownFields()
 	if decoder.Decode(&asked) != nil || asked == (topology.ChangeRequest{}) {
-		return topology.Change{}, errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, or either half of that`)
+		return topology.Change{}, errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, either half of that, or {"home": {"prefix": "PREFIX", "zone": "ZONE"}}`)
 	}
 	return asked.Parse()
 }

@@ -11,20 +11,36 @@ import (
 // Settle, notes that those hand-overs have ended and starts any that had to
 // wait. So the map alone says what is left to do, and any node can carry on.
 
-// Change adds a node, removes one, or does both to replace one.
+// Change adds a node, removes one, or does both to replace one. Or it changes a home rule.
 type Change struct {
 	Add    Node   // unless it has no Name
 	Remove string // a node's name, or empty
+	// Home, if SetsHome, is the new rule for its prefix. With no zone it removes the old one.
+	Home     HomeRule
+	SetsHome bool
+}
+
+// LogFields describes the change, as keys and values for a structured log.
+func (c Change) LogFields() []any {
+	fields := []any{"add", c.Add.Name, "remove", c.Remove}
+	if c.SetsHome {
+		fields = append(fields, "home_prefix", c.Home.Prefix, "home_zone", c.Home.Zone)
+	}
+	return fields
 }
 
 // ChangeRequest is a Change as an operator writes it, and as it is sent to a node.
 type ChangeRequest struct {
-	Add    string `json:"add,omitempty"`    // NAME=HOST:PORT[@ZONE]
-	Remove string `json:"remove,omitempty"` // NAME
+	Add    string    `json:"add,omitempty"`    // NAME=HOST:PORT[@ZONE]
+	Remove string    `json:"remove,omitempty"` // NAME
+	Home   *HomeRule `json:"home,omitempty"`
 }
 
 // Parse returns the change that is asked for.
 func (r ChangeRequest) Parse() (change Change, err error) {
+	if change.SetsHome = r.Home != nil; change.SetsHome {
+		change.Home = *r.Home
+	}
 	if change.Remove = r.Remove; r.Add != "" {
 		change.Add, err = ParseNode(r.Add)
 	}
@@ -32,7 +48,7 @@ func (r ChangeRequest) Parse() (change Change, err error) {
 }
 
 // ErrMistaken marks a Change that cannot be made, however long one waits.
-var ErrMistaken = errors.New("cannot change the members")
+var ErrMistaken = errors.New("cannot change the map")
 
 // Moving reports whether any seat is being handed over.
 func (m *Map) Moving() bool { return len(m.Arrivals()) > 0 }
@@ -62,13 +78,16 @@ func (m *Map) Begin(change Change) (*Map, error) {
 	if size, left := len(m.Groups[0]), len(staying(next.Nodes)); err == nil && left < size {
 		err = fmt.Errorf("each group needs %d nodes, and %d would be left; use `verdict node replace`", size, left)
 	}
+	if change.SetsHome {
+		next.setHome(change.Home)
+	}
 	if err == nil {
-		err = checkNodes(next.Nodes)
+		err = errors.Join(checkNodes(next.Nodes), next.checkHomes(len(m.Groups[0])))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrMistaken, err)
 	}
-	if slices.Equal(next.Nodes, m.Nodes) {
+	if slices.Equal(next.Nodes, m.Nodes) && slices.Equal(next.HomeRules, m.HomeRules) {
 		return m, nil
 	}
 	if p := newPlanner(next); m.Moving() {
@@ -78,6 +97,7 @@ func (m *Map) Begin(change Change) (*Map, error) {
 		p.plan()
 	}
 	next.dropLeavers()
+	next.assignHomes()
 	return next, nil
 }
 
@@ -91,6 +111,7 @@ func (m *Map) Settle() *Map {
 	}
 	newPlanner(next).plan()
 	next.dropLeavers()
+	next.assignHomes()
 	return next
 }
 
@@ -98,6 +119,9 @@ func (m *Map) Settle() *Map {
 func (m *Map) successor() *Map {
 	next := *m
 	next.Version++
+	if len(m.HomeRules) > 0 {
+		next.HomesVersion = next.Version // a seat may pass to another zone
+	}
 	next.Nodes, next.Removed, next.Groups = slices.Clone(m.Nodes), slices.Clone(m.Removed), slices.Clone(m.Groups)
 	for group, seats := range m.Groups {
 		next.Groups[group] = slices.Clone(seats)

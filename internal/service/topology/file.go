@@ -28,13 +28,15 @@ type file struct {
 	Fingerprint string
 	Nodes       []Node
 	Removed     []string
+	Homes       []HomeRule
+	HomesSince  uint32 `yaml:"homes_since"`
 	Groups      int
 	Placement   map[int][]string
 }
 
 // Marshal returns the cluster file. Equal maps give equal bytes.
 func (m *Map) Marshal() []byte {
-	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members.\n")
+	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n")
 	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", fileFormat, m.Cluster, m.Version)
 	if m.Version > 0 {
 		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
@@ -52,6 +54,15 @@ func (m *Map) Marshal() []byte {
 	}
 	if len(m.Removed) > 0 {
 		b = fmt.Appendf(b, "removed: %s\n", list(m.Removed))
+	}
+	if len(m.HomeRules) > 0 {
+		b = append(b, "homes:\n"...)
+	}
+	for _, rule := range m.HomeRules {
+		b = fmt.Appendf(b, "  - {prefix: %+q, zone: %q}\n", rule.Prefix, rule.Zone)
+	}
+	if m.HomesVersion > 0 {
+		b = fmt.Appendf(b, "homes_since: %d\n", m.HomesVersion)
 	}
 	b = fmt.Appendf(b, "groups: %d\n", len(m.Groups))
 	b = append(b, "placement: # who holds each seat of each group; NAME/V was given it in version V, and A>B is a hand-over\n"...)
@@ -137,6 +148,13 @@ func decode(data []byte) (*Map, error) {
 	if m.Groups, err = f.seats(); err != nil {
 		return nil, err
 	}
+	if m.HomeRules, m.HomesVersion = sortedRules(f.Homes), f.HomesSince; m.HomesVersion > m.Version {
+		return nil, fmt.Errorf("homes_since is %d, which is after its version", m.HomesVersion)
+	}
+	if err := m.checkHomes(len(m.Groups[0])); err != nil {
+		return nil, err
+	}
+	m.assignHomes()
 	if f.Version == 0 {
 		m.fingerprint = m.hashPlacement()
 	} else if m.fingerprint, err = strconv.ParseUint(f.Fingerprint, 16, 64); err != nil {

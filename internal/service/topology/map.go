@@ -63,25 +63,38 @@ type Map struct {
 	// Removed names the nodes that have left. A name is never used again, so a
 	// command that is repeated long after cannot hit another machine.
 	Removed []string
+	// HomeRules are sorted by prefix. HomesVersion is the latest version that may
+	// have moved a slot's home, and stays 0 in a cluster that never has a rule.
+	HomeRules    []HomeRule
+	HomesVersion uint32
 
+	homes       []paxos.Homes // by group
 	fingerprint uint64
 }
 
 // New founds a cluster: it numbers the nodes from 1 and places the groups on
 // them. The warnings say where the layout is weaker than it could be.
-func New(nodes []Node, groups int) (m *Map, warnings []string, err error) {
+func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string, err error) {
 	if groups < 1 || groups > MaxGroups {
 		return nil, nil, fmt.Errorf("a cluster has 1 to %d groups, not %d; %d suits most", MaxGroups, groups, DefaultGroups)
 	}
-	m = &Map{Nodes: slices.Clone(nodes)}
+	m = &Map{Nodes: slices.Clone(nodes), HomeRules: sortedRules(rules)}
 	for i := range m.Nodes {
 		m.Nodes[i].ID = uint32(i + 1)
 	}
 	if err := checkNodes(m.Nodes); err != nil {
 		return nil, nil, err
 	}
+	size := paxos.MaxSeats
+	if len(nodes) < size {
+		size = MinNodes
+	}
+	if err := m.checkHomes(size); err != nil {
+		return nil, nil, err
+	}
 	rand.Read(m.Cluster[:])
-	m.Groups = place(m.Nodes, groups)
+	m.Groups = place(m.Nodes, groups, size, m.homeZones())
+	m.assignHomes()
 	m.fingerprint = m.hashPlacement()
 	return m, m.Warnings(), nil
 }
@@ -163,12 +176,16 @@ func (m *Map) WithAddressesOf(file *Map) *Map {
 
 // Fingerprint identifies the cluster and its founding placement, and is the
 // same in every version. Nodes that differ in it could form two groups for one
-// slot, so they must not talk. Names, addresses and zones are not part of it.
+// slot, so they must not talk. Names and addresses are not part of it, and zones only
+// if the cluster was founded with home rules.
 func (m *Map) Fingerprint() uint64 { return m.fingerprint }
 
 func (m *Map) hashPlacement() uint64 {
 	b := slices.Clone(m.Cluster[:])
-	for _, seats := range m.Groups {
+	for group, seats := range m.Groups {
+		if id := m.homes[group].ID(); id != 0 {
+			b = wire.AppendWord(b, uint64(id))
+		}
 		b = wire.AppendUint(b, uint64(len(seats)))
 		for _, seat := range seats {
 			b = wire.AppendUint(b, uint64(seat.Node))

@@ -15,13 +15,10 @@ import (
 // zone is at most zoneLimit turns long, so it has no more seats than that in
 // any group. And a share lies beside at most two others of its length in each
 // other turn, so a node has at most eight neighbours, however large the cluster.
-func place(nodes []Node, groups int) [][]Seat {
-	size := paxos.MaxSeats
-	if len(nodes) < size {
-		size = MinNodes
-	}
+// A zone that a home rule names is at least one turn long, so it has a seat in every group.
+func place(nodes []Node, groups, size int, homeZones []string) [][]Seat {
 	zones := byZone(nodes)
-	share := shares(zones, groups, size)
+	share := shares(zones, groups, size, func(node uint32) bool { return slices.Contains(homeZones, nodes[node-1].Zone) })
 	placement := make([][]Seat, groups)
 	at := 0
 	for _, node := range slices.Concat(zones...) {
@@ -64,7 +61,8 @@ func zoneLimit(zones [][]uint32, size int) int {
 
 // shares deals out the seats like cards: each goes to the zone that has the
 // fewest for its size and is not full, and there to the next node in turn.
-func shares(zones [][]uint32, groups, size int) map[uint32]int {
+// Before that, each home zone gets a seat for every group.
+func shares(zones [][]uint32, groups, size int, inHomeZone func(node uint32) bool) map[uint32]int {
 	limit := zoneLimit(zones, size)
 	share, dealt := map[uint32]int{}, make([]int, len(zones))
 	for range groups * size {
@@ -72,6 +70,10 @@ func shares(zones [][]uint32, groups, size int) map[uint32]int {
 		for z, zone := range zones {
 			if dealt[z] == groups*min(len(zone), limit) {
 				continue
+			}
+			if dealt[z] < groups && inHomeZone(zone[0]) {
+				best = z
+				break
 			}
 			if best < 0 || dealt[z]*len(zones[best]) < dealt[best]*len(zone) {
 				best = z
@@ -106,7 +108,7 @@ func (m *Map) Warnings() []string {
 		warnings = append(warnings, fmt.Sprintf("%d nodes name no zone, so each counts as a zone of its own; write NAME=HOST:PORT@ZONE if that is wrong", unzoned))
 	}
 	if most-least > 1 {
-		warnings = append(warnings, fmt.Sprintf("to keep zones apart, nodes hold from %d to %d replicas; zones of equal size would even that out", least, most))
+		warnings = append(warnings, fmt.Sprintf("to keep zones apart or honour the home rules, nodes hold from %d to %d replicas; zones of equal size would even that out", least, most))
 	} else if least == 0 {
 		warnings = append(warnings, fmt.Sprintf("%d nodes hold no replica and only pass requests on; it takes %d groups to use them all", len(nodes)-len(load), (len(nodes)+size-1)/size))
 	}

@@ -8,14 +8,16 @@ import (
 // planner starts the hand-overs of one version. It edits a map in place.
 //
 // A seat that changes hands has no vote for a moment, so a group moves one seat
-// at a time. Each move empties a leaving node, or else breaks up a zone's
-// majority, or else evens out two loads without making such a majority, alone or
-// in a chain. So versions cannot undo each other, and every change comes to an end.
+// at a time. Each move empties a leaving node, or else gives a home zone the seat
+// that it lacks, or else breaks up a zone's majority, or else evens out two loads without
+// undoing any of those, alone or in a chain.
+// So versions cannot undo each other, and every change comes to an end.
 type planner struct {
 	m       *Map
 	staying []Node
 	nodes   map[uint32]Node
-	limit   int // of one zone's seats in a group
+	limit   int      // of one zone's seats in a group
+	homes   []string // the zones that need a seat in every group
 	load    map[uint32]int
 	met     map[[2]uint32]bool // pairs of nodes that share a group
 }
@@ -27,7 +29,7 @@ type move struct {
 }
 
 func newPlanner(m *Map) *planner {
-	p := &planner{m: m, staying: staying(m.Nodes), nodes: map[uint32]Node{}, load: m.load(), met: map[[2]uint32]bool{}}
+	p := &planner{m: m, staying: staying(m.Nodes), homes: m.homeZones(), nodes: map[uint32]Node{}, load: m.load(), met: map[[2]uint32]bool{}}
 	p.limit = zoneLimit(byZone(p.staying), len(m.Groups[0]))
 	for _, n := range m.Nodes {
 		p.nodes[n.ID] = n
@@ -42,6 +44,9 @@ func (p *planner) plan() {
 	for group := range p.m.Groups {
 		if seat, ok := p.misplaced(group); ok {
 			p.vacate(group, seat)
+		}
+		if !slices.ContainsFunc(p.m.Groups[group], Seat.Moving) {
+			p.seatHomeZone(group)
 		}
 	}
 	p.balance()
@@ -87,11 +92,56 @@ func (p *planner) vacate(group, seat int) {
 	}
 	p.make(slices.MinFunc(moves, func(a, b move) int {
 		return cmp.Or(
+			cmp.Compare(p.homeZonesSeated(b), p.homeZonesSeated(a)),
 			cmp.Compare(max(p.crowd(a), p.limit), max(p.crowd(b), p.limit)),
 			cmp.Compare(p.load[a.to], p.load[b.to]),
 			p.compareTies(a, b),
 		)
 	}))
+}
+
+// seatHomeZone gives a home zone a seat in the group, if one has none. It goes from
+// the busiest node that can spare it to the idlest.
+func (p *planner) seatHomeZone(group int) {
+	seats := p.m.Groups[group]
+	seated := p.homeZonesSeated(move{group, 0, seats[0].Node})
+	if seated == len(p.homes) {
+		return
+	}
+	var moves []move
+	for seat := range seats {
+		for _, n := range p.staying {
+			if m := (move{group, seat, n.ID}); p.possible(m) && p.homeZonesSeated(m) > seated {
+				moves = append(moves, m)
+			}
+		}
+	}
+	if len(moves) > 0 {
+		p.make(slices.MinFunc(moves, func(a, b move) int {
+			return cmp.Or(cmp.Compare(p.load[a.to], p.load[b.to]), cmp.Compare(p.load[seats[b.seat].Node], p.load[seats[a.seat].Node]), p.compareTies(a, b))
+		}))
+	}
+}
+
+// homeZonesSeated returns how many home zones would have a seat in the group after the move.
+func (p *planner) homeZonesSeated(m move) (count int) {
+	for _, zone := range p.homes {
+		for i, seat := range p.m.Groups[m.group] {
+			if i == m.seat {
+				seat.Node = m.to
+			}
+			if p.nodes[seat.Node].Zone == zone {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+// harmless reports whether the move can be made for the sake of load alone.
+func (p *planner) harmless(m move) bool {
+	return p.possible(m) && p.crowd(m) <= p.limit && p.homeZonesSeated(m) == len(p.homes)
 }
 
 // balance feeds the idlest node from the busiest, for as long as that helps.
@@ -116,7 +166,7 @@ func (p *planner) feed(node uint32) (best move, found bool) {
 		}
 		for i, seat := range seats {
 			m, load := move{group, i, node}, p.load[seat.Node]
-			if load < most || !p.possible(m) || p.crowd(m) > p.limit {
+			if load < most || !p.harmless(m) {
 				continue
 			}
 			if !found || load > most || p.compareTies(m, best) < 0 {
@@ -154,7 +204,7 @@ func (p *planner) chain(node uint32, reached map[uint32]bool) []move {
 				continue
 			}
 			for i, seat := range seats {
-				if m := (move{group, i, taker}); !reached[seat.Node] && p.possible(m) && p.crowd(m) <= p.limit {
+				if m := (move{group, i, taker}); !reached[seat.Node] && p.harmless(m) {
 					chains[seat.Node] = append(slices.Clone(chains[taker]), m)
 					if p.load[seat.Node] >= p.load[node]+2 {
 						return chains[seat.Node]

@@ -1,9 +1,12 @@
 package topology
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 	"unicode"
 	"unicode/utf8"
 
@@ -40,13 +43,45 @@ type Route struct {
 	// Order ranks the group's seats for this slot; Order[0] is its home.
 	Order [paxos.MaxSeats]paxos.Seat
 	Size  int // how many seats the group has
+	// Zoned is how many seats, at the front of Order, a home rule has put there.
+	Zoned int
 }
 
-// Locate returns the slot's route, which is the same in every version of the
+// Locate returns the slot's route. Its group is the same in every version of the
 // map. The hash must never change: a slot sent to another group would be
 // decided again.
 func (m *Map) Locate(slot string) Route {
 	group := xxhash.Sum64String(slot) % uint64(len(m.Groups))
 	size := len(m.Groups[group])
-	return Route{Group: uint32(group), Order: paxos.Order(slot, size), Size: size}
+	order, zoned := m.homes[group].Order(slot, size)
+	return Route{Group: uint32(group), Order: order, Size: size, Zoned: zoned}
+}
+
+// OtherRegion is how much longer than the shortest a round trip must be to count as
+// one to another region. Within a region all callers rank the seats alike, so rivals meet.
+const OtherRegion = 10 * time.Millisecond
+
+// Nearest returns the route for a caller with the given round trips to the seats, of
+// which 0 means unknown. Seats in its own region come first, and then the others by
+// distance. A proposal goes to the home before all those, or to the zone of its rule.
+func (r Route) Nearest(propose bool, roundTrip func(paxos.Seat) time.Duration) Route {
+	var distance [paxos.MaxSeats]time.Duration
+	for seat := range paxos.Seat(r.Size) {
+		distance[seat] = roundTrip(seat)
+	}
+	nearest := slices.Min(distance[:r.Size])
+	if slices.Max(distance[:r.Size])-nearest < OtherRegion {
+		return r
+	}
+	for seat := range r.Size {
+		if distance[seat]-nearest < OtherRegion {
+			distance[seat] = nearest
+		}
+	}
+	fixed := 0
+	if propose {
+		fixed = max(r.Zoned, 1)
+	}
+	slices.SortStableFunc(r.Order[fixed:r.Size], func(a, b paxos.Seat) int { return cmp.Compare(distance[a], distance[b]) })
+	return r
 }

@@ -14,7 +14,8 @@ func TestRoutesAreFixedForEver(t *testing.T) {
 	five, three := found(t, 200, 5), found(t, 7, 3)
 	var got []string
 	for _, slot := range []string{"a", "settlement/2027-01-04/batch-17", "größe", strings.Repeat("x", 512)} {
-		got = append(got, fmt.Sprint(five.Locate(slot), three.Locate(slot)))
+		a, b := five.Locate(slot), three.Locate(slot)
+		got = append(got, fmt.Sprintf("{%d %v %d} {%d %v %d}", a.Group, a.Order, a.Size, b.Group, b.Order, b.Size))
 	}
 	const want = `{155 [4 0 3 2 1] 5} {6 [1 0 2 0 0] 3}
 {155 [2 1 3 4 0] 5} {3 [2 1 0 0 0] 3}

@@ -43,14 +43,17 @@ func (n *Node) recallMap(s *store.Store) error {
 	if stored.Fingerprint() != given.Fingerprint() || len(stored.Groups) != len(given.Groups) ||
 		stored.Version == given.Version && !slices.EqualFunc(stored.Groups, given.Groups, slices.Equal) {
 		return fmt.Errorf("the cluster file places groups differently from the one with which %s was written, so slots would be decided again: "+
-			"restore the file; 'verdict node' changes the members, and only export and import can change the number of groups", n.Store.Dir)
+			"restore the file; 'verdict node' changes the members, 'verdict home' the home rules, and only export and import can change the number of groups", n.Store.Dir)
+	}
+	if was, is := stored.HomesOf(0), given.HomesOf(0); stored.Version == given.Version && was.ID() != is.ID() {
+		return errors.New("the home rules or zones in the cluster file have been edited: restore the file, and use 'verdict home'")
 	}
 	return n.LearnMap(file)
 }
 
 // seating returns the replica that the map gives a node in a group, if any.
 func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok bool) {
-	cfg.Self = node
+	cfg.Self, cfg.Homes = node, layout.HomesOf(group)
 	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
 		return cfg, false
 	}
@@ -111,6 +114,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		has, running := g.status()
 		switch {
 		case running && wanted && has.Term >= want.Term:
+			h.rehome(g, want.Homes)
 			continue
 		case running && wanted && has.State == Voting && !g.dispensable(answering()):
 			// It takes back a seat that it was handing over. It could not catch
@@ -136,6 +140,15 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	h.flusher.Wake()
 	h.repair.wake()
 	return err
+}
+
+func (h *host) rehome(g *group, homes paxos.Homes) {
+	t := h.node.Outbox.Begin()
+	defer t.End()
+	if g.enter() {
+		g.replica.Rehome(homes)
+		g.leave(t)
+	}
 }
 
 // dispensable reports whether the other voters, of the given nodes, are a majority.

@@ -59,6 +59,7 @@ function showFigures() {
   const {traffic, counts, nodes} = view, count = state => nodes.filter(n => n.state === state).length;
   const texts = {
     'identity': `cluster ${view.cluster.slice(0, 8)} · map version ${view.map_version} · seen from ${view.seen_from}`,
+    'homes': view.homes ? `Home rules: ${view.homes.map(rule => `${rule.prefix}* in ${rule.zone}`).join(', ')}` : '',
     'nodes-up': `${whole(count('up'))} of ${whole(nodes.length)}`,
     'nodes-note': listed({'down': count('down'), 'catching up': count('catching-up'), 'with a full disk': count('disk-full')}, 'all vote'),
     'groups-full': `${whole(counts.full)} of ${whole(view.groups.length)}`,
