@@ -29,8 +29,10 @@ type cluster struct {
 	targets []load.Target
 }
 
-func startCluster(t *testing.T) *cluster {
-	c := &cluster{Cluster: localtest.Start(t, local.Config{Groups: 20}), t: t}
+func startCluster(t *testing.T) *cluster { return startClusterOf(t, local.Config{Groups: 20}) }
+
+func startClusterOf(t *testing.T, shape local.Config) *cluster {
+	c := &cluster{Cluster: localtest.Start(t, shape), t: t}
 	for _, addr := range c.Endpoints() {
 		target := load.NewHTTP(addr)
 		t.Cleanup(target.Close)

@@ -5,9 +5,10 @@ package bench
 import (
 	"context"
 	"fmt"
+	"net"
+	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/load"
@@ -31,32 +32,19 @@ type Config struct {
 	HTTP string
 	// Client says whether to use TLS, and as whom. RunLocal supplies its own.
 	Client access.Client
+
+	// dialler, if the workload has regions, reaches the nodes from the machine of one.
+	dialler func(node int) func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Run drives the cluster that has the given layout, through some of its nodes.
 // A workload's node numbers count through the layout's nodes from 0. Without
 // cfg.Inject, somebody else is taken to apply the faults at their times.
 func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Config) (*load.Report, error) {
-	if cfg.GoClient {
-		c, err := client.New(endpoints, client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))
-		if err != nil {
-			return nil, err
-		}
-		defer c.Close()
-		cfg.Targets = []load.Target{load.Client(c)}
-	} else if cfg.HTTP != "" {
-		for _, endpoint := range endpoints {
-			target := load.NewStock(endpoint, cfg.Client, cfg.HTTP == "2")
-			defer target.Close()
-			cfg.Targets = append(cfg.Targets, target)
-		}
-	} else {
-		for _, endpoint := range endpoints {
-			target := load.NewHTTP(endpoint)
-			target.Client = cfg.Client
-			defer target.Close()
-			cfg.Targets = append(cfg.Targets, target)
-		}
+	var callers callers
+	defer callers.close()
+	if err := callers.connect(&cfg, endpoints); err != nil {
+		return nil, err
 	}
 	cfg.Holds = func(node int, slot string) bool {
 		if node < 0 || node >= len(layout.Nodes) {
@@ -88,7 +76,8 @@ func Run(ctx context.Context, layout *topology.Map, endpoints []string, cfg Conf
 
 // RunLocal starts a cluster of the workload's size, drives it and kills it.
 func RunLocal(ctx context.Context, shape local.Config, cfg Config) (*load.Report, error) {
-	shape.Nodes = cfg.Workload.Nodes
+	w := cfg.Workload
+	shape.Nodes, shape.Zones, shape.Homes = w.Nodes, w.Zones(), w.Homes
 	cluster, err := local.New(shape)
 	if err != nil {
 		return nil, err
@@ -98,17 +87,19 @@ func RunLocal(ctx context.Context, shape local.Config, cfg Config) (*load.Report
 	if err != nil {
 		return nil, err
 	}
-	rig, err := fault.NewRig(cluster, cfg.Workload.Faults)
+	rig, err := fault.NewRig(cluster, slices.Concat(w.Distances(), w.Faults))
 	if err != nil {
 		return nil, fmt.Errorf("workload %s: %w", cfg.Workload.Name, err)
 	}
 	defer rig.Close()
 	starting, cancel := context.WithTimeout(ctx, startPatience)
 	defer cancel()
-	if err := rig.Start(starting); err != nil {
+	if err := rig.Start(starting, w.Distances()...); err != nil {
 		return nil, err
 	}
-	cfg.Client = cluster.Client
+	if cfg.Client = cluster.Client; w.Distances() != nil {
+		cfg.dialler = rig.Dialler
+	}
 	cfg.Inject = func(f workload.Fault) error { return rig.Apply(ctx, f) }
 	report, err := Run(ctx, layout, cluster.Endpoints()[:shape.Nodes], cfg)
 	if err != nil {

@@ -109,11 +109,11 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 	if _, err := os.Stat(dir); err == nil {
 		return nil, fmt.Errorf("%s is left from an earlier run: remove it, or choose another directory", dir)
 	}
-	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes, TLS: r.TLS, Cores: r.Cores}); err != nil {
+	if r.cluster, err = local.New(local.Config{Binary: r.Binary, Dir: dir, Nodes: r.Workload.Nodes, Zones: r.Workload.Zones(), Homes: r.Workload.Homes, TLS: r.TLS, Cores: r.Cores}); err != nil {
 		return nil, err
 	}
 	defer r.cluster.Close()
-	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Faults, mending([]int{0}))); err != nil {
+	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Distances(), r.Workload.Faults, mending([]int{0}))); err != nil {
 		return nil, err
 	}
 	defer r.rig.Close()
@@ -123,7 +123,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 	r.Endpoints, r.Client = r.cluster.Endpoints(), r.cluster.Client
 	forming, cancel := context.WithTimeout(ctx, fault.RecoveryTime)
 	defer cancel()
-	if err := r.rig.Start(forming); err != nil {
+	if err := r.rig.Start(forming, r.Workload.Distances()...); err != nil {
 		return nil, err
 	}
 	return r.observe(ctx)

@@ -51,7 +51,7 @@ func settled(n *Node, _ workload.Fault) {
 
 // beginChange also starts the newcomers, each with a cluster file of its own.
 func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
-	change := []string{f.Do}
+	change := []string{"node", f.Do}
 	if f.Do != "add" {
 		for _, i := range f.Nodes.Numbers {
 			change = append(change, r.cluster.Nodes[i].Name)
@@ -66,7 +66,7 @@ func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
 	}
 	for _, i := range newcomers(f) {
 		n := r.cluster.Nodes[i]
-		file, err := r.operate(ctx, []string{"map"})
+		file, err := r.operate(ctx, []string{"node", "map"})
 		if err != nil {
 			return err
 		}
@@ -76,6 +76,11 @@ func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
 		}
 	}
 	return nil
+}
+
+func (r *Rig) setHome(ctx context.Context, f workload.Fault) error {
+	_, err := r.operate(ctx, []string{"home", "set", f.Rule, "--detach"})
+	return err
 }
 
 // settle repeats the commands of the changes begun, which now wait for their end.
@@ -99,12 +104,12 @@ func (r *Rig) operate(ctx context.Context, args []string) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, RecoveryTime)
 	defer cancel()
 	flags := []string{"--endpoints", strings.Join(endpoints, ","), "--timeout", RecoveryTime.String()}
-	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat([]string{"node"}, args, flags, r.cluster.Flags)...)
+	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat(args, flags, r.cluster.Flags)...)
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		return nil, fmt.Errorf("verdict node %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+		return nil, fmt.Errorf("verdict %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
 	}
 	return out, nil
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/lab/diskfault"
@@ -70,8 +71,14 @@ func layOut(cluster *local.Cluster, newcomers []int) error {
 	return nil
 }
 
-// Start starts the first members, and waits until they are ready.
-func (r *Rig) Start(ctx context.Context) error {
+// Start applies the faults that hold from the beginning, starts the first
+// members, and waits until they are ready.
+func (r *Rig) Start(ctx context.Context, lasting ...workload.Fault) error {
+	for _, f := range lasting {
+		if err := r.Apply(ctx, f); err != nil {
+			return err
+		}
+	}
 	founders := local.Cluster{Nodes: r.cluster.Nodes[:len(r.state.Members())]}
 	return founders.Start(ctx)
 }
@@ -110,6 +117,14 @@ func (r *Rig) fitProxies() (err error) {
 func dialler(conn io.Reader) (int, []byte, error) {
 	id, greeting, err := peer.ReadDialler(conn)
 	return int(id) - 1, greeting, err
+}
+
+// Dialler returns a way to reach the nodes from the machine of one of them, over the
+// same links as that node. The rig must have been equipped for a fault of the network.
+func (r *Rig) Dialler(from int) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, _, address string) (net.Conn, error) {
+		return r.network.Dial(ctx, from, slices.Index(r.cluster.Endpoints(), address), address)
+	}
 }
 
 // State returns the faults in force.

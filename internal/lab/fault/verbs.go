@@ -73,6 +73,7 @@ var verbs = map[string]verb{
 	"add":     {act: (*Rig).beginChange},
 	"remove":  {node: leave, act: (*Rig).beginChange},
 	"replace": {node: leave, act: (*Rig).beginChange},
+	"home":    {act: (*Rig).setHome, orAll: true},
 	"settle":  {node: settled, act: (*Rig).settle, orAll: true},
 }
 

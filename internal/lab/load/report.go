@@ -31,11 +31,12 @@ type Report struct {
 	CPUPerThousand float64 `json:"cpu_s_per_1000,omitempty"` // the nodes' processor seconds for 1,000 decisions
 	BallotsPerSlot float64 `json:"ballots_per_slot,omitempty"`
 
-	Phases    []PhaseReport `json:"phases,omitempty"` // if there are several
-	Faults    []FaultReport `json:"faults,omitempty"`
-	ReadBack  *ReadBack     `json:"read_back,omitempty"`
-	Generator Generator     `json:"generator"`
-	Timeline  []Second      `json:"timeline"`
+	Phases    []PhaseReport  `json:"phases,omitempty"` // if there are several
+	Regions   []RegionReport `json:"regions,omitempty"`
+	Faults    []FaultReport  `json:"faults,omitempty"`
+	ReadBack  *ReadBack      `json:"read_back,omitempty"`
+	Generator Generator      `json:"generator"`
+	Timeline  []Second       `json:"timeline"`
 }
 
 // Figures sums up some of a run's requests.
@@ -73,6 +74,13 @@ type PhaseReport struct {
 	Proposals Waits   `json:"proposals"`
 	// NormalAfter is how far into the phase proposals were last slow or missed.
 	NormalAfter float64 `json:"normal_after_s"`
+}
+
+// RegionReport covers the callers in one region.
+type RegionReport struct {
+	Name string `json:"name"`
+	Figures
+	Timeline []Second `json:"timeline"`
 }
 
 // FaultReport covers the requests that were in flight at any time in a fault's
@@ -166,6 +174,9 @@ func (r *Report) writeTable(out io.Writer) {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "waits in ms\t\tcount\tmissed\tp50\tp99\tp99.9\tmax\tworst second's p99\tlongest stall")
 	r.Figures.writeRows(table, "whole run")
+	for _, region := range r.Regions {
+		region.writeRows(table, "callers in "+region.Name)
+	}
 	for _, f := range r.Faults {
 		title := fmt.Sprintf("%.1f s: %s", f.Fault.AtSeconds, f.Fault.Do)
 		if nodes := f.Fault.Nodes.Numbers; len(nodes) > 0 {

@@ -24,6 +24,8 @@ type Config struct {
 	Workload *workload.Workload
 	Targets  []Target
 	Policy   Policy
+	// Regional, if the workload has regions, has the Targets of the callers in each.
+	Regional [][]Target
 
 	// Prefix starts every slot's name. By default it is drawn at random. No
 	// earlier run may have used it, unless the workload revisits that run.
@@ -71,10 +73,10 @@ var errTooManyInFlight = fmt.Errorf("not sent: %d requests were in flight", maxI
 
 type run struct {
 	Config
-	caller *caller
-	ledger *ledger
-	score  *score
-	start  time.Time
+	callers []*caller // by region
+	ledger  *ledger
+	score   *score
+	start   time.Time
 }
 
 // Run drives the workload to its end, or to that of ctx, and then waits for the
@@ -87,11 +89,17 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		cfg.Prefix = strings.ToLower(rand.Text()[:8]) + "/"
 	}
 	socket.MakeRoom() // or the generator's own stalls would count as waits
-	r := &run{Config: cfg, caller: newCaller(cfg), ledger: newLedger()}
-	if err := r.warmUp(); err != nil {
-		return nil, err
+	r := &run{Config: cfg, ledger: newLedger()}
+	for region := range max(1, len(cfg.Workload.Regions)) {
+		if cfg.Regional != nil {
+			cfg.Targets = cfg.Regional[region]
+		}
+		r.callers = append(r.callers, newCaller(cfg))
+		if err := r.warmUp(r.callers[region]); err != nil {
+			return nil, err
+		}
 	}
-	r.score = newScore(r.Workload, r.caller.Timeout)
+	r.score = newScore(r.Workload, r.callers[0].Timeout)
 	sleep(ctx, time.Until(cfg.Start))
 	busy := processTime()
 	r.start = time.Now()
@@ -101,9 +109,16 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	elapsed := time.Since(r.start)
 	report := r.score.report(elapsed)
 	report.Workload, report.Prefix, report.Clients = cfg.Workload.Name, cfg.Prefix, cfg.Workload.Clients
+	for i, region := range cfg.Workload.Regions {
+		if t := r.score.regions[i]; region.Callers > 0 {
+			report.Regions = append(report.Regions, RegionReport{region.Name, t.figures(elapsed), t.timeline()})
+		}
+	}
 	report.Started = r.start
-	report.Retries = int(r.caller.retries.Load())
-	report.Generator.Errors = int(r.caller.ownErrors.Load())
+	for _, c := range r.callers {
+		report.Retries += int(c.retries.Load())
+		report.Generator.Errors += int(c.ownErrors.Load())
+	}
 	report.Generator.Cores = float64(processTime()-busy) / float64(elapsed)
 	if cfg.ReadBack {
 		report.ReadBack = r.readBack(ctx, report.Decisions)
@@ -113,17 +128,17 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 }
 
 // warmUp opens connections, and fails if no target answers at all.
-func (r *run) warmUp() error {
-	each := max(warmConnections, r.Workload.Clients)/len(r.Targets) + 1
+func (r *run) warmUp(c *caller) error {
+	each := max(warmConnections, r.Workload.Clients)/len(c.targets) + 1
 	var answered atomic.Bool
 	var failure atomic.Pointer[error]
 	var wg sync.WaitGroup
-	for i := range each * len(r.Targets) {
+	for i := range each * len(c.targets) {
 		wg.Go(func() {
-			ctx, cancel := context.WithTimeout(context.Background(), r.caller.Timeout)
+			ctx, cancel := context.WithTimeout(context.Background(), c.Timeout)
 			defer cancel()
 			read := workload.Request{Kind: workload.Read, Slot: fmt.Sprint(r.Prefix, "warm-up/", i)}
-			if a := r.Targets[i%len(r.Targets)].Ask(ctx, &read); a.Outcome == Silent {
+			if a := c.targets[i%len(c.targets)].Ask(ctx, &read); a.Outcome == Silent {
 				failure.Store(&a.Err)
 			} else {
 				answered.Store(true)
@@ -224,9 +239,9 @@ func (r *run) perform(request *workload.Request, admitted bool) {
 	}
 	o.answer = Answer{Outcome: Silent, Err: errTooManyInFlight}
 	if admitted {
-		o.answer = r.caller.call(request, r.start.Add(request.At))
+		o.answer = r.callers[request.Region].call(request, r.start.Add(request.At))
 	} else {
-		r.caller.ownErrors.Add(1)
+		r.callers[request.Region].ownErrors.Add(1)
 	}
 	o.ended = time.Since(r.start)
 	o.first, o.wrong = r.ledger.end(request, ticket, o.answer)
@@ -245,7 +260,7 @@ func (r *run) readBack(ctx context.Context, decided int) *ReadBack {
 			}
 			if request.Kind == workload.First && r.ledger.decided(request.Slot) {
 				left--
-				return workload.Request{Kind: workload.Read, Slot: request.Slot, Pick: request.Pick}, true
+				return workload.Request{Kind: workload.Read, Slot: request.Slot, Pick: request.Pick, Region: request.Region}, true
 			}
 		}
 		return workload.Request{}, false
@@ -253,7 +268,7 @@ func (r *run) readBack(ctx context.Context, decided int) *ReadBack {
 	var same atomic.Int64
 	inParallel(ctx, max(readBackClients, r.Workload.Clients), next, func(read *workload.Request) {
 		ticket := r.ledger.begin(read)
-		answer := r.caller.call(read, time.Now())
+		answer := r.callers[read.Region].call(read, time.Now())
 		_, wrong := r.ledger.end(read, ticket, answer)
 		if r.score.addProblems(answer, wrong); wrong == nil && answer.Outcome == Decided {
 			same.Add(1)

@@ -27,6 +27,7 @@ type score struct {
 	mu            sync.Mutex
 	whole         *tally
 	faults        []*watchedFault
+	regions       []*tally
 	phases        []*phase
 	majorities    majorities
 	late          int
@@ -42,6 +43,9 @@ type watchedFault struct {
 
 func newScore(w *workload.Workload, timeout time.Duration) *score {
 	s := &score{whole: newTally(0, timeout), majorities: newMajorities(), lateness: newHistogram(3)}
+	for range w.Regions {
+		s.regions = append(s.regions, newTally(0, timeout))
+	}
 	if len(w.Phases) > 1 {
 		s.phases = newPhases(w)
 	}
@@ -81,6 +85,9 @@ func (s *score) add(o outcome) {
 	s.lateness.add(o.begun - o.request.At)
 	s.whole.add(o)
 	s.whole.stall.observe(o)
+	if s.regions != nil {
+		s.regions[o.request.Region].add(o)
+	}
 	if o.request.Kind != workload.Read && s.majorities.late(o) {
 		s.late++
 	}

@@ -34,6 +34,9 @@ type Config struct {
 	Nodes  int    // default 5
 	Groups int    // default: that of `verdict init`
 
+	Zones []string // of the first nodes, if they have any
+	Homes []string // the home rules, each as PREFIX=ZONE
+
 	// FirstPort puts node i on FirstPort+2i, as a cluster that outlives this
 	// process needs. By default the nodes get free ports.
 	FirstPort int
@@ -126,8 +129,13 @@ func (c *Cluster) writeFile() error {
 	if cfg.Groups > 0 {
 		args = append(args, "--groups", strconv.Itoa(cfg.Groups))
 	}
-	for _, n := range c.Nodes {
-		args = append(args, n.Name+"="+n.Addr)
+	for _, rule := range cfg.Homes {
+		args = append(args, "--home", rule)
+	}
+	for i, n := range c.Nodes {
+		if args = append(args, n.Name+"="+n.Addr); i < len(cfg.Zones) {
+			args[len(args)-1] += "@" + cfg.Zones[i]
+		}
 	}
 	var stderr bytes.Buffer
 	cmd := exec.Command(cfg.Binary, args...)

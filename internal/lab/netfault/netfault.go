@@ -124,12 +124,34 @@ func (n *Network) connect(dialler net.Conn, to int, private string) {
 		n.await(ctx, back) // even a refusal has to travel
 		return
 	}
-	context.AfterFunc(ctx, func() { callee.Close() })
+	n.join(out, dialler, greeting, callee)
+}
+
+// Dial connects to an address of node to, for a client on the machine of node from.
+func (n *Network) Dial(ctx context.Context, from, to int, address string) (net.Conn, error) {
+	out, back := route{from, to}, route{to, from}
+	if !n.await(ctx, out) || !n.await(ctx, back) || !sleep(ctx, n.link(out).latency()+n.link(back).latency()) {
+		return nil, ctx.Err()
+	}
+	callee, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil || n.link(out) == (Link{}) {
+		return callee, err
+	}
+	near, far := net.Pipe()
+	n.running.Go(func() { n.join(out, far, nil, callee) })
+	return near, nil
+}
+
+// join carries both directions of a connection, and closes it when either ends.
+func (n *Network) join(out route, dialler net.Conn, greeting []byte, callee net.Conn) {
+	ctx, hangUp := context.WithCancel(n.ctx)
+	defer hangUp()
+	context.AfterFunc(ctx, func() { dialler.Close(); callee.Close() })
 	defer n.track(out, dialler, callee)()
 
 	n.running.Go(func() {
 		defer hangUp()
-		n.carry(ctx, back, callee, dialler)
+		n.carry(ctx, route{out.to, out.from}, callee, dialler)
 	})
 	n.carry(ctx, out, io.MultiReader(bytes.NewReader(greeting), dialler), callee)
 }

@@ -16,6 +16,7 @@ type Fault struct {
 	To    []int   `json:"to,omitempty"`
 	Ms    float64 `json:"ms,omitempty"`
 	Share float64 `json:"share,omitempty"`
+	Rule  string  `json:"rule,omitempty"`
 }
 
 // At is when the fault strikes, from the start of the run.

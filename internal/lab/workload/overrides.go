@@ -15,6 +15,7 @@ type Overrides struct {
 	Rate, SurgeRate       float64
 	Clients, Slots, Nodes int
 	Seed                  uint64
+	NoHomes               bool
 	Revisit               bool // visit the slots that the workload decided in an earlier run
 }
 
@@ -26,6 +27,7 @@ func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Clients, "clients", 0, "run a closed loop of this many clients")
 	flags.IntVar(&o.Slots, "slots", 0, "stop after this many new slots, if the time is not up first")
 	flags.IntVar(&o.Nodes, "nodes", 0, "how many nodes a local cluster has (default the workload's)")
+	flags.BoolVar(&o.NoHomes, "no-homes", false, "leave out the workload's home rules")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the plan (default the workload's)")
 }
 
@@ -33,6 +35,9 @@ func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
 func (o Overrides) Apply(w *Workload) error {
 	w.Clients, w.Slots = cmp.Or(o.Clients, w.Clients), cmp.Or(o.Slots, w.Slots)
 	w.Nodes, w.Seed = cmp.Or(o.Nodes, w.Nodes), cmp.Or(o.Seed, w.Seed)
+	if o.NoHomes {
+		w.Homes = nil
+	}
 	if o.Duration != 0 {
 		w.Stretch(o.Duration)
 	}

@@ -25,13 +25,14 @@ const (
 
 // Request is one call that a client makes.
 type Request struct {
-	At    time.Duration // its planned start, from the start of the run
-	Kind  Kind
-	Slot  string
-	Key   string        // of a proposal
-	Value []byte        // of a proposal
-	Wait  time.Duration // how long a read may wait for a decision
-	Pick  uint32        // a random number, for choosing the node to ask
+	At     time.Duration // its planned start, from the start of the run
+	Kind   Kind
+	Slot   string
+	Key    string        // of a proposal
+	Value  []byte        // of a proposal
+	Wait   time.Duration // how long a read may wait for a decision
+	Pick   uint32        // a random number, for choosing the node to ask
+	Region int           // the caller's, as an index of Workload.Regions
 
 	// Decided is what an earlier run decided for the slot, and otherwise nil.
 	Decided []byte
@@ -44,6 +45,7 @@ type Plan struct {
 	workload *Workload
 	prefix   string
 	random   *rand.Rand
+	regions  lottery
 	earlier  *Plan // the one that this revisits
 
 	phases []phase       // those that have begun; the last is the present one
@@ -62,7 +64,7 @@ type phase struct {
 // Plan starts the plan of a valid workload. Every slot's name gets the prefix,
 // so that a run can have slots that no earlier run has used.
 func (w *Workload) Plan(prefix string) *Plan {
-	p := &Plan{workload: w, prefix: prefix, random: rand.New(rand.NewPCG(w.Seed, 0))}
+	p := &Plan{workload: w, prefix: prefix, regions: w.callers().lottery(0), random: rand.New(rand.NewPCG(w.Seed, 0))}
 	if w.Revisits() {
 		// A stream of its own, so that no late proposal has an earlier one's key.
 		p.earlier, p.random = w.earlier.Plan(prefix), rand.New(rand.NewPCG(w.Seed, 1))
@@ -137,18 +139,21 @@ func (p *Plan) arrive() {
 	case ticket < 0 || p.slots == 0:
 		p.race()
 	case ticket < ph.ReadsPerSlot:
-		p.add(Request{At: p.now, Kind: Read, Slot: p.earlierSlot()})
+		p.add(p.stray(p.about(p.earlierSlot(), Read)))
 	case ticket < ph.ReadsPerSlot+ph.ReproposalsPerSlot:
-		p.add(Request{At: p.now, Kind: Late, Slot: p.earlierSlot(), Value: p.value()})
+		late := p.about(p.earlierSlot(), Late)
+		late.Value = p.value()
+		p.add(p.stray(late))
 	default:
-		p.add(Request{At: p.now, Kind: Read, Slot: p.futureSlot()})
+		p.add(p.stray(p.futureRead()))
 	}
 }
 
 // race plans every proposal of the race for a new slot.
 func (p *Plan) race() {
 	ph := p.phase()
-	first := Request{At: p.now, Kind: First, Slot: p.name(p.slots), Value: p.value()}
+	first := p.about(p.slots, First)
+	first.Value = p.value()
 	p.slots++
 	p.add(first)
 	sameValue := p.random.Float64() < ph.SameValueShare
@@ -159,7 +164,7 @@ func (p *Plan) race() {
 		if !sameValue {
 			rival.Value = p.value()
 		}
-		p.add(rival)
+		p.add(p.stray(rival))
 	}
 }
 
@@ -182,17 +187,19 @@ func (p *Plan) value() []byte {
 	return value[:size]
 }
 
-func (p *Plan) earlierSlot() string {
-	return p.name(p.slots - zipf(p.random, p.phase().Zipf, p.slots))
+func (p *Plan) earlierSlot() int {
+	return p.slots - zipf(p.random, p.phase().Zipf, p.slots)
 }
 
-// futureSlot names one of the next hundred slots, or as often one that is never
+// futureRead reads one of the next hundred slots, or as often one that is never
 // proposed on.
-func (p *Plan) futureSlot() string {
+func (p *Plan) futureRead() Request {
 	if p.random.IntN(2) == 0 {
-		return p.name(p.slots + p.random.IntN(100))
+		return p.about(p.slots+p.random.IntN(100), Read)
 	}
-	return p.name(p.slots+p.random.IntN(1<<20)) + "/never"
+	never := p.about(p.slots+p.random.IntN(1<<20), Read)
+	never.Slot += "/never"
+	return never
 }
 
 // name works a slot's name out from its number.

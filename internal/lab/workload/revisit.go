@@ -49,7 +49,7 @@ func (p *Plan) revisitSlot() {
 			p.slots++
 		}
 	}
-	r := Request{At: p.now, Kind: Read, Slot: old.Slot, Decided: old.Value}
+	r := Request{At: p.now, Kind: Read, Slot: old.Slot, Region: old.Region, Decided: old.Value}
 	if ph.Rate > 0 && p.random.Float64() < lateShare {
 		r.Kind, r.Value = Late, p.value()
 	}

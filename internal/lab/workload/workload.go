@@ -29,6 +29,11 @@ type Workload struct {
 	// Slots ends the plan early, after that many new slots.
 	Slots int `json:"slots,omitempty"`
 
+	// Regions spreads the nodes and the callers out, and Homes has the
+	// cluster's home rules, each as PREFIX=ZONE.
+	Regions []Region `json:"regions,omitempty"`
+	Homes   []string `json:"homes,omitempty"`
+
 	Phases []Phase `json:"phases"`
 	Faults []Fault `json:"faults"`
 
@@ -48,6 +53,8 @@ type Phase struct {
 	UndecidedReadsPerSlot float64  `json:"undecided_reads_per_slot,omitempty"`
 	ValueBytes            Shares   `json:"value_bytes,omitempty"`
 	Names                 []string `json:"names,omitempty"`
+	// CallersAnywhere has a slot's rivals and readers come from any region with callers.
+	CallersAnywhere bool `json:"callers_anywhere,omitempty"`
 }
 
 // Shares says how often each of some numbers is drawn.
@@ -116,7 +123,7 @@ func (w *Workload) Validate() error {
 			return fmt.Errorf(`fault 1: "nodes" cannot be %q with no fault before it`, Same)
 		}
 	}
-	return nil
+	return w.validateRegions()
 }
 
 func (p Phase) validate() error {
