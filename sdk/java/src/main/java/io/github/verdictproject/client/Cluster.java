@@ -1,0 +1,300 @@
+package io.github.verdictproject.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.github.verdictproject.client.Node.Request;
+import io.github.verdictproject.client.VerdictException.Conflict;
+import io.github.verdictproject.client.VerdictException.Denied;
+import io.github.verdictproject.client.VerdictException.Invalid;
+import io.github.verdictproject.client.VerdictException.Unavailable;
+import java.net.http.HttpResponse;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Gets a request answered by some node: balancing, hedging and retries. sdk/README.md describes the policy, which the
+ * Python and Node packages share. All its state belongs to one thread, which never blocks.
+ */
+final class Cluster {
+  // Times are in milliseconds.
+  private static final double MIN_HEDGE_DELAY = 25;
+  private static final double FIRST_LATENCY = 75; // assumed until some have been measured
+  private static final double RETRY_BUDGET = 50;
+  private static final double RETRY_SHARE = 0.1;
+  private static final double NEVER = Double.POSITIVE_INFINITY;
+  private static final long ORIGIN = System.nanoTime();
+
+  final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, task -> {
+    var daemon = new Thread(task, "verdict");
+    daemon.setDaemon(true);
+    return daemon;
+  });
+  volatile boolean closed;
+  private final List<Node> nodes;
+  private final Map<String, Pace> paces = new HashMap<>();
+
+  Cluster(List<String> addresses, Credentials credentials) {
+    nodes = addresses.stream().map(address -> new Node(this, address, credentials)).toList();
+    thread.setRemoveOnCancelPolicy(true);
+    thread.setKeepAliveTime(10, TimeUnit.SECONDS);
+    thread.allowCoreThreadTimeOut(true);
+  }
+
+  static double now() {
+    return (System.nanoTime() - ORIGIN) / 1e6;
+  }
+
+  /** Returns how long a call should pause before it tries again. That grows with its age. */
+  static double pauseAfter(double elapsed) {
+    return 1 + Math.min(elapsed / 2, Node.PROBE_INTERVAL) * (0.5 + Math.random() / 2);
+  }
+
+  Future<?> after(double delay, Runnable task) {
+    return thread.schedule(task, (long) (delay * 1e6), TimeUnit.NANOSECONDS);
+  }
+
+  void close() {
+    closed = true;
+    thread.execute(() -> nodes.forEach(Node::close));
+  }
+
+  /** The deadline and the cancellation of a caller, who makes one request at a time. */
+  final class Limit {
+    final double deadline;
+    volatile boolean aborted;
+    private Call call;
+
+    Limit(double deadline) {
+      this.deadline = deadline;
+    }
+
+    CompletableFuture<Reply> ask(Request request) {
+      var reply = new CompletableFuture<Reply>();
+      thread.execute(() -> {
+        call = new Call(request, this, reply);
+        call.step();
+      });
+      return reply;
+    }
+
+    void abort() {
+      aborted = true;
+      thread.execute(() -> call.step());
+    }
+  }
+
+  /**
+   * How a request ended: with a response, with an error, or with neither if the slot is undecided.
+   * {@code inDoubt} counts the attempts that were sent and not rejected, and so may take effect.
+   */
+  record Reply(HttpResponse<byte[]> response, VerdictException error, int inDoubt) {
+    /** Keeps a page that a proxy serves with status 200 from passing for a decision. */
+    byte[] body(String contentType) {
+      if (error != null) {
+        throw error;
+      }
+      if (response == null || !contentType.equals(response.headers().firstValue("Content-Type").orElse(""))) {
+        throw notVerdict();
+      }
+      return response.body();
+    }
+  }
+
+  static Invalid notVerdict() {
+    return new Invalid("the reply is not Verdict's; check the endpoints and any proxy");
+  }
+
+  record Problem(String type, int status, String detail) {
+    static Problem in(HttpResponse<byte[]> response) {
+      int status = response.statusCode();
+      try {
+        Map<?, ?> document = Json.parse(new String(response.body(), UTF_8));
+        return new Problem(document.get("type").toString(), status, document.get("detail").toString());
+      } catch (RuntimeException e) {
+        return new Problem("", status, "status " + status + ", not from Verdict; check the endpoints and any proxy");
+      }
+    }
+
+    /** Only Unavailable is worth a retry. */
+    VerdictException error() {
+      if (type.equals("urn:verdict:problem:conflicting-decisions")) {
+        return new Conflict(detail);
+      }
+      if (status >= 500 || status == 408 || status == 429) {
+        return new Unavailable(detail);
+      }
+      return status == 401 || status == 403 ? new Denied(detail) : new Invalid(detail);
+    }
+  }
+
+  /** The recent latencies and the retry budget of one kind of request. */
+  private static final class Pace {
+    private final double[] latencies = new double[64];
+    private long count;
+    double budget = RETRY_BUDGET;
+
+    Pace() {
+      observe(FIRST_LATENCY);
+    }
+
+    void observe(double latency) {
+      latencies[(int) (count++ % latencies.length)] = latency;
+    }
+
+    double hedgeDelay() {
+      double[] sorted = Arrays.copyOf(latencies, (int) Math.min(count, latencies.length));
+      Arrays.sort(sorted);
+      return Math.max(MIN_HEDGE_DELAY, 2 * sorted[sorted.length * 9 / 10]);
+    }
+  }
+
+  private static final class Attempt {
+    final double sent = now();
+    Node node;
+    Runnable cancel;
+  }
+
+  /** The attempts of one request. */
+  private final class Call {
+    private final Request request;
+    private final Limit limit;
+    private final CompletableFuture<Reply> reply;
+    private final Pace pace;
+    private final List<Attempt> open = new ArrayList<>();
+    private final Map<Node, Integer> tried = new HashMap<>();
+    private final double began = now();
+    private double due; // when the next attempt is made
+    private double free; // until then, it must be paid for from the budget
+    private int inDoubt;
+    private VerdictException refusal;
+    private VerdictException rejection;
+    private Future<?> timer = CompletableFuture.completedFuture(null);
+
+    Call(Request request, Limit limit, CompletableFuture<Reply> reply) {
+      this.request = request;
+      this.limit = limit;
+      this.reply = reply;
+      pace = paces.computeIfAbsent(request.hold() > 0 ? "wait" : request.method(), kind -> new Pace());
+      pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
+    }
+
+    void step() {
+      if (reply.isDone()) {
+        return;
+      }
+      double now = now();
+      // After a rejection, only the attempts still open can show that nothing is left in doubt.
+      if (now >= limit.deadline || limit.aborted || closed || rejection != null && open.isEmpty()) {
+        finish(null, rejection != null ? rejection : refusal != null ? refusal : new Unavailable(trouble()));
+        return;
+      }
+      if (rejection != null) {
+        due = NEVER;
+      } else if (now >= due) {
+        attempt(now);
+      }
+      timer.cancel(false);
+      timer = after(Math.min(due, limit.deadline) - now(), this::step);
+    }
+
+    private String trouble() {
+      if (closed || limit.aborted) {
+        return closed ? "the client is closed" : "the call was interrupted";
+      }
+      return nodes.stream().filter(node -> !node.up).map(node -> node.trouble).findFirst().orElse("no reply in time");
+    }
+
+    private Node choose() {
+      record Rank(Node node, int tries, boolean suspect, double cost) {}
+      nodes.forEach(Node::probeIfDue);
+      return nodes.stream().filter(node -> node.up)
+          .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node.cost()))
+          .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
+          .map(Rank::node).orElse(null);
+    }
+
+    private void attempt(double now) {
+      Node node = choose();
+      if (node == null || now < free && pace.budget < 1) {
+        due = now + pauseAfter(now - began);
+        return;
+      }
+      if (now < free) {
+        pace.budget--;
+      }
+      due = now + pace.hedgeDelay() * Math.pow(2, open.size());
+      free = now + freeRetryDelay();
+      if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
+        due = free = open.isEmpty() ? due : NEVER;
+      }
+      var attempt = new Attempt();
+      attempt.node = node;
+      attempt.cancel = node.send(request, limit.deadline - now, response -> ended(attempt, response));
+      open.add(attempt);
+      tried.merge(node, 1, Integer::sum);
+      inDoubt++;
+    }
+
+    private void ended(Attempt attempt, HttpResponse<byte[]> response) {
+      if (reply.isDone()) {
+        return;
+      }
+      open.remove(attempt);
+      if (response == null) {
+        due = free = 0;
+      } else if (response.statusCode() == 200 || response.statusCode() == 201) {
+        answered(attempt, response);
+      } else {
+        met(attempt, Problem.in(response));
+      }
+      step();
+    }
+
+    private void met(Attempt attempt, Problem problem) {
+      if (problem.type.equals("urn:verdict:problem:undecided")) {
+        answered(attempt, null);
+        return;
+      }
+      VerdictException error = problem.error();
+      if (error instanceof Conflict) {
+        finish(null, error);
+      } else if (error instanceof Unavailable) {
+        refusal = error;
+        attempt.node.suspect = true;
+        due = now() + pauseAfter(now() - began);
+        free = Math.min(free, now() + freeRetryDelay());
+      } else {
+        rejection = error;
+        inDoubt--;
+      }
+    }
+
+    private void answered(Attempt attempt, HttpResponse<byte[]> response) {
+      if (request.hold() == 0) {
+        pace.observe(now() - attempt.sent);
+        open.forEach(other -> other.node.suspect |= other.sent < attempt.sent); // it was overtaken
+      }
+      finish(response, null);
+    }
+
+    private void finish(HttpResponse<byte[]> response, VerdictException error) {
+      timer.cancel(false);
+      if (request.hold() > 0) { // other attempts stay open, to count against a silent node
+        open.forEach(attempt -> attempt.cancel.run());
+      }
+      reply.complete(new Reply(response, error, inDoubt));
+    }
+  }
+
+  private static double freeRetryDelay() {
+    return 1000 + 1000 * Math.random();
+  }
+}

@@ -1,0 +1,153 @@
+package io.github.verdictproject.client;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.github.verdictproject.client.VerdictClient.Action;
+import io.github.verdictproject.client.VerdictClient.Outcome;
+import io.github.verdictproject.client.VerdictException.Abandoned;
+import io.github.verdictproject.client.VerdictException.Failed;
+import io.github.verdictproject.client.VerdictException.InProgress;
+import io.github.verdictproject.client.VerdictException.Invalid;
+import io.github.verdictproject.client.VerdictException.Mismatch;
+import io.github.verdictproject.client.VerdictException.NotRecorded;
+import io.github.verdictproject.client.VerdictException.Unavailable;
+import io.github.verdictproject.client.VerdictException.Undecided;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CodingErrorAction;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+
+/** The steps of one call of {@code once}. docs/once.md gives the layout that all packages share. */
+final class Once {
+  private static final String RESULT = "once/1 result\n";
+  private static final String FAILURE = "once/1 failure\n";
+  private static final int MAX_NAME = 480;
+  private static final int MAX_OWNER = 256;
+  private static final int MAX_BODY = 65_000;
+
+  /** The value of one slot. */
+  private record Entry(String line, byte[] body) {
+    static Entry parse(byte[] value) {
+      String text = new String(value, ISO_8859_1);
+      int end = text.indexOf('\n') + 1;
+      return new Entry(text.substring(0, end), Arrays.copyOfRange(value, end, value.length));
+    }
+
+    /** Makes an entry with as much of a text as fits. */
+    static Entry of(String line, String text, int size) {
+      ByteBuffer body = ByteBuffer.allocate(size);
+      UTF_8.newEncoder().onMalformedInput(CodingErrorAction.REPLACE).encode(CharBuffer.wrap(text), body, true);
+      return new Entry(line, Arrays.copyOf(body.array(), body.position()));
+    }
+
+    byte[] bytes() {
+      return ByteBuffer.allocate(line.length() + body.length).put(line.getBytes(UTF_8)).put(body).array();
+    }
+  }
+
+  private final VerdictClient client;
+  private final String name;
+  private final String claim;
+  private final double deadline;
+  private long ownFence = -1;
+  private Exception ownError;
+
+  Once(VerdictClient client, String name, byte[] request, double deadline) {
+    if (name.isEmpty() || Proposal.utf8(name).length > MAX_NAME) {
+      throw new Invalid("the name must have 1 to " + MAX_NAME + " bytes");
+    }
+    this.client = client;
+    this.name = name;
+    this.deadline = deadline;
+    try {
+      claim = "once/1 claim " + HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(request)) + "\n";
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  /** Claims the slot with this number, which is 0 or the fence to take over from. */
+  Outcome claim(long number, Action action) {
+    if (number > 0) {
+      try {
+        checkClaim(Entry.parse(client.withTimeout(left()).read(slot(number - 1))));
+      } catch (Undecided e) {
+        throw new Invalid("\"%s\" has no run %d to take over".formatted(name, number));
+      }
+    }
+    String owner = System.getenv().getOrDefault("HOSTNAME", "a JVM") + " pid " + ProcessHandle.current().pid() + " at " + Instant.now();
+    Decision decision = client.withTimeout(left()).propose(slot(number), Entry.of(claim, owner, MAX_OWNER).bytes());
+    if (!decision.won()) {
+      return follow(number, Entry.parse(decision.value()));
+    }
+    ownFence = number + 1;
+    return follow(ownFence, Entry.parse(runAndRecord(action)));
+  }
+
+  private byte[] runAndRecord(Action action) {
+    byte[] result = null;
+    Entry end;
+    try {
+      result = Objects.requireNonNull(action.run(ownFence), "the action succeeded, but returned null");
+      end = result.length <= MAX_BODY
+          ? new Entry(RESULT, result)
+          : Entry.of(FAILURE, "the action succeeded, but its result is too large to record", MAX_BODY);
+    } catch (Abandoned e) {
+      throw e;
+    } catch (Exception e) {
+      if (e instanceof InterruptedException || Thread.currentThread().isInterrupted()) {
+        Thread.currentThread().interrupt();
+        throw new Abandoned("the action was interrupted", e);
+      }
+      ownError = e;
+      end = Entry.of(FAILURE, Objects.requireNonNullElse(e.getMessage(), e.toString()), MAX_BODY);
+    }
+    try { // with join, since an interrupt must not keep work that is done from being recorded
+      return client.withTimeout(VerdictClient.DEFAULT_TIMEOUT).proposeAsync(new Proposal(slot(ownFence), end.bytes())).join().value();
+    } catch (RuntimeException e) {
+      throw new NotRecorded(ownFence, result, e.getCause());
+    }
+  }
+
+  private Outcome follow(long number, Entry entry) {
+    while (true) {
+      boolean ran = number == ownFence;
+      if (number > 0 && entry.line.equals(RESULT)) {
+        return new Outcome(entry.body, number, ran);
+      }
+      if (number > 0 && entry.line.equals(FAILURE)) {
+        throw new Failed(number, new String(entry.body, UTF_8), ran ? ownError : null);
+      }
+      checkClaim(entry);
+      try {
+        entry = Entry.parse(client.await(slot(++number), left()));
+      } catch (Undecided | Unavailable e) {
+        throw new InProgress(number, new String(entry.body, UTF_8), e);
+      }
+    }
+  }
+
+  private void checkClaim(Entry entry) {
+    if (!entry.line.matches("once/1 claim [0-9a-f]{64}\n")) {
+      throw new Invalid("a slot of \"" + name + "\" holds no claim where one should be; check the name and any fence");
+    }
+    if (!entry.line.equals(claim)) {
+      throw new Mismatch(name);
+    }
+  }
+
+  private String slot(long number) {
+    return name + "/once/" + number;
+  }
+
+  private Duration left() {
+    return Duration.ofMillis((long) (deadline - Cluster.now()));
+  }
+}

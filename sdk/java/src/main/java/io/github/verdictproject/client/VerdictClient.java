@@ -1,0 +1,292 @@
+package io.github.verdictproject.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.github.verdictproject.client.Cluster.Limit;
+import io.github.verdictproject.client.Cluster.Reply;
+import io.github.verdictproject.client.Node.Request;
+import io.github.verdictproject.client.VerdictException.Conflict;
+import io.github.verdictproject.client.VerdictException.Invalid;
+import io.github.verdictproject.client.VerdictException.OutcomeUnknown;
+import io.github.verdictproject.client.VerdictException.Unavailable;
+import io.github.verdictproject.client.VerdictException.Undecided;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.URLEncoder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * A client of one cluster, which any number of threads may share. It connects at its first call.
+ *
+ * <pre>{@code
+ * try (var verdict = VerdictClient.fromEnvironment()) {
+ *   Decision decision = verdict.propose("batch/42/owner", "alice");
+ * }
+ * }</pre>
+ *
+ * <p>Any call may throw the {@link VerdictException}s Invalid, Denied or Conflict. An interrupt ends a call as its
+ * timeout would, and leaves the thread interrupted. Cancelling a future ends its call, but a proposal may still win.
+ */
+public final class VerdictClient implements AutoCloseable {
+  static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(10);
+  private static final long LONG_POLL_MILLIS = 5000;
+  private static final String VALUE_TYPE = "application/octet-stream";
+
+  private final Cluster cluster;
+  private final Duration timeout;
+
+  private VerdictClient(Cluster cluster, Duration timeout) {
+    this.cluster = cluster;
+    this.timeout = timeout;
+  }
+
+  /** Uses VERDICT_ENDPOINTS (by default those of {@code verdict dev}), VERDICT_CA and VERDICT_CREDENTIAL. */
+  public static VerdictClient fromEnvironment() {
+    String endpoints = variable("VERDICT_ENDPOINTS", Function.identity());
+    endpoints = endpoints == null ? "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404" : endpoints.strip();
+    return of(List.of(endpoints.split("[\\s,]+")), variable("VERDICT_CA", Path::of), variable("VERDICT_CREDENTIAL", Path::of));
+  }
+
+  /**
+   * Takes no notice of the environment.
+   *
+   * @param endpoints some nodes, as HOST:PORT
+   * @param ca the authority to trust, which turns TLS on; or null
+   * @param credential the file with a certificate and its key, or with a token; or null
+   */
+  public static VerdictClient of(List<String> endpoints, Path ca, Path credential) {
+    if (endpoints.isEmpty()) {
+      throw new Invalid("there are no endpoints; give the HOST:PORT of at least one node");
+    }
+    boolean secure = ca != null || credential != null || endpoints.stream().anyMatch(e -> e.startsWith("https://"));
+    var credentials = secure ? Credentials.load(ca, credential) : new Credentials(null, null);
+    return new VerdictClient(new Cluster(endpoints.stream().map(VerdictClient::address).toList(), credentials), DEFAULT_TIMEOUT);
+  }
+
+  private static <T> T variable(String name, Function<String, T> parse) {
+    String value = System.getenv(name);
+    return value == null || value.isEmpty() ? null : parse.apply(value);
+  }
+
+  private static String address(String endpoint) {
+    String address = endpoint.replaceAll("^https?://|/$", "");
+    try {
+      URI uri = new URI("http://" + address);
+      if (address.equals(uri.getHost() + ":" + uri.getPort()) && uri.getPort() < 1 << 16) {
+        return address;
+      }
+      throw new URISyntaxException(endpoint, "no HOST:PORT");
+    } catch (URISyntaxException e) {
+      throw new Invalid("cannot read the endpoint \"" + endpoint + "\"; write HOST:PORT");
+    }
+  }
+
+  /** Returns a client that shares this one's connections, and gives each call this long instead of 10 s. */
+  public VerdictClient withTimeout(Duration timeout) {
+    return new VerdictClient(cluster, timeout);
+  }
+
+  /** Ends the calls in progress. The JDK closes the connections once it has collected them. */
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  /** Offers text under a fresh key, and returns the slot's one decision. Throws OutcomeUnknown or Unavailable. */
+  public Decision propose(String slot, String value) {
+    return propose(new Proposal(slot, value));
+  }
+
+  /** The same, for any bytes. */
+  public Decision propose(String slot, byte[] value) {
+    return propose(new Proposal(slot, value));
+  }
+
+  /** The same, under the proposal's key. */
+  public Decision propose(Proposal proposal) {
+    Limit limit = limit(timeout);
+    return block(limit, propose(proposal, limit));
+  }
+
+  /** The same, without blocking. */
+  public CompletableFuture<Decision> proposeAsync(Proposal proposal) {
+    Limit limit = limit(timeout);
+    return detach(limit, propose(proposal, limit));
+  }
+
+  private CompletableFuture<Decision> propose(Proposal proposal, Limit limit) {
+    var headers = Map.of("Verdict-Slot", nameHeader(proposal.slot()), "Idempotency-Key", proposal.key());
+    return limit.ask(new Request("PUT", path(proposal.slot()), headers, proposal.value(), 0)).thenApply(reply -> {
+      try {
+        return new Decision(reply.body(VALUE_TYPE), reply.response().statusCode() == 201);
+      } catch (VerdictException e) {
+        throw proposalError(e, proposal, reply.inDoubt() > 0);
+      }
+    });
+  }
+
+  /** Returns the decided value. Throws Undecided or Unavailable. */
+  public byte[] read(String slot) {
+    Limit limit = limit(timeout);
+    return block(limit, read(slot, 0, limit).thenApply(reply -> valueIn(reply, slot)));
+  }
+
+  /** The same, without blocking. */
+  public CompletableFuture<byte[]> readAsync(String slot) {
+    Limit limit = limit(timeout);
+    return detach(limit, read(slot, 0, limit).thenApply(reply -> valueIn(reply, slot)));
+  }
+
+  /**
+   * Returns the decided value as soon as there is one, and waits through outages. At the timeout it throws Undecided
+   * if it saw the slot undecided, and else Unavailable.
+   */
+  public byte[] await(String slot, Duration timeout) {
+    Limit limit = limit(timeout);
+    return block(limit, poll(slot, 0, limit));
+  }
+
+  /** The same, without blocking. */
+  public CompletableFuture<byte[]> awaitAsync(String slot, Duration timeout) {
+    Limit limit = limit(timeout);
+    return detach(limit, poll(slot, 0, limit));
+  }
+
+  private CompletableFuture<byte[]> poll(String slot, long hold, Limit limit) {
+    return read(slot, hold, limit).thenCompose(reply -> {
+      if (hold > 0 && reply.error() instanceof Unavailable && !cluster.closed) {
+        throw new Undecided(slot);
+      }
+      boolean undecided = reply.response() == null && reply.error() == null;
+      return undecided ? poll(slot, LONG_POLL_MILLIS, limit) : CompletableFuture.completedFuture(reply.body(VALUE_TYPE));
+    });
+  }
+
+  private static CompletableFuture<Reply> read(String slot, long hold, Limit limit) {
+    String target = path(Proposal.checkName(slot)) + (hold > 0 ? "?wait=" + hold + "ms" : "");
+    return limit.ask(new Request("GET", target, Map.of("Verdict-Slot", nameHeader(slot)), null, hold));
+  }
+
+  private static byte[] valueIn(Reply reply, String slot) {
+    if (reply.response() == null && reply.error() == null) {
+      throw new Undecided(slot);
+    }
+    return reply.body(VALUE_TYPE);
+  }
+
+  /** What one call of a batch came to. */
+  public interface Result<T> {
+    /** Returns or throws what the call would have if it had been made alone. */
+    T get();
+  }
+
+  /** Proposes in bulk, which is no transaction. The results are in the order of the proposals. */
+  public List<Result<Decision>> proposeMany(List<Proposal> proposals) {
+    return batch(proposals, Batch.Call::new, (proposal, call) -> {
+      if (call.error != null) {
+        throw proposalError(call.error, proposal, call.inDoubt);
+      }
+      return new Decision(call.value(), (Boolean) call.result.get("won"));
+    });
+  }
+
+  /** Reads in bulk. The results are in the order of the slots. */
+  public List<Result<byte[]>> readMany(List<String> slots) {
+    return batch(slots, Batch.Call::new, (slot, call) -> {
+      if (call.error != null || !(Boolean) call.result.get("decided")) {
+        throw call.error != null ? call.error : new Undecided(slot);
+      }
+      return call.value();
+    });
+  }
+
+  private <I, T> List<Result<T>> batch(List<I> given, Function<I, Batch.Call> toCall, BiFunction<I, Batch.Call, T> toResult) {
+    List<I> items = List.copyOf(given);
+    List<Batch.Call> calls = items.stream().map(toCall).toList();
+    Batch.run(cluster, limit(timeout), calls);
+    return IntStream.range(0, calls.size()).<Result<T>>mapToObj(i -> () -> toResult.apply(items.get(i), calls.get(i))).toList();
+  }
+
+  /** What {@link #once} runs. The fence is 1 for the first run, and one more after each takeover. */
+  @FunctionalInterface
+  public interface Action {
+    byte[] run(long fence) throws Exception;
+  }
+
+  /** The recorded result of {@link #once}. It came from the run numbered fence, and ran says whether that was this call's. */
+  public record Outcome(byte[] value, long fence, boolean ran) {}
+
+  /**
+   * Runs the action on this thread if nobody has claimed the name, and gives every caller its result.
+   *
+   * <p>An exception from the action is recorded for good and thrown as Failed, unless it is Abandoned or comes from an
+   * interrupt. Also throws Mismatch, InProgress and NotRecorded. The timeout does not limit the action.
+   * Read docs/once.md for what this cannot promise.
+   */
+  public Outcome once(String name, byte[] request, Action action) {
+    return new Once(this, name, request, limit(timeout).deadline).claim(0, action);
+  }
+
+  /** Is {@link #once} for a name whose owner you take for dead. The fence is that of an InProgress. */
+  public Outcome takeOver(String name, byte[] request, long fence, Action action) {
+    if (fence < 1) {
+      throw new Invalid("the fence must be that of a run in progress, which is at least 1");
+    }
+    return new Once(this, name, request, limit(timeout).deadline).claim(fence, action);
+  }
+
+  private Limit limit(Duration timeout) {
+    return cluster.new Limit(Cluster.now() + timeout.getSeconds() * 1e3 + timeout.getNano() / 1e6);
+  }
+
+  static <T> T block(Limit limit, CompletableFuture<T> call) {
+    try {
+      return call.get();
+    } catch (InterruptedException e) {
+      limit.abort();
+      call.exceptionally(error -> null).join();
+      try {
+        return block(limit, call);
+      } finally {
+        Thread.currentThread().interrupt();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof VerdictException error ? (VerdictException) error.fillInStackTrace() : new CompletionException(e.getCause());
+    }
+  }
+
+  /** Keeps the caller's callbacks off the cluster's thread, and passes a cancellation on. */
+  private static <T> CompletableFuture<T> detach(Limit limit, CompletableFuture<T> call) {
+    CompletableFuture<T> detached = call.whenCompleteAsync((value, error) -> {});
+    detached.whenComplete((value, error) -> {
+      if (!call.isDone()) {
+        limit.abort();
+      }
+    });
+    return detached;
+  }
+
+  private static VerdictException proposalError(VerdictException error, Proposal proposal, boolean inDoubt) {
+    return inDoubt && !(error instanceof Conflict) ? new OutcomeUnknown(proposal, error) : error;
+  }
+
+  /** With dots and slashes escaped there is no path to clean. */
+  private static String path(String slot) {
+    return "/v1/slots/" + URLEncoder.encode(slot, UTF_8).replace("+", "%20").replace(".", "%2E");
+  }
+
+  /** The header lets a node notice a proxy that cleans the path anyway. */
+  private static String nameHeader(String slot) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(slot.getBytes(UTF_8));
+  }
+}

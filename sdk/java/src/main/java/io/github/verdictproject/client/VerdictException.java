@@ -1,0 +1,133 @@
+package io.github.verdictproject.client;
+
+/** The base of every exception that this package throws. */
+@SuppressWarnings("serial")
+public abstract sealed class VerdictException extends RuntimeException {
+  private VerdictException(String message, Throwable cause) {
+    super(message, cause);
+  }
+
+  /** A name, key, value or setting was rejected, or a proxy changed the request. Nothing was proposed. */
+  public static final class Invalid extends VerdictException {
+    Invalid(String message) {
+      super(message, null);
+    }
+  }
+
+  /** The credential is not valid, or has no right to the slot. Nothing was proposed. */
+  public static final class Denied extends VerdictException {
+    Denied(String message) {
+      super(message, null);
+    }
+  }
+
+  /** The slot has no decision. That is no licence to act, since a proposal in flight may still win. */
+  public static final class Undecided extends VerdictException {
+    Undecided(String slot) {
+      super('"' + slot + "\" is undecided", null);
+    }
+  }
+
+  /** No answer came in time. From a proposal, it also says that nothing was sent. */
+  public static final class Unavailable extends VerdictException {
+    Unavailable(String message) {
+      super(message, null);
+    }
+  }
+
+  /** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
+  public static final class Conflict extends VerdictException {
+    Conflict(String message) {
+      super(message, null);
+    }
+  }
+
+  /** A proposal was sent and not answered, and may win at any time. */
+  public static final class OutcomeUnknown extends VerdictException {
+    private final Proposal proposal;
+
+    OutcomeUnknown(Proposal proposal, Throwable cause) {
+      super("the outcome is unknown: %s; make the same proposal for \"%s\" again".formatted(cause.getMessage(), proposal.slot()), cause);
+      this.proposal = proposal;
+    }
+
+    /** Returns the proposal with its key. To find out what became of it, propose it again. */
+    public Proposal proposal() {
+      return proposal;
+    }
+  }
+
+  /** The name of a {@code once} was claimed for another request. */
+  public static final class Mismatch extends VerdictException {
+    Mismatch(String name) {
+      super('"' + name + "\" was claimed for another request", null);
+    }
+  }
+
+  /** Concerns one run of a {@code once}. */
+  public abstract static sealed class OfRun extends VerdictException {
+    private final long fence;
+
+    private OfRun(long fence, String message, Throwable cause) {
+      super("run " + fence + " " + message, cause);
+      this.fence = fence;
+    }
+
+    /** Returns the run's fencing number. */
+    public long fence() {
+      return fence;
+    }
+  }
+
+  /** A run has recorded nothing yet. */
+  public static final class InProgress extends OfRun {
+    private final String owner;
+
+    InProgress(long fence, String owner, Throwable cause) {
+      super(fence, "is in progress, claimed by " + owner + "; ask again, or take over if its owner is dead", cause);
+      this.owner = owner;
+    }
+
+    /** Says who claimed the run, and when. */
+    public String owner() {
+      return owner;
+    }
+  }
+
+  /** A run failed, and that is recorded for good. */
+  public static final class Failed extends OfRun {
+    private final String reason;
+
+    Failed(long fence, String reason, Throwable cause) {
+      super(fence, "failed: " + reason, cause);
+      this.reason = reason;
+    }
+
+    /** Returns the recorded message. */
+    public String reason() {
+      return reason;
+    }
+  }
+
+  /** This call ran the action, and does not know whether its end was recorded. */
+  public static final class NotRecorded extends OfRun {
+    private final byte[] value;
+
+    NotRecorded(long fence, byte[] value, Throwable cause) {
+      super(fence, "has ended, but may not be recorded; call once again to find out", cause);
+      this.value = value;
+    }
+
+    /** Returns the action's result, or null if it failed. */
+    public byte[] value() {
+      return value;
+    }
+  }
+
+  /** Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow. */
+  public static final class Abandoned extends VerdictException {
+    public Abandoned(String message, Throwable cause) {
+      super(message, cause);
+    }
+  }
+}

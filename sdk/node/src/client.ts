@@ -1,0 +1,233 @@
+import {randomUUID} from 'node:crypto';
+import {setTimeout as sleep} from 'node:timers/promises';
+
+import {type ClientOptions, Cluster, errorOf, type Limit, pauseAfter, type Problem} from './cluster.js';
+import {ConflictError, InvalidError, OutcomeUnknownError, UnavailableError, UndecidedError, VerdictError} from './errors.js';
+import type {Request, Response} from './node.js';
+import {type Action, once, type Outcome} from './once.js';
+
+const DEFAULT_TIMEOUT = 10_000;
+const LONG_POLL = 5000;
+const BATCH_CALLS = 1000;
+const BATCH_BYTES = 1 << 20;
+const NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy";
+
+/** Bytes, or text to be sent as UTF-8. */
+export type Data = Uint8Array | string;
+
+export interface CallOptions {
+  /** In milliseconds. By default 10 s, and for `wait` no limit. */
+  timeout?: number;
+  /** Ends the call as its timeout would. */
+  signal?: AbortSignal;
+}
+
+/** A slot's decision. `won` is true for exactly one proposal, even among several of the same value. */
+export interface Decision {
+  value: Buffer;
+  won: boolean;
+}
+
+/** One proposal of a batch. */
+export interface Proposal {
+  slot: string;
+  value: Data;
+  key?: string;
+}
+
+type BatchValue = {value: string; value_base64?: string};
+type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
+
+interface BatchCall {
+  json: string;
+  result: BatchResult | VerdictError;
+  /** An attempt may take effect in spite of the error. */
+  inDoubt: boolean;
+}
+
+/**
+ * A client of one cluster. It connects at its first call, and keeps no process alive while idle.
+ * Any call may throw InvalidError, DeniedError or ConflictError.
+ */
+export class Client {
+  readonly #cluster: Cluster;
+
+  constructor(options: ClientOptions = {}) {
+    this.#cluster = new Cluster(options);
+  }
+
+  /** Ends the calls in progress and closes the connections. */
+  close(): void {
+    this.#cluster.close();
+  }
+
+  /**
+   * Offers a value, and returns the slot's one decision. Throws OutcomeUnknownError or UnavailableError.
+   *
+   * The winner's key and value win again whenever they are proposed, so rivals must not share a key.
+   * By default each call draws its own.
+   */
+  async propose(slot: string, value: Data, options: CallOptions & {key?: string} = {}): Promise<Decision> {
+    const key = keyOf(options.key);
+    const request = {...slotRequest('PUT', slot, 0, {'idempotency-key': key}), body: valueOf(value)};
+    try {
+      const {status, body} = holding(await this.#cluster.ask(request, limitOf(options)), 'application/octet-stream');
+      return {value: body, won: status === 201};
+    } catch (error) {
+      throw proposalError(error as VerdictError, slot, key, request.inDoubt > 0);
+    }
+  }
+
+  /** Returns the decided value. Throws UndecidedError or UnavailableError. */
+  async read(slot: string, options: CallOptions = {}): Promise<Buffer> {
+    return (await this.#read(slot, 0, limitOf(options))) ?? undecided(slot);
+  }
+
+  /**
+   * Returns the decided value as soon as there is one, and waits through outages.
+   * At the timeout it throws UndecidedError if it saw the slot undecided, and else UnavailableError.
+   */
+  async wait(slot: string, options: CallOptions = {}): Promise<Buffer> {
+    const limit = limitOf(options, Infinity);
+    let value = await this.#read(slot, 0, limit);
+    try {
+      while (!value) value = await this.#read(slot, LONG_POLL, limit);
+    } catch (error) {
+      if (!(error instanceof UnavailableError) || this.#cluster.closed) throw error;
+    }
+    return value ?? undecided(slot);
+  }
+
+  async #read(slot: string, hold: number, limit: Limit): Promise<Buffer | undefined> {
+    const response = await this.#cluster.ask(slotRequest('GET', slot, hold), limit);
+    return response && holding(response, 'application/octet-stream').body;
+  }
+
+  /** Proposes in bulk, which is no transaction. Each gets what `propose` would return or throw, in order. */
+  async proposeMany(proposals: Iterable<Proposal>, options: CallOptions = {}): Promise<(Decision | VerdictError)[]> {
+    const checked = Array.from(proposals, ({slot, value, key}) => (
+      {slot: nameOf(slot), value_base64: valueOf(value).toString('base64'), key: keyOf(key)}
+    ));
+    const calls = await this.#batch(checked.map(propose => ({propose})), limitOf(options));
+    return calls.map(({result, inDoubt}, i) => result instanceof VerdictError
+      ? proposalError(result, checked[i]!.slot, checked[i]!.key, inDoubt)
+      : {value: valueIn(result.propose), won: result.propose.won});
+  }
+
+  /** Reads in bulk. Each slot gets what `read` would return or throw, in order. */
+  async readMany(slots: readonly string[], options: CallOptions = {}): Promise<(Buffer | VerdictError)[]> {
+    const calls = await this.#batch(slots.map(slot => ({read: {slot: nameOf(slot)}})), limitOf(options));
+    return calls.map(({result}, i) => {
+      if (result instanceof VerdictError) return result;
+      return result.read.decided ? valueIn(result.read) : new UndecidedError(`"${slots[i]}" is undecided`);
+    });
+  }
+
+  async #batch(items: object[], limit: Limit): Promise<BatchCall[]> {
+    const unsent = new UnavailableError('no time was left to send the call');
+    const calls = items.map((item): BatchCall => ({json: JSON.stringify(item), result: unsent, inDoubt: false}));
+    const began = performance.now();
+    for (let pending = calls; ;) {
+      for (const part of partsOf(pending)) await this.#askBatch(part, limit);
+      pending = pending.filter(call => call.result instanceof UnavailableError);
+      const pause = pauseAfter(performance.now() - began);
+      if (!pending.length || !(performance.now() + pause < limit.deadline) || limit.signal?.aborted || this.#cluster.closed) return calls;
+      await sleep(pause);
+    }
+  }
+
+  async #askBatch(calls: BatchCall[], limit: Limit): Promise<void> {
+    const body = Buffer.from(`{"calls":[${calls.map(call => call.json).join(',')}]}`);
+    const request: Request = {method: 'POST', path: '/v2/batch', headers: {'content-type': 'application/json'}, body, inDoubt: 0};
+    let results: BatchResult[] = [];
+    let failure: VerdictError | undefined;
+    try {
+      ({results} = JSON.parse(holding(await this.#cluster.ask(request, limit), 'application/json').body.toString()));
+      if (results.length !== calls.length) throw new InvalidError(NOT_VERDICT);
+    } catch (cause) {
+      failure = cause instanceof VerdictError ? cause : new InvalidError(NOT_VERDICT, {cause});
+    }
+    calls.forEach((call, i) => {
+      const problem = failure ? undefined : results[i]!.problem;
+      call.result = failure ?? (problem ? errorOf(problem) : results[i]!);
+      const rejections = problem && !(call.result instanceof UnavailableError) ? 1 : 0;
+      call.inDoubt ||= request.inDoubt > rejections;
+    });
+  }
+
+  /**
+   * Runs `action(fence)` if nobody has claimed the name, and gives every caller its result.
+   *
+   * An error from the action is recorded for good and thrown as FailedError, unless it is an AbandonError or the
+   * signal has aborted. Also throws MismatchError, InProgressError and NotRecordedError. `takeOver` is the fence of
+   * an InProgressError whose owner you take for dead. The timeout does not limit the action.
+   * Read docs/once.md for what this cannot promise.
+   */
+  async once(name: string, request: Data, action: Action, options: CallOptions & {takeOver?: number} = {}): Promise<Outcome> {
+    return once(this, name, bytesOf(request), async fence => bytesOf(await action(fence)), options.takeOver, limitOf(options));
+  }
+}
+
+function limitOf({timeout, signal}: CallOptions, byDefault = DEFAULT_TIMEOUT): Limit {
+  return {deadline: performance.now() + (timeout ?? byDefault), signal};
+}
+
+function undecided(slot: string): never {
+  throw new UndecidedError(`"${slot}" is undecided`);
+}
+
+/** Keeps a page that a proxy serves with status 200 from passing for a decision. */
+function holding(response: Response | undefined, contentType: string): Response {
+  if (response?.contentType !== contentType) throw new InvalidError(NOT_VERDICT);
+  return response;
+}
+
+function proposalError(error: VerdictError, slot: string, key: string, inDoubt: boolean): VerdictError {
+  return inDoubt && !(error instanceof ConflictError) ? new OutcomeUnknownError(slot, key, error) : error;
+}
+
+function slotRequest(method: 'GET' | 'PUT', slot: string, wait: number, headers: Record<string, string> = {}): Request {
+  // With dots and slashes escaped there is no path to clean. The header lets a node notice a proxy that does so anyway.
+  const path = `/v1/slots/${encodeURIComponent(nameOf(slot)).replaceAll('.', '%2E')}${wait ? `?wait=${wait}ms` : ''}`;
+  return {method, path, headers: {...headers, 'verdict-slot': Buffer.from(slot).toString('base64url')}, wait, inDoubt: 0};
+}
+
+function* partsOf(calls: BatchCall[]): Generator<BatchCall[]> {
+  for (let end = 0; end < calls.length;) {
+    const start = end;
+    for (let size = 0; end < calls.length && end - start < BATCH_CALLS && size < BATCH_BYTES; end++) size += calls[end]!.json.length;
+    yield calls.slice(start, end);
+  }
+}
+
+function valueIn(answer: BatchValue): Buffer {
+  return answer.value_base64 === undefined ? Buffer.from(answer.value) : Buffer.from(answer.value_base64, 'base64');
+}
+
+function nameOf(slot: string): string {
+  if (typeof slot !== 'string' || !slot || Buffer.byteLength(slot) > 512 || /[\p{Cc}\p{Cs}]/u.test(slot)) {
+    throw new InvalidError("a slot's name must be 1 to 512 bytes of UTF-8 without control characters");
+  }
+  return slot;
+}
+
+function keyOf(key: string | undefined): string {
+  if (key && !/^[!-~]([ -~]{0,126}[!-~])?$/.test(key)) {
+    throw new InvalidError('a key must be up to 128 characters of printable ASCII, with no space at either end');
+  }
+  return key || randomUUID();
+}
+
+function valueOf(value: Data): Buffer {
+  const bytes = bytesOf(value);
+  if (bytes.length > 64 << 10) throw new InvalidError(`the value has ${bytes.length} bytes; use at most 64 KiB, or propose a reference to it`);
+  return bytes;
+}
+
+/** Returns a copy, so that a retry sends what the first attempt sent. */
+function bytesOf(data: Data): Buffer {
+  if (typeof data === 'string' ? /\p{Cs}/u.test(data) : !(data instanceof Uint8Array)) {
+    throw new InvalidError('give a Uint8Array, or a string without lone surrogates');
+  }
+  return Buffer.from(data);
+}

@@ -1,0 +1,243 @@
+// Gets a request answered by some node: balancing, hedging and retries.
+// sdk/README.md describes the policy, which the Python and Java packages share.
+import {readFileSync} from 'node:fs';
+import {createSecureContext} from 'node:tls';
+
+import {ConflictError, DeniedError, InvalidError, UnavailableError, type VerdictError} from './errors.js';
+import {type Credentials, Node, PROBE_INTERVAL, type Request, type Response} from './node.js';
+
+// Times are in milliseconds.
+const MIN_HEDGE_DELAY = 25;
+const FIRST_LATENCY = 75; // assumed until some have been measured
+const RETRY_BUDGET = 50;
+const RETRY_SHARE = 0.1;
+
+const DEV_ENDPOINTS = '127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404';
+const ENDPOINT = /^(?:https?:\/\/)?((?:\[[0-9a-fA-F:.]+\]|[^\s:/]+):\d+)\/?$/;
+
+/** Each option defaults to a variable of the environment, as on the command line. */
+export interface ClientOptions {
+  /** Some nodes, as HOST:PORT. By default VERDICT_ENDPOINTS, or else those of `verdict dev`. */
+  endpoints?: readonly string[];
+  /** The file of the authority to trust, which turns TLS on. By default VERDICT_CA. */
+  ca?: string;
+  /** The file with a certificate and its key, or with a token. By default VERDICT_CREDENTIAL. */
+  credential?: string;
+}
+
+/** When a call must end, by `performance.now()` or by a signal. */
+export interface Limit {
+  deadline: number;
+  signal: AbortSignal | undefined;
+}
+
+export interface Problem {
+  type: string;
+  status: number;
+  detail: string;
+}
+
+/** Returns the error for a problem. Only UnavailableError is worth a retry. */
+export function errorOf({type, status, detail}: Problem): VerdictError {
+  if (type === 'urn:verdict:problem:conflicting-decisions') return new ConflictError(detail);
+  if (status >= 500 || status === 408 || status === 429) return new UnavailableError(detail);
+  return status === 401 || status === 403 ? new DeniedError(detail) : new InvalidError(detail);
+}
+
+function problemIn({status, contentType, body}: Response): Problem {
+  const foreign = {type: '', status, detail: `status ${status}, not from Verdict; check the endpoints and any proxy`};
+  try {
+    return contentType === 'application/problem+json' ? {...foreign, ...JSON.parse(body.toString()), status} : foreign;
+  } catch {
+    return foreign;
+  }
+}
+
+/** Returns how long a call should pause before it tries again. That grows with its age. */
+export function pauseAfter(elapsed: number): number {
+  return 1 + Math.min(elapsed / 2, PROBE_INTERVAL) * (0.5 + Math.random() / 2);
+}
+
+/** The recent latencies and the retry budget of one kind of request. */
+class Pace {
+  budget = RETRY_BUDGET;
+  readonly #latencies = new Float64Array(64).fill(FIRST_LATENCY, 0, 1);
+  #count = 1;
+
+  observe(latency: number): void {
+    this.#latencies[this.#count++ % this.#latencies.length] = latency;
+  }
+
+  hedgeDelay(): number {
+    const sorted = this.#latencies.slice(0, this.#count).sort();
+    return Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!);
+  }
+}
+
+export class Cluster {
+  closed = false;
+  readonly #nodes: Node[];
+  readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace()};
+
+  constructor(options: ClientOptions) {
+    const {env} = process;
+    const endpoints = options.endpoints ?? (env.VERDICT_ENDPOINTS || DEV_ENDPOINTS).split(/[\s,]+/).filter(Boolean);
+    const addresses = endpoints.map(endpoint => ENDPOINT.exec(endpoint)?.[1] ?? '');
+    if (!addresses.length || !addresses.every(address => URL.canParse(`http://${address}`))) {
+      throw new InvalidError(`cannot read the endpoints "${endpoints}"; write HOST:PORT,...`);
+    }
+    const ca = options.ca || env.VERDICT_CA;
+    const credential = options.credential || env.VERDICT_CREDENTIAL;
+    const secure = ca || credential || endpoints.some(endpoint => endpoint.startsWith('https://'));
+    const credentials = secure ? loadCredentials(ca, credential) : {};
+    this.#nodes = addresses.map(address => new Node(address, credentials));
+  }
+
+  close(): void {
+    this.closed = true;
+    for (const node of this.#nodes) node.close();
+  }
+
+  /** Returns the first answer of any node, or nothing if that is "undecided". */
+  ask(request: Request, limit: Limit): Promise<Response | undefined> {
+    const pace = this.#paces[request.wait ? 'wait' : request.method];
+    pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
+    return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
+  }
+
+  choose(tried: Map<Node, number>): Node | undefined {
+    for (const node of this.#nodes) node.probeIfDue();
+    const ranked = this.#nodes.filter(node => node.up).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
+    return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
+  }
+
+  trouble(): string {
+    return this.closed ? 'the client is closed' : this.#nodes.find(node => !node.up)?.trouble ?? 'no reply in time';
+  }
+}
+
+interface Attempt {
+  node: Node;
+  sent: number;
+  cancel: () => void;
+}
+
+/** The attempts of one request. */
+class Call {
+  readonly #open = new Set<Attempt>();
+  readonly #tried = new Map<Node, number>();
+  readonly #began = performance.now();
+  // The next attempt is made at #due. Before #free, it must be paid for from the budget.
+  #due = 0;
+  #free = 0;
+  #refusal?: VerdictError;
+  #rejection?: VerdictError;
+  #timer?: NodeJS.Timeout;
+  #done = false;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly pace: Pace,
+    private readonly request: Request,
+    private readonly limit: Limit,
+    private readonly resolve: (response: Response | undefined) => void,
+    private readonly reject: (error: VerdictError) => void,
+  ) {}
+
+  start(): void {
+    this.limit.signal?.addEventListener('abort', this.#step);
+    this.#step();
+  }
+
+  readonly #step = (): void => {
+    if (this.#done) return;
+    const {deadline, signal} = this.limit;
+    const now = performance.now();
+    if (signal?.aborted) return this.#finish(new UnavailableError('the call was aborted', {cause: signal.reason}));
+    // After a rejection, only the attempts still open can show that nothing is left in doubt.
+    if (!(now < deadline) || this.cluster.closed || (this.#rejection && !this.#open.size)) {
+      return this.#finish(this.#rejection ?? this.#refusal ?? new UnavailableError(this.cluster.trouble()));
+    }
+    if (this.#rejection) this.#due = Infinity;
+    else if (now >= this.#due) this.#attempt(now);
+    clearTimeout(this.#timer);
+    this.#timer = setTimeout(this.#step, Math.min(Math.ceil(Math.min(this.#due, deadline) - now), 2 ** 31 - 1));
+  };
+
+  #attempt(now: number): void {
+    const node = this.cluster.choose(this.#tried);
+    if (!node || (now < this.#free && this.pace.budget < 1)) {
+      this.#due = now + pauseAfter(now - this.#began);
+      return;
+    }
+    if (now < this.#free) this.pace.budget--;
+    this.#due = now + this.pace.hedgeDelay() * 2 ** this.#open.size;
+    this.#free = now + freeRetryDelay();
+    // Silence says nothing about a node that holds a wait, so two nodes hold it.
+    if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
+    const cancel = node.send(this.request, this.limit.deadline - now, response => this.#ended(attempt, response));
+    const attempt = {node, sent: now, cancel};
+    this.#open.add(attempt);
+    this.#tried.set(node, (this.#tried.get(node) ?? 0) + 1);
+    this.request.inDoubt++;
+  }
+
+  #ended(attempt: Attempt, response: Response | undefined): void {
+    if (this.#done) return;
+    this.#open.delete(attempt);
+    if (!response) {
+      this.#due = this.#free = 0;
+      return this.#step();
+    }
+    if (response.status === 200 || response.status === 201) return this.#answered(attempt, response);
+    const problem = problemIn(response);
+    if (problem.type === 'urn:verdict:problem:undecided') return this.#answered(attempt, undefined);
+    const error = errorOf(problem);
+    if (error instanceof ConflictError) return this.#finish(error);
+    if (error instanceof UnavailableError) {
+      const now = performance.now();
+      this.#refusal = error;
+      attempt.node.suspect = true;
+      this.#due = now + pauseAfter(now - this.#began);
+      this.#free = Math.min(this.#free, now + freeRetryDelay());
+    } else {
+      this.#rejection = error;
+      this.request.inDoubt--;
+    }
+    this.#step();
+  }
+
+  #answered({sent}: Attempt, response: Response | undefined): void {
+    if (!this.request.wait) {
+      this.pace.observe(performance.now() - sent);
+      for (const other of this.#open) other.node.suspect ||= other.sent < sent; // it was overtaken
+    }
+    this.#finish(response);
+  }
+
+  #finish(result: Response | VerdictError | undefined): void {
+    this.#done = true;
+    clearTimeout(this.#timer);
+    this.limit.signal?.removeEventListener('abort', this.#step);
+    // Attempts other than waits stay open, to count against a silent node.
+    if (this.request.wait) for (const attempt of this.#open) attempt.cancel();
+    if (result instanceof Error) this.reject(result);
+    else this.resolve(result);
+  }
+}
+
+function freeRetryDelay(): number {
+  return 1000 + 1000 * Math.random();
+}
+
+function loadCredentials(caFile: string | undefined, credentialFile: string | undefined): Credentials {
+  try {
+    const ca = caFile ? readFileSync(caFile) : undefined;
+    const secret = credentialFile ? readFileSync(credentialFile, 'utf8').trim() : undefined;
+    const token = secret && !/\s/.test(secret) ? secret : undefined;
+    const pair = token ? undefined : secret;
+    return {tls: {secureContext: createSecureContext({ca, cert: pair, key: pair, minVersion: 'TLSv1.3'})}, token};
+  } catch (cause) {
+    throw new InvalidError(`cannot load the authority ${caFile} or the credential ${credentialFile}: ${cause}`, {cause});
+  }
+}

@@ -1,0 +1,55 @@
+/** The base of every error that this package throws. */
+export class VerdictError extends Error {
+  override name = this.constructor.name;
+}
+
+/** A name, key, value or setting was rejected, or a proxy changed the request. Nothing was proposed. */
+export class InvalidError extends VerdictError {}
+
+/** The credential is not valid, or has no right to the slot. Nothing was proposed. */
+export class DeniedError extends VerdictError {}
+
+/** The slot has no decision. That is no licence to act, since a proposal in flight may still win. */
+export class UndecidedError extends VerdictError {}
+
+/** No answer came in time. From a proposal, it also says that nothing was sent. */
+export class UnavailableError extends VerdictError {}
+
+/** Replicas hold two decisions for the slot, and it gives no answer until an operator settles that. */
+export class ConflictError extends VerdictError {}
+
+/** A proposal was sent and not answered, and may win at any time. To find out, propose the same value with `key`. */
+export class OutcomeUnknownError extends VerdictError {
+  constructor(readonly slot: string, readonly key: string, cause: Error) {
+    super(`the outcome is unknown: ${cause.message}; propose the same value for "${slot}" again with this error's key`, {cause});
+  }
+}
+
+/** The name of a `once` was claimed for another request. */
+export class MismatchError extends VerdictError {}
+
+/** The run numbered `fence` has recorded nothing yet. `owner` says who claimed it, and when. */
+export class InProgressError extends VerdictError {
+  constructor(readonly fence: number, readonly owner: string, cause: Error) {
+    super(`run ${fence} is in progress, claimed by ${owner}; ask again, or take over if its owner is dead`, {cause});
+  }
+}
+
+/** The run numbered `fence` failed with the message `reason`, and that is recorded for good. */
+export class FailedError extends VerdictError {
+  constructor(readonly fence: number, readonly reason: string, cause: unknown) {
+    super(`run ${fence} failed: ${reason}`, {cause});
+  }
+}
+
+/** This call ran the action, and does not know whether its end was recorded. There is no `value` if it failed. */
+export class NotRecordedError extends VerdictError {
+  constructor(readonly fence: number, readonly value: Buffer | undefined, cause: unknown) {
+    super(`run ${fence} has ended, but may not be recorded; call once again to find out`, {cause});
+  }
+}
+
+/** Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow. */
+export class AbandonError extends Error {
+  override name = 'AbandonError';
+}

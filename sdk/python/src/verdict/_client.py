@@ -1,0 +1,242 @@
+"""The client for asyncio, which the blocking one wraps."""
+import asyncio
+import base64
+import json
+import math
+import re
+import secrets
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from pathlib import Path
+from time import monotonic
+from typing import Any
+from urllib.parse import quote
+
+from ._cluster import Cluster, Request, error_of, pause_after
+from ._http2 import Response
+from ._once import Once
+from ._types import Conflict, Decision, Invalid, Outcome, OutcomeUnknown, Proposal, Unavailable, Undecided, VerdictError
+
+DEFAULT_TIMEOUT = 10.0
+_LONG_POLL = 5.0
+_BATCH_CALLS, _BATCH_BYTES = 1000, 1 << 20
+_CONTROL = re.compile("[\x00-\x1f\x7f-\x9f]")
+_KEY = re.compile("[!-~]([ -~]{0,126}[!-~])?")
+
+
+class AsyncClient:
+    """A client of one cluster, for one event loop. It connects at its first call.
+
+    Each argument defaults to a variable of the environment, as on the command line:
+
+    endpoints: some nodes, as HOST:PORT (VERDICT_ENDPOINTS, or else those of `verdict dev`)
+    ca: the file of the authority to trust, which turns TLS on (VERDICT_CA)
+    credential: the file with a certificate and its key, or with a token (VERDICT_CREDENTIAL)
+
+    Timeouts are in seconds, and text is sent as UTF-8. Any call may raise Invalid, Denied or Conflict.
+    """
+
+    def __init__(
+        self, endpoints: str | Sequence[str] | None = None, *, ca: str | Path | None = None, credential: str | Path | None = None
+    ) -> None:
+        self._cluster = Cluster(endpoints, ca, credential)
+
+    async def __aenter__(self) -> "AsyncClient":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        """End the calls in progress and close the connections."""
+        await self._cluster.close()
+
+    async def propose(self, slot: str, value: bytes | str, *, key: str | None = None, timeout: float = DEFAULT_TIMEOUT) -> Decision:
+        """Offer a value, and return the slot's one decision. Raises OutcomeUnknown or Unavailable.
+
+        The winner's key and value win again whenever they are proposed, so rivals must not share a key.
+        By default each call draws its own. A cancelled proposal may still win: give a key to be able to ask.
+        """
+        key = _key(key)
+        request = _request("PUT", slot)
+        request.headers.append(("idempotency-key", key))
+        request.body = _value(value)
+        try:
+            response = _holding(await self._cluster.ask(request, monotonic() + timeout), b"application/octet-stream")
+        except VerdictError as error:
+            raise _proposal_error(error, slot, key, request.in_doubt > 0)
+        return Decision(bytes(response.body), response.status == 201)
+
+    async def read(self, slot: str, *, timeout: float = DEFAULT_TIMEOUT) -> bytes:
+        """Return the decided value. Raises Undecided or Unavailable."""
+        return await self._read(slot, 0, monotonic() + timeout)
+
+    async def wait(self, slot: str, *, timeout: float | None = None) -> bytes:
+        """Return the decided value as soon as there is one, and wait through outages.
+
+        At the timeout it raises Undecided if it saw the slot undecided, and else Unavailable.
+        """
+        deadline = math.inf if timeout is None else monotonic() + timeout
+        hold = 0.0
+        while not hold or monotonic() < deadline:
+            try:
+                return await self._read(slot, hold, deadline)
+            except Undecided:
+                hold = _LONG_POLL
+            except Unavailable:
+                if not hold or self._cluster.closed:
+                    raise
+        raise Undecided(f"{slot!r} is undecided")
+
+    async def _read(self, slot: str, hold: float, deadline: float) -> bytes:
+        response = await self._cluster.ask(_request("GET", slot, hold), deadline)
+        if response is None:
+            raise Undecided(f"{slot!r} is undecided")
+        return bytes(_holding(response, b"application/octet-stream").body)
+
+    async def propose_many(
+        self, proposals: Iterable[Proposal | tuple[str, bytes | str]], *, timeout: float = DEFAULT_TIMEOUT
+    ) -> list[Decision | VerdictError]:
+        """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order."""
+        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in (Proposal(*p) for p in proposals)]
+        calls = [{"propose": {"slot": p.slot, "value_base64": _base64(p.value), "key": p.key}} for p in checked]
+        return [
+            _proposal_error(result, p.slot, p.key or "", in_doubt)
+            if isinstance(result, VerdictError)
+            else Decision(_value_in(result["propose"]), result["propose"]["won"])
+            for p, (result, in_doubt) in zip(checked, await self._batch(calls, monotonic() + timeout))
+        ]
+
+    async def read_many(self, slots: Iterable[str], *, timeout: float = DEFAULT_TIMEOUT) -> list[bytes | VerdictError]:
+        """Read in bulk. Each slot gets what `read` would return or raise, in order."""
+        results: list[bytes | VerdictError] = []
+        for result, _ in await self._batch([{"read": {"slot": _name(slot)}} for slot in slots], monotonic() + timeout):
+            if isinstance(result, VerdictError):
+                results.append(result)
+            else:
+                results.append(_value_in(result["read"]) if result["read"]["decided"] else Undecided("the slot is undecided"))
+        return results
+
+    async def _batch(self, calls: list[Any], deadline: float) -> list[tuple[Any, bool]]:
+        """Return each call's result or error, and whether an attempt of it may take effect in spite of that error."""
+        texts = [json.dumps(call) for call in calls]
+        results: list[Any] = [Unavailable("no time was left to send the call")] * len(calls)
+        in_doubt = [False] * len(calls)
+        began, pending = monotonic(), list(range(len(calls)))
+        while pending and monotonic() < deadline and not self._cluster.closed:
+            for part in _parts(pending, texts):
+                body = '{"calls":[' + ",".join(texts[i] for i in part) + "]}"
+                request = Request("POST", "/v2/batch", [("content-type", "application/json")], body.encode())
+                for i, result in zip(part, await self._ask_batch(request, len(part), deadline)):
+                    rejections = 0
+                    if not isinstance(result, VerdictError) and "problem" in result:
+                        result = error_of(result["problem"])
+                        rejections = not isinstance(result, Unavailable)
+                    results[i] = result
+                    in_doubt[i] |= request.in_doubt > rejections
+            if pending := [i for i in pending if isinstance(results[i], Unavailable)]:
+                await asyncio.sleep(min(pause_after(monotonic() - began), deadline - monotonic()))
+        return list(zip(results, in_doubt))
+
+    async def _ask_batch(self, request: Request, size: int, deadline: float) -> list[Any]:
+        try:
+            results: list[Any] = json.loads(_holding(await self._cluster.ask(request, deadline), b"application/json").body)["results"]
+            if len(results) == size:
+                return results
+        except VerdictError as error:
+            return [error] * size
+        except (ValueError, LookupError, TypeError):
+            pass
+        return [Invalid(_NOT_VERDICT)] * size
+
+    async def once(
+        self,
+        name: str,
+        request: bytes | str,
+        action: Callable[[int], Awaitable[bytes | str]],
+        *,
+        take_over: int | None = None,
+        timeout: float = DEFAULT_TIMEOUT,
+    ) -> Outcome:
+        """Run `action(fence)` if nobody has claimed the name, and give every caller its result.
+
+        An exception from the action is recorded for good and raised as Failed, unless it is Abandon. Also raises
+        Mismatch, InProgress and NotRecorded. `take_over` is the fence of an InProgress whose owner you take for dead.
+        The timeout does not limit the action. Read docs/once.md for what this cannot promise.
+        """
+        once = Once(self, name, to_bytes(request), take_over, timeout)
+        if fence := await once.claim():
+            try:
+                end: bytes | Exception = to_bytes(await action(fence))
+            except Exception as error:
+                end = error
+            await asyncio.shield(once.record(end))
+        return await once.follow()
+
+
+_NOT_VERDICT = "the reply is not Verdict's; check the endpoints and any proxy"
+
+
+def _holding(response: Response | None, content_type: bytes) -> Response:
+    """Keep a page that a proxy serves with status 200 from passing for a decision."""
+    if response is None or response.content_type != content_type:
+        raise Invalid(_NOT_VERDICT)
+    return response
+
+
+def _proposal_error(error: VerdictError, slot: str, key: str, in_doubt: bool) -> VerdictError:
+    if not in_doubt or isinstance(error, Conflict):
+        return error
+    unknown = OutcomeUnknown(slot, key, str(error))
+    unknown.__cause__ = error
+    return unknown
+
+
+def _request(method: str, slot: str, hold: float = 0) -> Request:
+    # With dots and slashes escaped there is no path to clean. The header lets a node notice a proxy that does so anyway.
+    path = "/v1/slots/" + quote(_name(slot), safe="").replace(".", "%2E") + (f"?wait={hold:g}s" if hold else "")
+    return Request(method, path, [("verdict-slot", base64.urlsafe_b64encode(slot.encode()).decode().rstrip("="))], wait=hold)
+
+
+def _parts(indexes: list[int], texts: list[str]) -> Iterator[list[int]]:
+    part: list[int] = []
+    size = 0
+    for i in indexes:
+        if len(part) == _BATCH_CALLS or size >= _BATCH_BYTES:
+            yield part
+            part, size = [], 0
+        part.append(i)
+        size += len(texts[i])
+    yield part
+
+
+def _name(slot: str) -> str:
+    if not 1 <= len(to_bytes(slot)) <= 512 or _CONTROL.search(slot):
+        raise Invalid("a slot's name must be 1 to 512 bytes of UTF-8 without control characters")
+    return slot
+
+
+def _value(value: bytes | str) -> bytes:
+    if len(value := to_bytes(value)) > 64 << 10:
+        raise Invalid(f"the value has {len(value)} bytes; use at most 64 KiB, or propose a reference to it")
+    return value
+
+
+def _key(key: str | None) -> str:
+    if key and not _KEY.fullmatch(key):
+        raise Invalid("a key must be up to 128 characters of printable ASCII, with no space at either end")
+    return key or secrets.token_hex(16)
+
+
+def to_bytes(value: bytes | str) -> bytes:
+    try:
+        return value.encode() if isinstance(value, str) else bytes(memoryview(value))  # bytes(3) would be three zeros
+    except UnicodeError:
+        raise Invalid("the text has a lone surrogate, which UTF-8 cannot hold") from None
+
+
+def _base64(value: bytes | str) -> str:
+    return base64.b64encode(to_bytes(value)).decode()
+
+
+def _value_in(answer: dict[str, str]) -> bytes:
+    return base64.b64decode(answer["value_base64"]) if "value_base64" in answer else answer["value"].encode()

@@ -1,0 +1,287 @@
+"""Gets a request answered by some node: balancing, hedging and retries.
+
+sdk/README.md describes the policy, which the Node and Java packages share.
+"""
+import asyncio
+import json
+import math
+import os
+import random
+import re
+import ssl
+from collections import Counter, defaultdict, deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from time import monotonic
+from typing import Any
+
+from ._http2 import Connection, Response
+from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
+
+# Times are in seconds.
+_ATTEMPT_TIMEOUT = 3.0  # a running node answers within 2 s
+_PROBE_INTERVAL = 0.25  # also the longest pause before a call looks for a node again
+_DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about distance
+_NEARBY = 0.005  # differences in distance well below this do not matter
+_MIN_HEDGE_DELAY = 0.025
+_FIRST_LATENCY = 0.075  # assumed until some have been measured
+_RETRY_BUDGET = 50.0
+_RETRY_SHARE = 0.1
+
+_DEV_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404"
+_ENDPOINT = re.compile(r"(https?://)?(\[[0-9a-fA-F:.]+\]|[^\s:/]+):(\d{1,5})/?")
+
+
+@dataclass
+class Request:
+    method: str
+    path: str
+    headers: list[tuple[str, str]] = field(default_factory=list)
+    body: bytes = b""
+    wait: float = 0  # how long the node may hold it
+    in_doubt: int = 0  # attempts that were sent and not rejected, and so may take effect
+
+
+def _problem_in(response: Response) -> dict[str, Any]:
+    """Return a response's problem document, or make one for a reply that is not Verdict's."""
+    problem = {"type": "", "detail": f"status {response.status}, not from Verdict; check the endpoints and any proxy"}
+    if response.content_type == b"application/problem+json":
+        try:
+            problem.update(json.loads(response.body))
+        except (ValueError, TypeError):
+            pass
+    return {**problem, "status": response.status}
+
+
+def error_of(problem: dict[str, Any]) -> VerdictError:
+    """Return the error for a problem. Only Unavailable is worth a retry."""
+    status, detail = problem["status"], problem["detail"]
+    if problem["type"] == "urn:verdict:problem:conflicting-decisions":
+        return Conflict(detail)
+    if status >= 500 or status in (408, 429):
+        return Unavailable(detail)
+    return Denied(detail) if status in (401, 403) else Invalid(detail)
+
+
+def pause_after(elapsed: float) -> float:
+    """Return how long a call should pause before it tries again. That grows with its age."""
+    return 0.001 + min(elapsed / 2, _PROBE_INTERVAL) * random.uniform(0.5, 1)
+
+
+class _Pace:
+    """The recent latencies and the retry budget of one kind of request."""
+
+    def __init__(self) -> None:
+        self.latencies = deque([_FIRST_LATENCY], maxlen=64)
+        self.budget = _RETRY_BUDGET
+
+    def hedge_delay(self) -> float:
+        return max(_MIN_HEDGE_DELAY, 2 * sorted(self.latencies)[len(self.latencies) * 9 // 10])
+
+
+class _Node:
+    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, token: str | None) -> None:
+        self.address = f"{host}:{port}"
+        self.up = False  # it answered the last probe, and no connection has broken since
+        self.suspect = False
+        self.in_flight = 0
+        self.distance = math.inf
+        self.trouble = "no node has answered"
+        self._host, self._port, self._tls = host.strip("[]"), port, tls
+        self._headers = [(":scheme", "https" if tls else "http"), (":authority", self.address)]
+        if token:
+            self._headers.append(("authorization", "Bearer " + token))
+        self._connection: Connection | None = None
+        self._probing: asyncio.Task[None] | None = None
+        self._probes = 0
+        self._next_probe = 0.0
+
+    def cost(self) -> float:
+        return (self.in_flight + 1 + random.random()) * (self.distance + _NEARBY)
+
+    def send(self, request: Request, time_left: float = math.inf) -> "asyncio.Future[Response]":
+        assert self._connection
+        headers = [(":method", request.method), (":path", request.path), *self._headers, *request.headers]
+        if request.method != "GET":
+            headers.append(("content-length", str(len(request.body))))
+        timeout = _ATTEMPT_TIMEOUT + request.wait
+        if time_left < timeout:
+            headers.append(("verdict-timeout", f"{math.ceil(time_left * 1000)}ms"))
+        load = 0 if request.wait else 1
+        self.in_flight += load
+
+        def ended(reply: "asyncio.Future[Response]") -> None:
+            self.in_flight -= load
+            if not reply.cancelled() and (error := reply.exception()):
+                self._fail(error)
+
+        reply = self._connection.request(headers, request.body, timeout)
+        reply.add_done_callback(ended)
+        return reply
+
+    def probe_if_due(self) -> None:
+        if self._connection and self._connection.closed:
+            self.up = False
+        if (not self.up or self.suspect or self._probes < _DISTANCE_PROBES) and monotonic() >= self._next_probe:
+            self._next_probe = math.inf
+            self._probing = asyncio.create_task(self._probe())
+
+    async def _probe(self) -> None:
+        began = monotonic()
+        try:
+            if not self._connection or self._connection.closed:
+                dial = asyncio.get_running_loop().create_connection(Connection, self._host, self._port, ssl=self._tls)
+                _, self._connection = await asyncio.wait_for(dial, _ATTEMPT_TIMEOUT)
+            response = await self.send(Request("GET", "/readyz"))
+            self.up, self.suspect = True, response.status != 200
+            self.distance = min(self.distance, monotonic() - began)
+            self._probes += 1
+        except (OSError, asyncio.TimeoutError) as error:
+            self._fail(error)
+            if self._connection:
+                self._connection.close("the node stopped answering")
+        finally:
+            self._next_probe = monotonic() + _PROBE_INTERVAL
+
+    def _fail(self, error: BaseException) -> None:
+        self.up, self.trouble = False, f"{self.address}: {str(error) or 'no connection in time'}"
+
+    async def close(self) -> None:
+        if self._probing:
+            self._probing.cancel()
+            await asyncio.wait([self._probing])
+        if self._connection:
+            self._connection.close("the client is closed")
+
+
+class Cluster:
+    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None) -> None:
+        if endpoints is None:
+            endpoints = os.environ.get("VERDICT_ENDPOINTS") or _DEV_ENDPOINTS
+        listed = endpoints.replace(",", " ").split() if isinstance(endpoints, str) else endpoints
+        found = [match for endpoint in listed if (match := _ENDPOINT.fullmatch(endpoint)) and int(match[3]) < 1 << 16]
+        if not found or len(found) < len(listed):
+            raise Invalid(f"cannot read the endpoints {endpoints!r}; write HOST:PORT,...")
+        ca, credential = ca or os.environ.get("VERDICT_CA"), credential or os.environ.get("VERDICT_CREDENTIAL")
+        secure = ca or credential or any(match[1] == "https://" for match in found)
+        tls, token = _load_tls(ca, credential) if secure else (None, None)
+        self._nodes = [_Node(match[2], int(match[3]), tls, token) for match in found]
+        self._paces: dict[str, _Pace] = defaultdict(_Pace)
+        self.closed = False
+
+    async def close(self) -> None:
+        self.closed = True
+        for node in self._nodes:
+            await node.close()
+
+    def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
+        """Return the first answer of any node, or None if that is "undecided"."""
+        return _Call(self, self._paces["wait" if request.wait else request.method], request, deadline).answer
+
+    def choose(self, tried: Counter[_Node]) -> _Node | None:
+        for node in self._nodes:
+            node.probe_if_due()
+        up = [node for node in self._nodes if node.up]
+        return min(up, key=lambda node: (tried[node], node.suspect, node.cost())) if up else None
+
+    def trouble(self) -> str:
+        return "the client is closed" if self.closed else next((n.trouble for n in self._nodes if not n.up), "no reply in time")
+
+
+class _Call:
+    """The attempts of one request."""
+
+    def __init__(self, cluster: Cluster, pace: _Pace, request: Request, deadline: float) -> None:
+        self.answer: asyncio.Future[Response | None] = asyncio.get_running_loop().create_future()
+        self._cluster, self._pace, self._request, self._deadline = cluster, pace, request, deadline
+        self._open: dict[asyncio.Future[Response], tuple[_Node, float]] = {}  # with the time of sending
+        self._tried: Counter[_Node] = Counter()
+        self._refusal: VerdictError | None = None
+        self._rejection: VerdictError | None = None
+        # The next attempt is made at _due. Before _free, it must be paid for from the budget.
+        self._began = self._due = self._free = monotonic()
+        self._timer: asyncio.TimerHandle | None = None
+        pace.budget = min(pace.budget + _RETRY_SHARE, _RETRY_BUDGET)
+        self.answer.add_done_callback(self._finish)
+        self._step()
+
+    def _step(self) -> None:
+        if self.answer.done():
+            return
+        now = monotonic()
+        # After a rejection, only the attempts still open can show that nothing is left in doubt.
+        if now >= self._deadline or self._cluster.closed or (self._rejection and not self._open):
+            return self.answer.set_exception(self._rejection or self._refusal or Unavailable(self._cluster.trouble()))
+        if self._rejection:
+            self._due = math.inf
+        elif now >= self._due:
+            self._attempt(now)
+        if self._timer:
+            self._timer.cancel()
+        self._timer = self.answer.get_loop().call_later(min(self._due, self._deadline) - now, self._step)
+
+    def _attempt(self, now: float) -> None:
+        node = self._cluster.choose(self._tried)
+        if not node or (now < self._free and self._pace.budget < 1):
+            self._due = now + pause_after(now - self._began)
+            return
+        if now < self._free:
+            self._pace.budget -= 1
+        self._due, self._free = now + self._pace.hedge_delay() * 2 ** len(self._open), now + random.uniform(1, 2)
+        if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
+            self._due = self._free = math.inf if self._open else self._due
+        reply = node.send(self._request, self._deadline - now)
+        reply.add_done_callback(self._ended)
+        self._open[reply] = node, now
+        self._tried[node] += 1
+        self._request.in_doubt += 1
+
+    def _ended(self, reply: "asyncio.Future[Response]") -> None:
+        if self.answer.done():
+            return
+        node, sent = self._open.pop(reply)
+        if reply.exception():
+            self._due = self._free = 0
+        elif (response := reply.result()).status in (200, 201):
+            self._answered(response, sent)
+        elif (problem := _problem_in(response))["type"] == "urn:verdict:problem:undecided":
+            self._answered(None, sent)
+        elif isinstance(error := error_of(problem), Conflict):
+            self.answer.set_exception(error)
+        elif isinstance(error, Unavailable):
+            now = monotonic()
+            self._refusal, node.suspect = error, True
+            self._due, self._free = now + pause_after(now - self._began), min(self._free, now + random.uniform(1, 2))
+        else:
+            self._rejection = error
+            self._request.in_doubt -= 1
+        self._step()
+
+    def _answered(self, response: Response | None, sent: float) -> None:
+        self.answer.set_result(response)
+        if not self._request.wait:
+            self._pace.latencies.append(monotonic() - sent)
+            for other, other_sent in self._open.values():
+                other.suspect |= other_sent < sent  # it was overtaken
+
+    def _finish(self, _: object) -> None:
+        if self._timer:
+            self._timer.cancel()
+        if self._request.wait:  # other attempts stay open, to count against a silent node
+            for reply in self._open:
+                reply.cancel()
+
+
+def _load_tls(ca: str | Path | None, credential: str | Path | None) -> tuple[ssl.SSLContext, str | None]:
+    try:
+        tls = ssl.create_default_context(cafile=ca or None)
+        tls.minimum_version = ssl.TLSVersion.TLSv1_3
+        tls.set_alpn_protocols(["h2"])
+        if credential:
+            if len(words := Path(credential).read_text().split()) == 1:
+                return tls, words[0]
+            tls.load_cert_chain(credential)
+        return tls, None
+    except (OSError, ValueError) as error:
+        raise Invalid(f"cannot load the authority {ca} or the credential {credential}: {error}") from error

@@ -1,0 +1,140 @@
+"""One HTTP/2 connection, on asyncio and the h2 library."""
+import asyncio
+import functools
+from dataclasses import dataclass, field
+from typing import Any, cast
+
+import h2.config
+import h2.connection
+import h2.events
+import h2.exceptions
+
+_RECEIVE_WINDOW = 1 << 24
+_CANCEL = 8  # the error code of a stream that is no longer needed
+
+
+@dataclass
+class Response:
+    status: int = 0
+    content_type: bytes = b""
+    body: bytearray = field(default_factory=bytearray)
+
+
+@dataclass
+class _Stream:
+    headers: list[tuple[str, str]]
+    unsent: memoryview
+    done: "asyncio.Future[Response]"
+    response: Response = field(default_factory=Response)
+    id: int = 0  # until its headers are sent
+
+
+class Connection(asyncio.Protocol):
+    def __init__(self) -> None:
+        self.closed = False
+        self._loop = asyncio.get_running_loop()
+        self._h2 = h2.connection.H2Connection(
+            h2.config.H2Configuration(validate_outbound_headers=False, normalize_outbound_headers=False)
+        )
+        # Huffman coding in pure Python costs more than the bytes that it saves.
+        encoder: Any = self._h2.encoder
+        encoder.encode = functools.partial(encoder.encode, huffman=False)
+        self._open: dict[int, _Stream] = {}
+        self._sending: list[_Stream] = []  # those with headers or a body still to send, oldest first
+        self._flush_due = False
+
+    def request(self, headers: list[tuple[str, str]], body: bytes, timeout: float) -> "asyncio.Future[Response]":
+        """Send a request. The future fails with an OSError, and cancelling it resets the stream."""
+        stream = _Stream(headers, memoryview(body), self._loop.create_future())
+        timer = self._loop.call_later(timeout, _fail, stream, TimeoutError("no reply in time"))
+        stream.done.add_done_callback(lambda _: self._forget(stream, timer))
+        self._sending.append(stream)
+        self._flush_soon()
+        return stream.done
+
+    def close(self, why: str) -> None:
+        self.closed = True
+        self._transport.abort()
+        for stream in [*self._open.values(), *self._sending]:
+            _fail(stream, ConnectionError(why))
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._h2.initiate_connection()
+        self._h2.increment_flow_control_window(_RECEIVE_WINDOW)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self.close(str(error or "the connection was closed"))
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            for event in self._h2.receive_data(data):
+                self._handle(event)
+        except h2.exceptions.H2Error as error:
+            self.close(f"the reply is not HTTP/2: {error!r}")
+        self._flush_soon()
+
+    def _handle(self, event: Any) -> None:
+        if isinstance(event, h2.events.ConnectionTerminated):
+            return self.close("the server ended the connection")
+        if isinstance(event, h2.events.DataReceived):
+            self._h2.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
+        stream = self._open.get(getattr(event, "stream_id", 0))
+        if stream is None or stream.done.done():
+            return
+        if isinstance(event, h2.events.ResponseReceived):
+            headers = dict(event.headers)
+            stream.response.status = int(headers[b":status"])
+            stream.response.content_type = headers.get(b"content-type", b"")
+        elif isinstance(event, h2.events.DataReceived):
+            stream.response.body += event.data
+        elif isinstance(event, h2.events.StreamEnded):
+            stream.done.set_result(stream.response)
+        elif isinstance(event, h2.events.StreamReset):
+            _fail(stream, ConnectionError("the server reset the stream"))
+
+    def _forget(self, stream: _Stream, timer: asyncio.TimerHandle) -> None:
+        timer.cancel()
+        self._open.pop(stream.id, None)
+        state = self._h2.streams.get(stream.id)
+        if state is not None and not state.closed and not self.closed:
+            self._h2.reset_stream(stream.id, _CANCEL)
+        self._flush_soon()
+
+    def _flush_soon(self) -> None:
+        """Write once for all the requests of this turn of the event loop."""
+        if not self._flush_due:
+            self._flush_due = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flush_due = False
+        if self.closed:
+            return self.close("the connection was closed")
+        try:
+            self._sending = [stream for stream in self._sending if not stream.done.done() and not self._send(stream)]
+        except h2.exceptions.H2Error as error:  # such as when the stream numbers have run out
+            return self.close(repr(error))
+        if data := self._h2.data_to_send():
+            self._transport.write(data)
+
+    def _send(self, stream: _Stream) -> bool:
+        """Send as much of a request as the server's limits allow, and report whether that was all."""
+        if not stream.id:
+            if len(self._open) >= self._h2.remote_settings.max_concurrent_streams:
+                return False
+            stream.id = self._h2.get_next_available_stream_id()
+            self._open[stream.id] = stream
+            self._h2.send_headers(stream.id, stream.headers, end_stream=not stream.unsent)
+        while stream.unsent:
+            room = min(self._h2.local_flow_control_window(stream.id), self._h2.max_outbound_frame_size)
+            if room <= 0:
+                return False
+            part, stream.unsent = stream.unsent[:room], stream.unsent[room:]
+            self._h2.send_data(stream.id, bytes(part), end_stream=not stream.unsent)
+        return True
+
+
+def _fail(stream: _Stream, error: OSError) -> None:
+    if not stream.done.done():
+        stream.done.set_exception(error)

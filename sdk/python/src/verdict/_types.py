@@ -1,0 +1,106 @@
+"""What calls take, return and raise."""
+from dataclasses import dataclass
+from typing import NamedTuple
+
+
+class Proposal(NamedTuple):
+    """One proposal of a batch."""
+
+    slot: str
+    value: bytes | str
+    key: str | None = None
+
+
+class Decision(NamedTuple):
+    """A slot's decision. `won` is true for exactly one proposal, even among several of the same value."""
+
+    value: bytes
+    won: bool
+
+    def __bool__(self) -> bool:
+        raise TypeError("a loser gets a Decision too; test its .won")
+
+
+@dataclass(frozen=True)
+class Outcome:
+    """The recorded result of `once`. It came from the run numbered `fence`, and `ran` says whether that was this call's."""
+
+    value: bytes
+    fence: int
+    ran: bool
+
+
+class VerdictError(Exception):
+    """The base of every error that this package raises."""
+
+
+class Invalid(VerdictError, ValueError):
+    """A name, key, value or setting was rejected, or a proxy changed the request. Nothing was proposed."""
+
+
+class Denied(VerdictError):
+    """The credential is not valid, or has no right to the slot. Nothing was proposed."""
+
+
+class Undecided(VerdictError):
+    """The slot has no decision. That is no licence to act, since a proposal in flight may still win."""
+
+
+class Unavailable(VerdictError):
+    """No answer came in time. From a proposal, it also says that nothing was sent."""
+
+
+class Conflict(VerdictError):
+    """Replicas hold two decisions for the slot, and it gives no answer until an operator settles that."""
+
+
+class OutcomeUnknown(VerdictError):
+    """A proposal was sent and not answered, and may win at any time. To find out, propose the same value with `key`."""
+
+    def __init__(self, slot: str, key: str, reason: str) -> None:
+        super().__init__(slot, key, reason)
+        self.slot, self.key, self.reason = slot, key, reason
+
+    def __str__(self) -> str:
+        return f"the outcome is unknown: {self.reason}; propose the same value for {self.slot!r} again with this error's key"
+
+
+class Mismatch(VerdictError):
+    """The name of a `once` was claimed for another request."""
+
+
+class InProgress(VerdictError):
+    """The run numbered `fence` has recorded nothing yet. `owner` says who claimed it, and when."""
+
+    def __init__(self, fence: int, owner: str) -> None:
+        super().__init__(fence, owner)
+        self.fence, self.owner = fence, owner
+
+    def __str__(self) -> str:
+        return f"run {self.fence} is in progress, claimed by {self.owner}; ask again, or take over if its owner is dead"
+
+
+class Failed(VerdictError):
+    """The run numbered `fence` failed, and that is recorded for good."""
+
+    def __init__(self, fence: int, message: str) -> None:
+        super().__init__(fence, message)
+        self.fence, self.message = fence, message
+
+    def __str__(self) -> str:
+        return f"run {self.fence} failed: {self.message}"
+
+
+class NotRecorded(VerdictError):
+    """This call ran the action, and does not know whether its end was recorded. `value` is None if it failed."""
+
+    def __init__(self, fence: int, value: bytes | None) -> None:
+        super().__init__(fence, value)
+        self.fence, self.value = fence, value
+
+    def __str__(self) -> str:
+        return f"run {self.fence} has ended, but may not be recorded; call once again to find out"
+
+
+class Abandon(Exception):
+    """Raised by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow."""
