@@ -4,13 +4,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
-	"strings"
 
 	"github.com/verdict-project/verdict/client"
 )
@@ -20,7 +18,7 @@ func main() {
 		log.Fatal("usage: batch-owner BATCH WORKER [KEY of an attempt to resume]")
 	}
 	batch, worker := os.Args[1], os.Args[2]
-	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
+	verdict, err := client.FromEnvironment()
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -5,13 +5,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log"
 	"os"
-	"strings"
 
 	"github.com/verdict-project/verdict/client"
 )
@@ -21,7 +19,7 @@ func main() {
 		log.Fatal("usage: retry-or-void PAYMENT retry|void WORKER [KEY of an attempt to resume]")
 	}
 	payment, action, worker := os.Args[1], os.Args[2], os.Args[3]
-	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
+	verdict, err := client.FromEnvironment()
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -6,13 +6,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log"
 	"os"
-	"strings"
 	"sync"
 
 	"github.com/verdict-project/verdict/client"
@@ -68,7 +66,7 @@ func main() {
 	if len(os.Args) != 2 {
 		log.Fatal("usage: shard-leader SHARD")
 	}
-	verdict, err := client.New(strings.Split(cmp.Or(os.Getenv("VERDICT_ENDPOINTS"), "127.0.0.1:7400"), ","))
+	verdict, err := client.FromEnvironment()
 	check(err)
 	defer verdict.Close()
 	ctx, s, books := context.Background(), shard{verdict, os.Args[1]}, &ledger{}

@@ -1,0 +1,175 @@
+package conformance
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// cluster is five nodes with TLS, and a direct client that checks what the drivers did.
+type cluster struct {
+	*local.Cluster
+	certs  string // the folder
+	direct *client.Client
+}
+
+// The credentials in cluster.certs.
+const (
+	certificate = "client-app.pem"
+	token       = "client-app.token" // of the same identity
+	confined    = "client-confined.pem"
+)
+
+func startCluster(t testing.TB, cfg local.Config) *cluster {
+	installed(t)
+	if t, ok := t.(*testing.T); ok {
+		t.Parallel()
+		cfg.Groups = 10
+	}
+	cfg.TLS = true
+	c := &cluster{Cluster: localtest.New(t, cfg)}
+	c.certs = filepath.Join(filepath.Dir(c.File), "certs")
+	m, err := topology.Load(c.File)
+	must(t, err)
+	authority, err := access.OpenAuthority(c.certs, m.Cluster)
+	must(t, err)
+	everything, expiry := access.Rights{Propose: []string{""}}, time.Now().Add(24*time.Hour)
+	_, err1 := authority.IssueClient("app", everything, expiry)
+	_, err2 := authority.IssueToken("app", everything, expiry)
+	_, err3 := authority.IssueClient("confined", access.Rights{Propose: []string{"allowed/"}}, expiry)
+	must(t, errors.Join(err1, err2, err3))
+	localtest.StartAll(t, c.Cluster)
+	c.direct, err = client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token))
+	must(t, err)
+	t.Cleanup(func() { c.direct.Close() })
+	return c
+}
+
+func (c *cluster) file(name string) string { return filepath.Join(c.certs, name) }
+
+// driver starts a client with a certificate. More variables override those that it is given here.
+func (c *cluster) driver(t testing.TB, name string, more ...string) *driver {
+	return startDriver(t, name, append([]string{endpoints(c.Endpoints()...), "VERDICT_CA=" + c.file("ca.pem"), c.credential(certificate)}, more...)...)
+}
+
+func endpoints(addresses ...string) string {
+	return "VERDICT_ENDPOINTS=" + strings.Join(addresses, ",")
+}
+
+func (c *cluster) credential(name string) string { return "VERDICT_CREDENTIAL=" + c.file(name) }
+
+// holds returns what a slot really holds, in the form of a driver's answer.
+func (c *cluster) holds(slot string) result {
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	defer cancel()
+	value, err := c.direct.Read(ctx, slot)
+	return describe(err, "value", string(value))[0]
+}
+
+func (c *cluster) awaitDecision(t testing.TB, slot string) {
+	eventually(t, slot+" is decided", func() bool { return c.holds(slot).kind() == "value" })
+}
+
+// relays are a bad network between one driver and the nodes.
+type relays struct {
+	environment []string
+	dropping    [2]atomic.Bool // by direction
+	dropped     atomic.Int64
+	accepted    []atomic.Int64 // by node
+
+	mu    sync.Mutex
+	conns []net.Conn
+}
+
+const requests, replies = 0, 1
+
+// startRelays makes node i seem farther away by roundTrips[i], if there is one.
+func (c *cluster) startRelays(t testing.TB, roundTrips ...time.Duration) *relays {
+	r := &relays{accepted: make([]atomic.Int64, len(c.Nodes))}
+	roundTrips = slices.Concat(roundTrips, make([]time.Duration, len(c.Nodes)))
+	var addresses []string
+	for i, node := range c.Endpoints() {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		addresses = append(addresses, listener.Addr().String())
+		r.environment = append(r.environment, relayVariable+portOf(node)+"="+listener.Addr().String())
+		go func() {
+			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+				far, err := net.Dial("tcp", node)
+				if err != nil {
+					near.Close()
+					continue
+				}
+				r.accepted[i].Add(1)
+				r.mu.Lock()
+				r.conns = append(r.conns, near, far)
+				r.mu.Unlock()
+				go r.carry(near, far, requests, roundTrips[i]/2)
+				go r.carry(far, near, replies, roundTrips[i]/2)
+			}
+		}()
+	}
+	r.environment = append(r.environment, endpoints(addresses...))
+	return r
+}
+
+func (r *relays) carry(from, to net.Conn, direction int, delay time.Duration) {
+	type packet struct {
+		bytes []byte
+		due   time.Time
+	}
+	wire := make(chan packet, 1024)
+	defer close(wire)
+	go func() {
+		defer to.Close()
+		for p := range wire {
+			time.Sleep(time.Until(p.due))
+			_, _ = to.Write(p.bytes) // the other direction notices a failure
+		}
+	}()
+	for buffer, broken := make([]byte, 32<<10), false; ; {
+		n, err := from.Read(buffer)
+		if err != nil {
+			return
+		}
+		if broken = broken || r.dropping[direction].Load(); broken {
+			r.dropped.Add(1)
+		} else {
+			wire <- packet{slices.Clone(buffer[:n]), time.Now().Add(delay)}
+		}
+	}
+}
+
+// drop loses all that is sent in one direction. A connection that has lost something stays silent for good.
+func (r *relays) drop(direction int) { r.dropping[direction].Store(true) }
+
+// heal lets new connections work, and tells the client nothing about the old ones.
+func (r *relays) heal() {
+	r.dropping[requests].Store(false)
+	r.dropping[replies].Store(false)
+}
+
+// reset breaks every connection, and then heals.
+func (r *relays) reset() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, conn := range r.conns {
+		conn.Close()
+	}
+	r.conns = nil
+	r.heal()
+}

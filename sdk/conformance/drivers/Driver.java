@@ -1,0 +1,105 @@
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.github.verdictproject.client.Decision;
+import io.github.verdictproject.client.Proposal;
+import io.github.verdictproject.client.VerdictClient;
+import io.github.verdictproject.client.VerdictException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Makes the calls that the conformance suite asks for: see driver_test.go. */
+public class Driver {
+  static final VerdictClient shared = VerdictClient.fromEnvironment();
+  static final Map<String, CompletableFuture<List<byte[]>>> endings = new ConcurrentHashMap<>();
+  static final Map<String, Thread> callers = new ConcurrentHashMap<>();
+
+  public static void main(String[] unused) throws IOException {
+    var threads = Executors.newCachedThreadPool();
+    var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8));
+    for (String line; (line = lines.readLine()) != null; ) {
+      String[] words = line.split("\t", -1);
+      String number = words[0];
+      List<byte[]> args = Arrays.stream(words).skip(3).map(HexFormat.of()::parseHex).toList();
+      switch (words[1]) {
+        case "end" -> endings.remove(number).complete(args);
+        case "cancel" -> callers.get(number).interrupt();
+        default -> threads.execute(() -> {
+          callers.put(number, Thread.currentThread());
+          System.out.println(number + "\t" + describe(() -> invoke(number, words[1], Duration.ofMillis(Long.parseLong(words[2])), args)));
+          callers.remove(number);
+        });
+      }
+    }
+    System.exit(0);
+  }
+
+  static Object invoke(String number, String op, Duration timeout, List<byte[]> args) {
+    VerdictClient client = shared.withTimeout(timeout);
+    String slot = text(args.get(0));
+    VerdictClient.Action action = fence -> act(number, fence);
+    return switch (op) {
+      case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
+      case "read" -> client.read(slot);
+      case "wait" -> client.await(slot, timeout);
+      case "readMany" -> client.readMany(args.stream().map(Driver::text).toList());
+      case "proposeMany" -> client.proposeMany(
+          IntStream.range(0, args.size() / 2).mapToObj(i -> new Proposal(text(args.get(2 * i)), args.get(2 * i + 1))).toList());
+      default -> text(args.get(2)).equals("0")
+          ? client.once(slot, args.get(1), action)
+          : client.takeOver(slot, args.get(1), Long.parseLong(text(args.get(2))), action);
+    };
+  }
+
+  static byte[] act(String number, long fence) throws Exception {
+    var ending = new CompletableFuture<List<byte[]>>();
+    endings.put(number, ending);
+    System.out.println(number + "\t" + word("running", fence));
+    byte[] value = ending.get().get(1);
+    return switch (text(ending.get().get(0))) {
+      case "return" -> value;
+      case "abandon" -> throw new VerdictException.Abandoned("", null);
+      default -> throw new IOException(text(value));
+    };
+  }
+
+  static String describe(Supplier<?> call) {
+    try {
+      Object result = call.get();
+      if (result instanceof List<?> results) {
+        return results.stream().map(each -> describe(((VerdictClient.Result<?>) each)::get)).collect(Collectors.joining("\t"));
+      }
+      if (result instanceof VerdictClient.Outcome outcome) {
+        return word(outcome.ran() ? "ran" : "replayed", outcome.value(), outcome.fence());
+      }
+      return result instanceof Decision decision ? word(decision.won() ? "won" : "lost", decision.value()) : word("value", result);
+    } catch (VerdictException.OutcomeUnknown e) {
+      return word("OutcomeUnknown", e.proposal().key());
+    } catch (VerdictException.Failed e) {
+      return word("Failed", e.reason(), e.fence());
+    } catch (RuntimeException e) {
+      return word(e.getClass().getSimpleName(), e instanceof VerdictException.OfRun run ? run.fence() : e);
+    }
+  }
+
+  static String word(String kind, Object... fields) {
+    return kind + Arrays.stream(fields)
+        .map(field -> "," + HexFormat.of().formatHex(field instanceof byte[] bytes ? bytes : field.toString().getBytes(UTF_8)))
+        .collect(Collectors.joining());
+  }
+
+  static String text(byte[] bytes) {
+    return new String(bytes, UTF_8);
+  }
+}

@@ -1,0 +1,55 @@
+// Makes the calls that the conformance suite asks for: see driver_test.go.
+import {createInterface} from 'node:readline';
+import * as verdict from 'verdict-client';
+
+const client = new verdict.Client();
+const calls = new Map();
+
+function say(number, results) {
+  const words = results.map(([kind, ...fields]) => [kind, ...fields.map(f => (Buffer.isBuffer(f) ? f : Buffer.from(`${f}`)).toString('hex'))]);
+  process.stdout.write(`${[number, ...words].join('\t')}\n`);
+}
+
+function describe(result) {
+  if (Buffer.isBuffer(result)) return ['value', result];
+  if ('won' in result) return [result.won ? 'won' : 'lost', result.value];
+  if ('ran' in result) return [result.ran ? 'ran' : 'replayed', result.value, result.fence];
+  if (result instanceof verdict.AbandonError) return ['Abandoned'];
+  if (result instanceof verdict.FailedError) return ['Failed', result.reason, result.fence];
+  return [result.name.replace(/Error$/, ''), result.key ?? result.fence ?? result.message];
+}
+
+async function act(number, fence) {
+  const ending = new Promise(resolve => (calls.get(number).end = resolve));
+  say(number, [['running', fence]]);
+  const [how, value] = await ending;
+  if (`${how}` === 'return') return value;
+  throw `${how}` === 'abandon' ? new verdict.AbandonError() : new Error(`${value}`);
+}
+
+function invoke(number, op, options, args) {
+  switch (op) {
+    case 'propose':
+      return client.propose(`${args[0]}`, args[1], {...options, key: `${args[2]}`});
+    case 'proposeMany':
+      return client.proposeMany(args.flatMap((slot, i) => (i % 2 ? [] : {slot: `${slot}`, value: args[i + 1]})), options);
+    case 'readMany':
+      return client.readMany(args.map(String), options);
+    case 'once':
+      return client.once(`${args[0]}`, args[1], fence => act(number, fence), {...options, takeOver: Number(args[2]) || undefined});
+    default:
+      return client[op](`${args[0]}`, options);
+  }
+}
+
+createInterface({input: process.stdin}).on('line', async line => {
+  const [number, op, timeout, ...words] = line.split('\t');
+  const args = words.map(word => Buffer.from(word, 'hex'));
+  if (op === 'end') return calls.get(number).end(args);
+  if (op === 'cancel') return calls.get(number).abort.abort();
+  const abort = new AbortController();
+  calls.set(number, {abort});
+  const result = await invoke(number, op, {timeout: Number(timeout), signal: abort.signal}, args).catch(error => error);
+  calls.delete(number);
+  say(number, (Array.isArray(result) ? result : [result]).map(describe));
+});

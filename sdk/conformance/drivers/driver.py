@@ -1,0 +1,115 @@
+"""Makes the calls that the conformance suite asks for: see driver_test.go. Its argument is "sync" or "asyncio"."""
+import asyncio
+import queue
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import verdict
+
+printing = threading.Lock()
+
+
+def say(number: str, *results: tuple[Any, ...]) -> None:
+    words = [",".join([kind, *((f if isinstance(f, bytes) else str(f).encode()).hex() for f in fields)]) for kind, *fields in results]
+    with printing:
+        sys.stdout.write("\t".join([number, *words]) + "\n")
+        sys.stdout.flush()
+
+
+def describe(result: object) -> tuple[Any, ...]:
+    if isinstance(result, verdict.Decision):
+        return "won" if result.won else "lost", result.value
+    if isinstance(result, verdict.Outcome):
+        return "ran" if result.ran else "replayed", result.value, result.fence
+    if isinstance(result, verdict.OutcomeUnknown):
+        return "OutcomeUnknown", result.key
+    if isinstance(result, verdict.Failed):
+        return "Failed", result.message, result.fence
+    if isinstance(result, (verdict.InProgress, verdict.NotRecorded)):
+        return type(result).__name__, result.fence
+    if isinstance(result, verdict.Abandon):
+        return ("Abandoned",)
+    return ("value", result) if isinstance(result, bytes) else (type(result).__name__, result)
+
+
+def report(number: str, result: object) -> None:
+    say(number, *map(describe, result if isinstance(result, list) else [result]))
+
+
+def parse(line: str) -> tuple[str, str, float, list[bytes]]:
+    number, op, timeout, *args = line.rstrip("\n").split("\t")
+    return number, op, int(timeout) / 1000, [bytes.fromhex(arg) for arg in args]
+
+
+def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
+    if op == "propose":
+        return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
+    if op == "proposeMany":
+        return client.propose_many([(slot.decode(), value) for slot, value in zip(args[::2], args[1::2])], timeout=timeout)
+    if op == "readMany":
+        return client.read_many([slot.decode() for slot in args], timeout=timeout)
+    if op == "once":
+        return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, timeout=timeout)
+    return getattr(client, op)(args[0].decode(), timeout=timeout)
+
+
+def end_action(how: bytes, value: bytes) -> bytes:
+    if how == b"return":
+        return value
+    raise verdict.Abandon() if how == b"abandon" else RuntimeError(value.decode())
+
+
+endings: dict[str, "queue.Queue[list[bytes]]"] = {}
+
+
+def act(number: str, fence: int) -> bytes:
+    ending = endings[number] = queue.Queue()
+    say(number, ("running", fence))
+    return end_action(*ending.get())
+
+
+def serve_sync() -> None:
+    def call(number: str, op: str, timeout: float, args: list[bytes]) -> None:
+        try:
+            report(number, invoke(client, op, timeout, args, lambda fence: act(number, fence)))
+        except Exception as error:
+            report(number, error)
+
+    with verdict.Client() as client, ThreadPoolExecutor(1000) as threads:
+        for number, op, timeout, args in map(parse, sys.stdin):
+            if op == "end":
+                endings[number].put(args)
+            else:
+                threads.submit(call, number, op, timeout, args)
+
+
+async def serve_asyncio() -> None:
+    async def call(number: str, op: str, timeout: float, args: list[bytes]) -> None:
+        try:
+            report(number, await invoke(client, op, timeout, args, lambda fence: asyncio.to_thread(act, number, fence)))
+        except asyncio.CancelledError:
+            say(number, ("cancelled",))
+        except Exception as error:
+            report(number, error)
+        del calls[number]
+
+    lines = asyncio.StreamReader(limit=1 << 28)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
+    calls: dict[str, asyncio.Task[None]] = {}
+    async with verdict.AsyncClient() as client:
+        async for line in lines:
+            number, op, timeout, args = parse(line.decode())
+            if op == "end":
+                endings[number].put(args)
+            elif op == "cancel":
+                calls[number].cancel()
+            else:
+                calls[number] = asyncio.create_task(call(number, op, timeout, args))
+
+
+if sys.argv[1] == "sync":
+    serve_sync()
+else:
+    asyncio.run(serve_asyncio())

@@ -1,0 +1,142 @@
+package conformance
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+)
+
+const (
+	// goDriverVariable makes the test's binary the driver of the Go client.
+	goDriverVariable = "CONFORMANCE_DRIVER"
+	// relayVariable, followed by a node's port, holds the address of its relay. The Go client finds
+	// the nodes in the cluster's map, and would otherwise go round the relays.
+	relayVariable = "CONFORMANCE_RELAY_"
+)
+
+func driveGoClient() {
+	c, err := client.FromEnvironment(client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if relay := os.Getenv(relayVariable + portOf(address)); relay != "" {
+			address = relay
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}))
+	if err != nil {
+		panic(err)
+	}
+	var calls sync.Map
+	lines := bufio.NewScanner(os.Stdin)
+	for lines.Buffer(nil, 1<<28); lines.Scan(); {
+		words := strings.Split(lines.Text(), "\t")
+		number, op, args := words[0], words[1], unhex(words[3:])
+		switch known, _ := calls.Load(number); op {
+		case "end":
+			known.(*goCall).ending <- args
+		case "cancel":
+			known.(*goCall).cancel()
+		default:
+			timeout, _ := time.ParseDuration(words[2] + "ms")
+			ctx, cancel := context.WithTimeout(context.Background(), timeout)
+			call := &goCall{c, number, cancel, make(chan []string, 1)}
+			calls.Store(number, call)
+			go func() {
+				defer cancel()
+				defer calls.Delete(number)
+				call.say(call.invoke(ctx, op, args)...)
+			}()
+		}
+	}
+}
+
+type goCall struct {
+	client *client.Client
+	number string
+	cancel func()
+	ending chan []string
+}
+
+func (g *goCall) say(results ...result) {
+	line := []string{g.number}
+	for _, r := range results {
+		line = append(line, r.kind()+toHex(",", r[1:]))
+	}
+	fmt.Println(strings.Join(line, "\t"))
+}
+
+func (g *goCall) invoke(ctx context.Context, op string, args []string) []result {
+	switch op {
+	case "propose":
+		d, err := g.client.Propose(ctx, args[0], []byte(args[1]), client.WithKey(args[2]))
+		return describe(err, map[bool]string{true: "won", false: "lost"}[d.Won], string(d.Value))
+	case "read":
+		value, err := g.client.Read(ctx, args[0])
+		return describe(err, "value", string(value))
+	case "wait":
+		value, err := g.client.Wait(ctx, args[0])
+		return describe(err, "value", string(value))
+	case "once":
+		r, err := g.once(ctx, args[0], []byte(args[1]), args[2])
+		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))
+	}
+	// The Go client makes its batches by itself, from calls that are made at once.
+	width := map[string]int{"readMany": 1, "proposeMany": 2}[op]
+	results := make([]result, len(args)/width)
+	var running sync.WaitGroup
+	for i := range results {
+		running.Go(func() {
+			results[i] = g.invoke(ctx, strings.TrimSuffix(op, "Many"), []string{args[i*width], args[(i+1)*width-1], ""})[0]
+		})
+	}
+	running.Wait()
+	return results
+}
+
+func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string) (client.Result, error) {
+	action := func(_ context.Context, fence int) ([]byte, error) {
+		g.say(result{"running", strconv.Itoa(fence)})
+		switch end := <-g.ending; end[0] {
+		case "return":
+			return []byte(end[1]), nil
+		case "abandon":
+			return nil, client.ErrAbandoned
+		default:
+			return nil, errors.New(end[1])
+		}
+	}
+	if fence, _ := strconv.Atoi(takeOver); fence > 0 {
+		return g.client.TakeOver(ctx, name, request, fence, action)
+	}
+	return g.client.Once(ctx, name, request, action)
+}
+
+func describe(err error, success ...string) []result {
+	if err == nil {
+		return []result{success}
+	} else if e, ok := errors.AsType[*client.FailedError](err); ok {
+		return []result{{"Failed", e.Message, strconv.Itoa(e.Fence)}}
+	} else if e, ok := errors.AsType[*client.InProgressError](err); ok {
+		return []result{{"InProgress", strconv.Itoa(e.Fence)}}
+	} else if e, ok := errors.AsType[*client.NotRecordedError](err); ok {
+		return []result{{"NotRecorded", strconv.Itoa(e.Fence)}}
+	} else if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
+		return []result{{"OutcomeUnknown", e.Key}}
+	}
+	kinds := []string{"Invalid", "Denied", "Undecided", "Mismatch", "Abandoned", "Unavailable"}
+	for i, kind := range []error{client.ErrInvalid, client.ErrDenied, client.ErrUndecided, client.ErrMismatch, client.ErrAbandoned, client.ErrUnavailable} {
+		if errors.Is(err, kind) {
+			return []result{{kinds[i], err.Error()}}
+		}
+	}
+	return []result{{"an error of no kind", err.Error()}}
+}
+
+func portOf(address string) string { return address[strings.LastIndex(address, ":")+1:] }
