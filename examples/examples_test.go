@@ -1,5 +1,5 @@
-// Package examples runs the examples as a reader would, against a cluster whose
-// first node is down.
+// Package examples runs the examples as a reader would, against a cluster with TLS whose
+// first node is down. Those that are not in Go need VERDICT_SDKS: see sdk/install-for-tests.
 package examples
 
 import (
@@ -20,15 +20,18 @@ import (
 func TestMain(m *testing.M) { localtest.Main(m) }
 
 func TestExamples(t *testing.T) {
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true, Mutual: true})
 	localtest.Apply(t, cluster, "kill", 0)
 	t.Setenv("VERDICT_ENDPOINTS", strings.Join(cluster.Endpoints(), ","))
+	t.Setenv("VERDICT_CA", cluster.Flags[1])
+	t.Setenv("VERDICT_CREDENTIAL", cluster.Flags[3])
 	built := t.TempDir()
 	program{"go", "build", "-o", built, "./..."}.run(t)
 	inGo := func(name string) program { return program{filepath.Join(built, name)} }
 
-	for language, p := range map[string]program{"go": inGo("batch-owner"), "node": {"node", "batch-owner/main.mjs"}} {
+	for language, p := range map[string]program{"go": inGo("batch-owner"), "node": {"node", installed("node/main.mjs")}} {
 		t.Run("one worker owns a batch, also after a crash/"+language, func(t *testing.T) {
+			needSDK(t, language)
 			batch := language + " 100%"
 			owner := p.race(t, batch, "WORKER settles batch "+batch, "WORKER leaves batch "+batch+" to WINNER")
 			expect(t, p.run(t, batch, owner), owner+" leaves") // another attempt, though by the same worker
@@ -38,8 +41,9 @@ func TestExamples(t *testing.T) {
 			expect(t, inGo("batch-owner").run(t, batch, "latecomer"), "to "+owner)
 		})
 	}
-	for language, p := range map[string]program{"go": inGo("retry-or-void"), "python": {"python3", "retry-or-void/main.py"}} {
+	for language, p := range map[string]program{"go": inGo("retry-or-void"), "python": {installed("python/bin/python"), installed("python/main.py")}} {
 		t.Run("all say retry, and one does it/"+language, func(t *testing.T) {
+			needSDK(t, language)
 			winner := append(p, language).race(t, "retry", "WORKER will retry payment "+language, "WORKER does nothing: another will retry payment "+language)
 			expect(t, p.run(t, language, "retry", winner), winner+" does nothing") // another attempt, though by the same worker
 			for range 2 {
@@ -48,12 +52,28 @@ func TestExamples(t *testing.T) {
 			expect(t, inGo("retry-or-void").run(t, language, "void", "latecomer"), "another will retry")
 		})
 	}
+	t.Run("an order is charged once", func(t *testing.T) {
+		needSDK(t, "java")
+		p := program{"java", "-cp", installed("java/verdict-client.jar") + ":" + installed("java"), "ChargeOnce"}
+		first := p.run(t, "1042", "9.99")
+		expect(t, first, "^charged 9.99, receipt .")
+		expect(t, p.run(t, "1042", "9.99"), "^already "+first)
+		expect(t, p.run(t, "1042", "99.9"), "^refused")
+	})
 	t.Run("a deposed leader is fenced off", func(t *testing.T) {
 		for _, term := range []int{1, 3} {
 			expect(t, inGo("shard-leader").run(t, "7"), fmt.Sprintf(
 				"^alice writes in term %d\n.*\n(bob|carol) writes in term %d\n.*\nalice is refused: term %[1]d is over\n$", term, term+1))
 		}
 	})
+}
+
+func installed(path string) string { return filepath.Join(os.Getenv("VERDICT_SDKS"), path) }
+
+func needSDK(t *testing.T, language string) {
+	if language != "go" && os.Getenv("VERDICT_SDKS") == "" {
+		t.Skip("needs VERDICT_SDKS, the folder that sdk/install-for-tests has filled")
+	}
 }
 
 // program is the start of a command line.
@@ -71,9 +91,6 @@ func (p program) run(t *testing.T, args ...string) string {
 
 // race runs four workers at once, and returns the one that says it has won.
 func (p program) race(t *testing.T, arg, winning, losing string) (winner string) {
-	if _, err := exec.LookPath(p[0]); err != nil {
-		t.Skip("needs", p[0], "on the PATH")
-	}
 	workers := []string{"a", "b", "c", "d"}
 	said := make([]string, len(workers))
 	var running sync.WaitGroup

@@ -51,6 +51,10 @@ func startCluster(t testing.TB, cfg local.Config) *cluster {
 	_, err2 := authority.IssueToken("app", everything, expiry)
 	_, err3 := authority.IssueClient("confined", access.Rights{Propose: []string{"allowed/"}}, expiry)
 	must(t, errors.Join(err1, err2, err3))
+	for _, node := range c.Nodes {
+		_, err := authority.IssueNode(node.Name, []string{"127.0.0.1", "verdict.example.com"}, expiry) // the name in deploy/
+		must(t, err)
+	}
 	localtest.StartAll(t, c.Cluster)
 	c.direct, err = client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token))
 	must(t, err)

@@ -61,7 +61,7 @@ func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
 		}))
 		pair, err := tls.LoadX509KeyPair(c.file("node-n0.pem"), c.file("node-n0.pem"))
 		must(t, err)
-		server.EnableHTTP2, server.TLS, server.Config.ErrorLog = true, &tls.Config{Certificates: []tls.Certificate{pair}}, quiet
+		server.EnableHTTP2, server.TLS, server.Config.ErrorLog = true, &tls.Config{Certificates: []tls.Certificate{pair}, NextProtos: []string{"h2", "http/1.1"}}, quiet
 		server.StartTLS()
 		t.Cleanup(server.Close)
 		f.servers, addresses = append(f.servers, server), append(addresses, server.Listener.Addr().String())

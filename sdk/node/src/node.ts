@@ -3,6 +3,7 @@ import http2 from 'node:http2';
 
 // Times are in milliseconds.
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
+const CONNECT_TIMEOUT = 10_000;
 export const PROBE_INTERVAL = 250;
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
 const NEARBY = 5; // differences in distance well below this do not matter
@@ -72,7 +73,7 @@ export class Node {
 
   /** Sends a request, and later calls `ended`, without a response if none came. Returns a function that cancels it. */
   send(request: Request, timeLeft: number, ended: (response?: Response) => void): () => void {
-    const timeout = ATTEMPT_TIMEOUT + (request.wait ?? 0);
+    const timeout = this.#session?.connecting ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + (request.wait ?? 0);
     const headers: http2.OutgoingHttpHeaders = {':method': request.method, ':path': request.path, ...request.headers};
     if (request.body) headers['content-length'] = request.body.length;
     if (this.credentials.token) headers.authorization = `Bearer ${this.credentials.token}`;

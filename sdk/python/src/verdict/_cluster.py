@@ -21,6 +21,7 @@ from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 
 # Times are in seconds.
 _ATTEMPT_TIMEOUT = 3.0  # a running node answers within 2 s
+_CONNECT_TIMEOUT = 10.0
 _PROBE_INTERVAL = 0.25  # also the longest pause before a call looks for a node again
 _DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about distance
 _NEARBY = 0.005  # differences in distance well below this do not matter
@@ -132,7 +133,7 @@ class _Node:
         try:
             if not self._connection or self._connection.closed:
                 dial = asyncio.get_running_loop().create_connection(Connection, self._host, self._port, ssl=self._tls)
-                _, self._connection = await asyncio.wait_for(dial, _ATTEMPT_TIMEOUT)
+                _, self._connection = await asyncio.wait_for(dial, _CONNECT_TIMEOUT)
             response = await self.send(Request("GET", "/readyz"))
             self.up, self.suspect = True, response.status != 200
             self.distance = min(self.distance, monotonic() - began)

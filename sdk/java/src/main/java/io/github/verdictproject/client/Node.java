@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 final class Node {
   // Times are in milliseconds.
   private static final long ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
+  private static final long CONNECT_TIMEOUT = 10_000; // a new JVM that is short of processor time needs seconds
   static final long PROBE_INTERVAL = 250;
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
   private static final double NEARBY = 5; // differences in distance well below this do not matter
@@ -59,7 +60,7 @@ final class Node {
     nextProbe = Double.POSITIVE_INFINITY;
     if (http == null) {
       // In plain text the JDK reaches HTTP/2 only by an upgrade, which nodes do not offer.
-      var builder = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofMillis(ATTEMPT_TIMEOUT));
+      var builder = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofMillis(CONNECT_TIMEOUT));
       http = (credentials.tls() == null ? builder.version(HttpClient.Version.HTTP_1_1) : builder.sslContext(credentials.tls())).build();
     }
     send(new Request("GET", "/readyz", Map.of(), null, 0), Double.POSITIVE_INFINITY, response -> {
@@ -69,8 +70,8 @@ final class Node {
         suspect = response.statusCode() != 200;
         distance = Math.min(distance, now() - began);
         probes++;
-      } else if (probes > 0) {
-        close();
+      } else if (now() - began >= ATTEMPT_TIMEOUT) {
+        close(); // the JDK replaces a connection that breaks, but not one that is silent
       }
     });
   }
@@ -85,7 +86,7 @@ final class Node {
     if (credentials.token() != null) {
       builder.header("Authorization", "Bearer " + credentials.token());
     }
-    long timeout = ATTEMPT_TIMEOUT + request.hold;
+    long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold;
     if (timeLeft < timeout) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
     }
@@ -115,6 +116,7 @@ final class Node {
 
   /** Java 17 cannot close a connection, but does so once its HttpClient has been collected. */
   void close() {
+    up = false;
     exchanges.forEach(exchange -> exchange.cancel(true));
     http = null;
     probes = 0;

@@ -1,0 +1,148 @@
+package conformance
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+// nginxMain stands for the system's nginx.conf, which includes ours.
+const nginxMain = `daemon off; master_process off; pid nginx.pid; error_log stderr;
+events { worker_connections 4096; }
+http {
+	access_log off;
+	client_body_temp_path body; proxy_temp_path proxy; fastcgi_temp_path other; uwsgi_temp_path other; scgi_temp_path other;
+	%s
+}`
+
+// startProxy runs a file of deploy/ with this cluster's addresses and files, and with some more pairs of text replaced.
+// It returns the addresses that stand for the ports 443 and 7400.
+func (c *cluster) startProxy(t *testing.T, file string, replacements ...string) (web, passthrough string) {
+	ports, err := local.Reserve(2)
+	must(t, err)
+	t.Cleanup(ports.Release)
+	web, passthrough = fmt.Sprint("127.0.0.1:", ports.First), fmt.Sprint("127.0.0.1:", ports.First+1)
+	shipped, err := os.ReadFile("../../deploy/" + file)
+	must(t, err)
+	config := strings.NewReplacer(append(replacements,
+		"10.0.0.1:7400", c.Nodes[0].Addr, "10.0.0.2:7400", c.Nodes[1].Addr, "10.0.0.3:7400", c.Nodes[2].Addr,
+		"listen 443", "listen "+web, "bind :443", "bind "+web, "bind :7400", "bind "+passthrough,
+		"/etc/verdict/proxy.pem", c.file("node-n0.pem"), "/etc/verdict/ca.pem", c.file("ca.pem"),
+	)...).Replace(string(shipped))
+
+	dir := t.TempDir()
+	path := filepath.Join(dir, file)
+	proxy := exec.Command("/usr/sbin/haproxy", "-db", "-n", "2000", "-f", path)
+	if file == "nginx.conf" {
+		config, proxy = fmt.Sprintf(nginxMain, config), exec.Command("/usr/sbin/nginx", "-e", "stderr", "-p", dir, "-c", path)
+	}
+	must(t, os.WriteFile(path, []byte(config), 0o600))
+	proxy.Stderr = t.Output()
+	must(t, proxy.Start())
+	t.Cleanup(func() {
+		_ = proxy.Process.Kill() // if it has died, the test has failed
+		_ = proxy.Wait()
+	})
+	eventually(t, "the proxy listens", func() bool {
+		conn, err := net.Dial("tcp", web)
+		return err == nil && conn.Close() == nil
+	})
+	return web, passthrough
+}
+
+// behind starts a client that reaches nothing but the proxy.
+func (c *cluster) behind(t *testing.T, name, proxy, credential string) *driver {
+	environment := []string{endpoints(proxy), c.credential(credential)}
+	for _, node := range c.Nodes {
+		environment = append(environment, relayVariable+portOf(node.Addr)+"=127.0.0.1:1")
+	}
+	return c.driver(t, name, environment...)
+}
+
+func TestTheShippedProxiesCarryEveryNameAndValueAndHideAFailingNode(t *testing.T) {
+	for way, file := range map[string]string{"nginx": "nginx.conf", "haproxy": "haproxy.cfg", "haproxy passthrough": "haproxy.cfg"} {
+		t.Run(way, func(t *testing.T) {
+			c := startCluster(t, local.Config{})
+			address, passthrough := c.startProxy(t, file)
+			credential := token
+			if way == "haproxy passthrough" {
+				address, credential = passthrough, certificate
+			}
+			drivers := map[string]*driver{}
+			for _, name := range clients {
+				drivers[name] = c.behind(t, name, address, credential)
+			}
+			forEach(t, clients, func(t *testing.T, name string) {
+				waiting := drivers[name].begin("wait", 2*patience, name+"/alone/0")
+				checkNames(t, c, drivers[name])
+				checkValues(t, c, drivers[name])
+				waiting.result().is(t, "value", "")
+			})
+			for node, fault := range []string{"kill", "pause"} {
+				localtest.Apply(t, c.Cluster, fault, node)
+				forEach(t, clients, func(t *testing.T, name string) {
+					for i := range 10 {
+						drivers[name].propose(fmt.Sprint(name, fault, i), "v").is(t, "won", "v")
+					}
+				})
+			}
+		})
+	}
+}
+
+func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "nginx.conf", "location / {", "location /v1/ {", "proxy_pass https://verdict;", "proxy_pass https://verdict/v1/;")
+	forEach(t, packages, func(t *testing.T, name string) {
+		d := c.behind(t, name, address, token)
+		for _, slot := range []string{name + "//b", name + "/./b", name + "/c/../b", "/" + name + "/b", "..", "../batch"} {
+			d.propose(slot, "v").is(t, "Invalid")
+			c.holds(slot).is(t, "Undecided")
+		}
+		d.propose(name+"/b", "clean").is(t, "won", "clean")
+		d.read(name+"//b").is(t, "Invalid")
+	})
+
+	// The Go client puts no name in a path.
+	c.behind(t, "go", address, token).propose("go//b", "v").is(t, "won", "v")
+	c.holds("go//b").is(t, "value", "v")
+	c.holds("go/b").is(t, "Undecided")
+
+	// The trap is real: a request without our header reaches the wrong slot.
+	c.put(t, address, "curl//b")
+	c.holds("curl/b").is(t, "value", "v")
+}
+
+func TestAProposalThatNginxSendsAgainDoesNotLoseToItself(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	var replacements []string
+	for i, server := range f.servers {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
+	}
+	address, _ := c.startProxy(t, "nginx.conf", replacements...)
+	f.meddle(first(func(node int, _ http.ResponseWriter, r *http.Request) bool {
+		f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
+		panic(http.ErrAbortHandler) // the proposal has won, and its reply is lost
+	}))
+	if status, attempts := c.put(t, address, "slot"), f.take(); status != http.StatusCreated || attempts < 2 {
+		t.Errorf("got %d after %d attempts, want 201 after a retry", status, attempts)
+	}
+}
+
+// put proposes as curl would, with no key and no header of ours.
+func (c *cluster) put(t *testing.T, address, slot string) (status int) {
+	response, err := c.Client.Do(t.Context(), http.MethodPut, address, "/v1/slots/"+slot, strings.NewReader("v"))
+	must(t, err)
+	defer response.Body.Close()
+	return response.StatusCode
+}
