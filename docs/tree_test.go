@@ -23,7 +23,7 @@ func readTree(t *testing.T) tree {
 	err := fs.WalkDir(root, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil {
 			return err
-		} else if entry.IsDir() && (name == ".git" || strings.HasPrefix(name, ".verdict")) {
+		} else if entry.IsDir() && (name == ".git" || entry.Name() == "node_modules" || strings.HasPrefix(name, ".verdict")) {
 			return fs.SkipDir
 		}
 		found.paths = append(found.paths, name)

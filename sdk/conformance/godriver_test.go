@@ -130,8 +130,8 @@ func describe(err error, success ...string) []result {
 	} else if e, ok := errors.AsType[*client.UnknownOutcomeError](err); ok {
 		return []result{{"OutcomeUnknown", e.Key}}
 	}
-	kinds := []string{"Invalid", "Denied", "Undecided", "Mismatch", "Abandoned", "Unavailable"}
-	for i, kind := range []error{client.ErrInvalid, client.ErrDenied, client.ErrUndecided, client.ErrMismatch, client.ErrAbandoned, client.ErrUnavailable} {
+	kinds := []string{"Invalid", "Denied", "Undecided", "Mismatch", "Abandoned", "Conflict", "Unavailable"}
+	for i, kind := range []error{client.ErrInvalid, client.ErrDenied, client.ErrUndecided, client.ErrMismatch, client.ErrAbandoned, client.ErrConflict, client.ErrUnavailable} {
 		if errors.Is(err, kind) {
 			return []result{{kinds[i], err.Error()}}
 		}

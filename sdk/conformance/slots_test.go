@@ -177,6 +177,17 @@ func TestPlainTextNeedsNoSettingButTheEndpoints(t *testing.T) {
 	})
 }
 
+func TestThePackagesWorkThroughTheSidecar(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	sidecar, err := c.StartProxy(t.Context(), localtest.Binary(t))
+	must(t, err)
+	forEach(t, packages, func(t *testing.T, name string) {
+		d := startDriver(t, name, endpoints(sidecar.Addr))
+		checkNames(t, c, d)
+		checkValues(t, c, d)
+	})
+}
+
 func TestABatchOfAnySizeAnswersEachCallInOrder(t *testing.T) {
 	c := startCluster(t, local.Config{})
 	forEach(t, clients, func(t *testing.T, name string) {
