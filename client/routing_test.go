@@ -94,6 +94,7 @@ func TestCallsPassThroughAProxyThatEndsTLS(t *testing.T) {
 func throughProxy(t *testing.T, node func() string) *client.Client {
 	proxy := httptest.NewUnstartedServer(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL = &url.URL{Scheme: "http", Host: node(), Path: path.Clean(r.In.URL.Path)}
+		r.Out.Host = ""
 		r.Out.Header.Del("Upgrade")
 	}})
 	proxy.EnableHTTP2 = true

@@ -27,6 +27,7 @@ type benchCommand struct {
 	startAt   int64
 	callers   string
 	deployed  bool
+	proxy     bool
 	pin, json bool
 }
 
@@ -73,6 +74,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&b.endpoints.timeout, "timeout", load.DefaultTimeout, "how long a request may take before it is a miss")
 	flags.DurationVar(&b.config.Policy.Patience, "patience", load.DefaultPatience, "how long a plain HTTP request waits for one node")
 	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
+	flags.BoolVar(&b.proxy, "proxy", false, "go through a 'verdict proxy' in front of a local cluster")
 	flags.StringVar(&b.config.HTTP, "http", "", "go through Go's stock HTTP client, offering `VERSION` 2 or only 1.1")
 	flags.StringVar(&b.callers, "callers", "balancer", "how requests are retried: balancer, persistent or patient")
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
@@ -89,6 +91,8 @@ func newBenchCommand() *cobra.Command {
 	b.endpoints.addCredentialFlags(b.Command)
 	b.overrides.AddFlags(flags)
 	b.MarkFlagsMutuallyExclusive("tls", "endpoints")
+	b.MarkFlagsMutuallyExclusive("proxy", "endpoints")
+	b.MarkFlagsMutuallyExclusive("proxy", "go-client")
 	return b.Command
 }
 
@@ -102,6 +106,9 @@ func (b *benchCommand) run(name string) error {
 	}
 	if err != nil {
 		return exit(exitUsage, err)
+	}
+	if b.proxy && len(w.Regions) > 0 {
+		return usagef("--proxy stands in no region; use --go-client, which it is built on")
 	}
 	if err := b.chooseConditions(); err != nil {
 		return err
@@ -165,10 +172,12 @@ func (b *benchCommand) conclude(report *load.Report, err error) error {
 
 // runLocal keeps the cluster's files if they may explain a wrong answer.
 func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err error) {
-	if b.local.Binary == "" {
-		if b.local.Binary, err = os.Executable(); err != nil {
-			return nil, err
-		}
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if b.local.Binary = cmp.Or(b.local.Binary, self); b.proxy {
+		b.config.Proxy = self
 	}
 	if b.pin {
 		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes); err != nil {

@@ -33,6 +33,10 @@ type Config struct {
 	// Client says whether to use TLS, and as whom. RunLocal supplies its own.
 	Client access.Client
 
+	// Proxy, if set, is a verdict binary. RunLocal runs it as "verdict proxy", and sends every request there in plain text.
+	Proxy string
+
+	proxyAddress string
 	// dialler, if the workload has regions, reaches the nodes from the machine of one.
 	dialler func(node int) func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -99,6 +103,13 @@ func RunLocal(ctx context.Context, shape local.Config, cfg Config) (*load.Report
 	}
 	if cfg.Client = cluster.Client; w.Distances() != nil {
 		cfg.dialler = rig.Dialler
+	}
+	if cfg.Proxy != "" {
+		proxy, err := cluster.StartProxy(starting, cfg.Proxy)
+		if err != nil {
+			return nil, err
+		}
+		cfg.proxyAddress = proxy.Addr
 	}
 	cfg.Inject = func(f workload.Fault) error { return rig.Apply(ctx, f) }
 	report, err := Run(ctx, layout, cluster.Endpoints()[:shape.Nodes], cfg)

@@ -14,6 +14,10 @@ type callers struct{ closers []func() }
 // as a local load balancer would, although the Go client then finds the others.
 func (cs *callers) connect(cfg *Config, endpoints []string) (err error) {
 	w := cfg.Workload
+	if cfg.proxyAddress != "" {
+		cfg.Targets, err = cs.targets(&Config{HTTP: cfg.HTTP}, []string{cfg.proxyAddress})
+		return err
+	}
 	if len(w.Regions) == 0 {
 		cfg.Targets, err = cs.targets(cfg, endpoints)
 		return err
