@@ -1,178 +1,272 @@
 package node
 
 import (
+	"container/list"
+	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/admission"
 	"github.com/verdict-project/verdict/internal/service/node/host"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // call takes one request to the replicas of its slot until one answers.
 //
-// All nodes try the replicas in the slot's order, so rivals meet at the first
-// healthy one and share a round. A replica that refuses is passed over at once,
-// a silent one after a few usual waits and a slow one after many; it may still answer.
-// See choose.go for whom it asks, hedge.go for how long it waits, and deadline.go for when it gives up.
+// All nodes try the replicas in the slot's order, so rivals meet at the first healthy one and share
+// a round. The call asks the next replica when none that it has asked is likely to answer: each has
+// refused, is suspected, or has had host.Patience. It ends as Unavailable once all that are
+// in reach have refused, or at its deadline. docs/flow-control.md has the whole design.
 type call struct {
-	node   *Node
-	req    host.Request
-	direct bool // as in Request
-	route  topology.Route
-	began  time.Time
-	wait   pace.Wait
+	node     *Node
+	req      host.Request
+	direct   bool            // as in Request
+	caller   context.Context // ends when nobody waits for the result
+	route    topology.Route
+	deadline time.Time
+	queued   *list.Element // guarded by the node's admission
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
-	tried    paxos.Seats  // since the last time that all had been
-	lapped   bool         // all have been tried once
-	expiries int          // of the timer, so far
-	target   uint32       // the node asked last; 0 if none was left
-	asked    time.Time
-	timer    *time.Timer // nil unless the call was admitted
-	forwards []uint64    // the ids under which other nodes were asked
+	admitted bool
+	attempts [paxos.MaxSeats]attempt // by seat
+	timer    *time.Timer
 }
 
+// attempt is a call's request to one replica.
+type attempt struct {
+	call    *call
+	state   attemptState
+	node    uint32
+	forward uint64 // the id under which it was sent, if to another node
+	since   time.Time
+}
+
+type attemptState uint8
+
+const (
+	unasked attemptState = iota // or lost with its connection
+	waiting
+	refused
+)
+
+// replicasFor returns the replicas that a request tries, in order.
+func (n *Node) replicasFor(req *Request) topology.Route {
+	layout := n.Map()
+	route := layout.Locate(req.Slot)
+	if req.Propose && !req.Direct {
+		return route
+	}
+	// A read starts no round, so it need not go to the home.
+	seats, order := layout.Groups[route.Group], route.Order[:route.Size]
+	if i := slices.IndexFunc(order, func(s paxos.Seat) bool { return seats[s].Node == n.id }); i > 0 {
+		own := order[i]
+		copy(order[1:], order[:i])
+		order[0] = own
+	}
+	return route
+}
+
+// start answers the call from memory, which costs no more than to refuse it, or else has it admitted.
 func (c *call) start(t *turn.Turn) {
-	if c.req.Propose && c.req.Proposal.At == 0 {
-		c.req.Proposal.At = uint64(c.began.UnixMilli())
-	}
-	switch n := c.node; {
-	case n.replicas.AskIfDecided(t, c.route.Group, &c.req, c): // that costs no more than to refuse
-	case c.futile():
-		c.turnAway()
-	case !n.door.Admit(c.atDoor(), c.began):
-		c.finish(Result{Outcome: Overloaded})
-	default:
-		c.wait = n.pace.Wait(c.req.Propose, c.began)
-		c.advance(t)
-	}
-}
-
-func (c *call) atDoor() admission.Call {
-	return admission.Call{Size: len(c.req.Proposal.Value), Patient: c.direct}
-}
-
-// advance asks the next replica, if any is left, and sets the timer.
-func (c *call) advance(t *turn.Turn) {
 	n := c.node
-	c.mu.Lock()
-	if c.done == nil {
-		c.mu.Unlock()
+	if c.attempts[0].call = c; n.replicas.AskIfDecided(t, c.route.Group, &c.req, &c.attempts[0]) {
 		return
 	}
-	target, ok := c.choose()
-	c.target, c.asked = target, time.Now()
-	c.setTimer(c.asked)
-	if ok && target != n.id {
-		id := n.forwards.add(c)
-		c.forwards = append(c.forwards, id)
-		sendForward(t, target, id, &c.req)
+	c.mu.Lock()
+	admitted := n.admission.enter(c)
+	if !admitted {
+		c.setTimer(min(maxQueueWait, time.Until(c.deadline)))
 	}
 	c.mu.Unlock()
-	if ok && target == n.id {
-		n.replicas.Ask(t, c.route.Group, &c.req, c)
+	if admitted {
+		c.admit(t)
 	}
 }
 
-func (c *call) setTimer(now time.Time) {
-	if delay := c.nextLook(now); c.timer == nil {
+func (c *call) admit(t *turn.Turn) {
+	c.mu.Lock()
+	c.admitted = true
+	c.mu.Unlock()
+	c.advance(t)
+}
+
+func (c *call) setTimer(delay time.Duration) {
+	if c.timer == nil {
 		c.timer = time.AfterFunc(delay, c.expired)
 	} else {
 		c.timer.Reset(delay)
 	}
 }
 
-// nextLook returns how soon a deadline may have come, or another replica could be asked.
-func (c *call) nextLook(now time.Time) (delay time.Duration) {
-	for _, due := range [...]time.Duration{lastChance, pace.Deadline, slowDiskDeadline} {
-		if delay = due - now.Sub(c.began); delay > 0 {
-			break
-		}
+func (c *call) expired() {
+	t := c.node.outbox.Begin()
+	defer t.End()
+	if c.node.admission.withdraw(c) {
+		c.finish(t, c.shed())
+	} else {
+		c.advance(t)
 	}
-	// The majority may be found missing at any age.
-	delay = min(delay, minorityDeadline-now.Sub(c.began)%minorityDeadline)
-	if c.alone() {
-		return delay
-	}
-	// Once every replica has let it down the call backs off, or a large cluster would bury a group that is behind.
-	if left := c.node.pace.Forbearance() - now.Sub(c.asked); left > 0 && !c.lapped {
-		delay = min(delay, left)
-	}
-	return min(delay, c.node.pace.Hedge(c.expiries))
 }
 
-func (c *call) expired() {
+// advance asks another replica if it is time to, and sets the timer; or it gives the call up.
+func (c *call) advance(t *turn.Turn) {
 	n, now := c.node, time.Now()
-	if n.ctx.Err() != nil {
-		c.finish(stopping)
-		return
-	}
-	if c.hopeless(now) {
-		c.finish(c.unavailable())
-		return
-	}
 	c.mu.Lock()
-	target, passOver := c.target, c.done != nil && c.passOver(now)
-	c.mu.Unlock()
-	if !passOver {
+	if c.done == nil || !c.admitted {
+		c.mu.Unlock()
 		return
 	}
-	t := n.outbox.Begin()
-	defer t.End()
-	if target != 0 && target != n.id {
-		n.hedges.Inc()
-		n.suspect(t, target)
+	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.ctx.Err() == nil
+	var next *attempt
+	if wanted && !c.hopeful(now) {
+		next = c.choose(now)
 	}
-	c.advance(t)
+	remote := next != nil && next.node != n.id
+	if remote {
+		n.forwards.send(t, next)
+	}
+	delay, pending := c.nextLook(now)
+	if wanted && pending {
+		c.setTimer(delay)
+	}
+	c.mu.Unlock()
+
+	if !wanted || !pending {
+		c.finish(t, c.unavailable())
+	} else if next != nil && !remote {
+		n.replicas.Ask(t, c.route.Group, &c.req, next)
+	}
+}
+
+// hopeful reports whether a replica that has been asked is still likely to answer.
+func (c *call) hopeful(now time.Time) (hopeful bool) {
+	for i := range c.attempts {
+		a := &c.attempts[i]
+		switch waited := now.Sub(a.since); {
+		case a.state != waiting:
+		case a.node != c.node.id && c.node.peers.BrokeWithin(a.node, waited):
+			a.state = unasked
+		case waited < host.Patience && !c.avoids(a.node):
+			hopeful = true
+		}
+	}
+	return hopeful
+}
+
+// avoids reports whether a node is suspected, and the group can do without those that are. If it
+// cannot, as when this node's own links have slowed, no other replica would be quicker.
+func (c *call) avoids(id uint32) bool {
+	if !c.node.suspects(id) {
+		return false
+	}
+	well := 0
+	for _, seat := range c.node.Map().Groups[c.route.Group] {
+		if !c.node.suspects(seat.Node) {
+			well++
+		}
+	}
+	return well >= paxos.Majority(c.route.Size)
+}
+
+// choose begins an attempt at the first replica that has not been asked and is in reach, if any.
+// Those to be avoided come last.
+func (c *call) choose(now time.Time) *attempt {
+	n, alone := c.node, c.alone()
+	seats := n.Map().Groups[c.route.Group]
+	for _, lastResort := range [...]bool{false, true} {
+		for _, seat := range c.route.Order[:c.route.Size] {
+			a, id := &c.attempts[seat], seats[seat].Node
+			if a.state != unasked || id != n.id && (alone || n.peers.Down(id)) || !lastResort && c.avoids(id) {
+				continue
+			}
+			if slices.ContainsFunc(c.attempts[:], func(a attempt) bool { return a.state == waiting }) {
+				n.hedges.Inc()
+			}
+			a.call, a.state, a.node, a.since = c, waiting, id, now
+			return a
+		}
+	}
+	return nil
+}
+
+// alone reports whether this node's replica is the only one to be asked. Not so at
+// either end of a seat that is changing hands: the caller cannot know which end votes,
+// and would take a refusal for a sign that the whole node is sick.
+func (c *call) alone() bool {
+	settled := func(s topology.Seat) bool { return s.Node == c.node.id && !s.Moving() }
+	return c.direct && c.node.replicas.Has(c.route.Group) && slices.ContainsFunc(c.node.Map().Groups[c.route.Group], settled)
+}
+
+// nextLook returns how soon advance may have something to do, and whether any attempt is pending.
+func (c *call) nextLook(now time.Time) (delay time.Duration, pending bool) {
+	delay = c.deadline.Sub(now)
+	for i := range c.attempts {
+		a := &c.attempts[i]
+		if a.state != waiting {
+			continue
+		}
+		waited := now.Sub(a.since)
+		if pending = true; waited < host.Patience {
+			delay = min(delay, host.Patience-waited)
+		}
+		if a.node != c.node.id {
+			delay = min(delay, host.Backoff(c.node.peers.Timeout(a.node), waited))
+		}
+	}
+	return delay, pending
 }
 
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided, replica.Conflict: Conflict}
 
 // Answered implements turn.Asker.
-func (c *call) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
-	switch {
-	case outcome != replica.Refused:
-		if c.finish(Result{Outcome: outcomes[outcome], Value: value}) && c.timer != nil {
-			c.node.pace.End(c.wait, outcome, time.Now())
-			if outcome == replica.Won || outcome == replica.Undecided {
-				c.node.unserved.served()
-			}
-		}
-	case c.alone():
-		c.finish(c.unavailable())
-	default:
-		c.advance(t)
+func (a *attempt) Answered(t *turn.Turn, outcome replica.Outcome, value string) {
+	c := a.call
+	if outcome != replica.Refused {
+		c.finish(t, Result{Outcome: outcomes[outcome], Value: value})
+		return
 	}
+	c.mu.Lock()
+	a.state = refused
+	c.mu.Unlock()
+	c.advance(t)
 }
 
 func (c *call) unavailable() Result {
+	if c.node.ctx.Err() != nil {
+		return stopping
+	}
 	return Result{Outcome: Unavailable, Reason: c.node.replicas.WhyUnavailable(c.route.Group)}
 }
 
-// finish ends the call, and reports whether it was still open.
-func (c *call) finish(result Result) bool {
+// shed words the refusal of a call that found no place. Calls that no majority
+// answers fill the places too, and that is an outage rather than an overload.
+func (c *call) shed() Result {
+	if c.node.replicas.Troubled(c.route.Group) {
+		return c.unavailable()
+	}
+	return Result{Outcome: Overloaded}
+}
+
+// finish ends the call unless it has ended, and passes its place on.
+func (c *call) finish(t *turn.Turn, result Result) {
 	c.mu.Lock()
-	done := c.done
-	c.done = nil
+	done, admitted := c.done, c.admitted
+	if c.done = nil; done != nil && c.timer != nil {
+		c.timer.Stop()
+		c.node.forwards.remove(c.attempts[:])
+	}
 	c.mu.Unlock()
 	if done == nil {
-		return false
-	}
-	if c.timer != nil {
-		c.timer.Stop()
-		c.node.forwards.remove(c.forwards)
-		var took time.Duration
-		if result.Outcome != Unavailable {
-			took = time.Since(c.began)
-		}
-		c.node.door.Release(c.atDoor(), took)
+		return
 	}
 	done(result)
-	return true
+	if admitted {
+		if next := c.node.admission.leave(); next != nil {
+			next.admit(t)
+		}
+	}
 }

@@ -88,7 +88,7 @@ func TestANodeHoldsOnlySoManyWaitingReads(t *testing.T) {
 
 func TestAWaitingReadOutlastsAnOverload(t *testing.T) {
 	c := startCluster(t, 3, 1)
-	empty := c.members[0].FillDoor()
+	empty := c.members[0].Occupy(node.MaxCalls)
 	result := c.begin(0, node.Request{Slot: "late", Wait: time.Hour})
 	if r := c.do(0, node.Request{Slot: "late", Wait: 100 * time.Millisecond}); r.Outcome != node.Overloaded {
 		t.Errorf("a wait that ends during the overload got %+v", r)

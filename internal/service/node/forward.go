@@ -12,39 +12,38 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-// forwards remembers which call each request sent to another node belongs to.
+// forwards remembers which attempt each request sent to another node belongs to.
 type forwards struct {
-	mu    sync.Mutex
-	last  uint64
-	calls map[uint64]*call
+	mu       sync.Mutex
+	last     uint64
+	attempts map[uint64]*attempt
 }
 
 // init starts the ids at random, so that a late reply to an earlier process is
 // not taken for the answer to another request.
-func (f *forwards) init() { f.last, f.calls = rand.Uint64(), map[uint64]*call{} }
+func (f *forwards) init() { f.last, f.attempts = rand.Uint64()>>1, map[uint64]*attempt{} }
 
-func (f *forwards) add(c *call) uint64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.last++
-	f.calls[f.last] = c
-	return f.last
+// send passes an attempt's request to its node. One that is sent again keeps its id.
+func (f *forwards) send(t *turn.Turn, a *attempt) {
+	if a.forward == 0 {
+		f.mu.Lock()
+		f.last++
+		a.forward, f.attempts[f.last] = f.last, a
+		f.mu.Unlock()
+	}
+	req := &a.call.req
+	b := wire.AppendString(wire.AppendWord(t.Message(turn.TagForward), a.forward), req.Slot)
+	t.Send(a.node, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
 }
 
-func (f *forwards) remove(ids []uint64) {
-	if len(ids) == 0 {
-		return
+func (f *forwards) remove(attempts []attempt) {
+	for i := range attempts {
+		if id := attempts[i].forward; id != 0 {
+			f.mu.Lock()
+			delete(f.attempts, id)
+			f.mu.Unlock()
+		}
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, id := range ids {
-		delete(f.calls, id)
-	}
-}
-
-func sendForward(t *turn.Turn, to uint32, id uint64, req *host.Request) {
-	b := wire.AppendString(wire.AppendWord(t.Message(turn.TagForward), id), req.Slot)
-	t.Send(to, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
 }
 
 // receiveForward never forwards again, so a request cannot go round in circles.
@@ -80,10 +79,10 @@ func (f *forwards) receiveReply(t *turn.Turn, r *wire.Reader) error {
 		return wire.ErrMalformed
 	}
 	f.mu.Lock()
-	c := f.calls[id]
+	a := f.attempts[id]
 	f.mu.Unlock()
-	if c != nil {
-		c.Answered(t, outcome, value)
+	if a != nil {
+		a.Answered(t, outcome, value)
 	}
 	return nil
 }

@@ -17,7 +17,6 @@ func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.started
 	t := n.outbox.Begin()
 	defer t.End()
-	n.complainIfDue(t)
 	for _, message := range messages {
 		if err := n.receive(t, from, message); err != nil {
 			n.malformed.Inc()
@@ -53,10 +52,6 @@ func (n *Node) receive(t *turn.Turn, from uint32, message []byte) error {
 		return n.forwards.receiveReply(t, &r)
 	case turn.TagWatch, turn.TagWake:
 		return n.receiveWatch(from, tag, &r)
-	case turn.TagPing, turn.TagPong:
-		return n.receivePing(t, from, tag, &r)
-	case turn.TagStrain:
-		return n.receiveStrain(from, &r)
 	case turn.TagVersion:
 		return n.receiveVersion(t, from, &r)
 	case turn.TagMap:

@@ -2,9 +2,8 @@
 // replica that can answer, here or on another node, and keeps the cluster's map.
 //
 //   - request.go, call.go: a request becomes a call, which goes from replica to replica. Start here.
-//   - choose.go, suspect.go, forward.go: which replica it asks, and how it gets there
-//   - hedge.go, deadline.go: when it asks another, and when it gives up
-//   - strain.go, outage.go, startup.go: with package admission, which calls are taken on at all
+//   - admission.go: how many calls are at work at once
+//   - forward.go: how a call reaches another node's replica
 //   - wait.go, watches.go: reads that wait for a decision
 //   - inbox.go: where messages from other nodes arrive
 //   - gossip.go, members.go, survey.go: how the map is spread and changed
@@ -29,10 +28,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/node/admission"
 	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/node/inquiry"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/records"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
@@ -72,15 +69,9 @@ type Node struct {
 	outbox        *turn.Outbox
 	replicas      *host.Replicas
 
-	door         *admission.Door
-	complaints   admission.Complaints
-	complaintDue metronome
-	unserved     unserved
-	easedAt      atomic.Int64 // the last EaseIn, as read from pace.Now
-	pace         *pace.Pace
-	forwards     forwards
-	watches      *watches
-	suspected    sync.Map // the ids of nodes that have let a call down; see suspect.go
+	admission admission
+	forwards  forwards
+	watches   *watches
 
 	inquiries *inquiry.Desk
 	records   *records.Reader
@@ -135,9 +126,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.gossip.init()
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
-	n.pace = pace.New(func() time.Duration { return n.replicas.FlushTime() })
-	n.door = admission.NewDoor(n.strain, n.stance)
-	n.outbox = turn.NewOutbox(n.door.Queueing)
+	n.outbox = turn.NewOutbox()
 	n.inquiries = inquiry.NewDesk(n.id, n.outbox, n.up)
 	n.inquiries.Handle(topicSeating, n.answerSeating)
 	n.inquiries.Handle(topicCopies, n.answerCopies)
@@ -158,21 +147,23 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: n.id, NodeName: cfg.Name,
 			FS: cfg.FS, MarkDir: cfg.MarkDir, SyncMark: cfg.SyncMark, Logger: n.log,
 		},
-		TrustDisk:  cfg.TrustDisk,
-		Map:        n.Map,
-		LearnMap:   n.learn,
-		NewMap:     n.gossip.reseat,
-		Outbox:     n.outbox,
-		Pace:       n.pace,
-		Up:         n.up,
-		Down:       func(id uint32) bool { return n.peers.Down(id) },
-		LastUp:     func(id uint32) time.Time { return n.peers.LastUp(id) },
-		Answering:  n.answering,
-		FullCopies: n.fullCopies,
-		Busy:       n.door.Busy,
-		Decided:    n.hearOfDecision,
-		Log:        n.log,
-		Metrics:    cfg.Metrics,
+		TrustDisk:      cfg.TrustDisk,
+		Map:            n.Map,
+		LearnMap:       n.learn,
+		NewMap:         n.gossip.reseat,
+		Outbox:         n.outbox,
+		Up:             n.up,
+		Down:           func(id uint32) bool { return n.peers.Down(id) },
+		LastUp:         func(id uint32) time.Time { return n.peers.LastUp(id) },
+		Suspects:       n.suspects,
+		BrokeWithin:    func(id uint32, while time.Duration) bool { return n.peers.BrokeWithin(id, while) },
+		LongestTimeout: func() time.Duration { return n.peers.LongestTimeout() },
+		Answering:      n.answering,
+		FullCopies:     n.fullCopies,
+		Busy:           n.admission.busy,
+		Decided:        n.hearOfDecision,
+		Log:            n.log,
+		Metrics:        cfg.Metrics,
 	})
 }
 
@@ -231,3 +222,5 @@ func (n *Node) Inquiries() *inquiry.Desk { return n.inquiries }
 func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
 
 func (n *Node) up(id uint32) bool { return n.peers.Up(id) }
+
+func (n *Node) suspects(id uint32) bool { return id != n.id && n.peers.Suspects(id) }

@@ -24,6 +24,8 @@ type Request struct {
 	// Direct says that the caller chose this node and will itself try others.
 	// A member of the slot's group then answers or refuses, and does not forward.
 	Direct bool
+	// Deadline, unless zero, is when the caller stops waiting. No more is done for it after that.
+	Deadline time.Time
 }
 
 // Outcome is how a Request ended.
@@ -57,7 +59,9 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 		return n.wait(ctx, req)
 	}
 	result := make(chan Result, 1)
-	n.Submit(req, func(r Result) { result <- r })
+	t := n.outbox.Begin()
+	n.submit(ctx, t, req, func(r Result) { result <- r })
+	t.End()
 	select {
 	case r := <-result:
 		return r
@@ -77,7 +81,7 @@ var (
 // returns. done runs on a goroutine that others wait for, and must not block.
 func (n *Node) Submit(req Request, done func(Result)) {
 	t := n.outbox.Begin()
-	n.submit(t, req, done)
+	n.submit(context.Background(), t, req, done)
 	t.End()
 }
 
@@ -93,12 +97,14 @@ type Burst struct {
 func (n *Node) Burst() Burst { return Burst{n, n.outbox.Begin()} }
 
 // Submit is like [Node.Submit], but the request may go no further until End.
-func (b Burst) Submit(req Request, done func(Result)) { b.node.submit(b.turn, req, done) }
+func (b Burst) Submit(req Request, done func(Result)) {
+	b.node.submit(context.Background(), b.turn, req, done)
+}
 
 // End sends the burst's requests on their way.
 func (b Burst) End() { b.turn.End() }
 
-func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
+func (n *Node) submit(caller context.Context, t *turn.Turn, req Request, done func(Result)) {
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
@@ -106,9 +112,16 @@ func (n *Node) submit(t *turn.Turn, req Request, done func(Result)) {
 	if req.Propose && req.Proposal.Key == "" {
 		req.Proposal.Key = randomKey()
 	}
+	now := time.Now()
+	if req.Propose && req.Proposal.At == 0 {
+		req.Proposal.At = uint64(now.UnixMilli())
+	}
+	if limit := now.Add(host.Deadline); req.Deadline.IsZero() || req.Deadline.After(limit) {
+		req.Deadline = limit
+	}
 	c := &call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.Map().Locate(req.Slot), began: time.Now(), direct: req.Direct, done: done,
+		route: n.replicasFor(&req), caller: caller, deadline: req.Deadline, direct: req.Direct, done: done,
 	}
 	c.start(t)
 }

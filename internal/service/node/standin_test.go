@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/node/host"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -22,6 +24,8 @@ type standIn struct {
 	t     testing.TB
 	heard chan []byte
 	pings uint64
+	// frozen, while it is locked, keeps s from reading anything more, and so from echoing it.
+	frozen sync.RWMutex
 }
 
 func (c *cluster) standIn(id uint32) *standIn {
@@ -45,6 +49,8 @@ func (c *cluster) standIn(id uint32) *standIn {
 func (s *standIn) Changed(uint32, bool) {}
 
 func (s *standIn) Receive(_ uint32, _ peer.Lane, messages [][]byte) {
+	s.frozen.RLock()
+	defer s.frozen.RUnlock()
 	for _, m := range messages {
 		s.heard <- bytes.Clone(m)
 	}
@@ -93,16 +99,16 @@ func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 	})
 }
 
-// ping sends messages and a ping, and returns what s hears before the pong. Pings are
-// numbered, or a pong that came too late for one would be taken for that of the next.
+// ping sends messages and an inquiry, and returns what s hears before the response. Inquiries
+// are numbered, or a response that came too late for one would be taken for that of the next.
 func (s *standIn) ping(member int, messages ...[]byte) (before [][]byte, err error) {
 	s.pings++
-	s.tell(member, append(messages, wire.AppendWord([]byte{turn.TagPing}, s.pings))...)
-	pong := wire.AppendWord([]byte{turn.TagPong}, s.pings)
+	s.tell(member, append(messages, append(wire.AppendWord([]byte{turn.TagInquiry}, s.pings), 0, 0))...)
+	pong := wire.AppendWord([]byte{turn.TagResponse}, s.pings)
 	for patience := time.After(time.Second); ; {
 		select {
 		case m := <-s.heard:
-			if bytes.Equal(m, pong) {
+			if bytes.HasPrefix(m, pong) {
 				return before, nil
 			}
 			before = append(before, m)
@@ -174,33 +180,6 @@ func (c *cluster) slotAt(home uint32, prefix string) string {
 	}
 }
 
-func TestAHomeThatLetACallDownIsAskedFirstAgainOnceItAnswersAPing(t *testing.T) {
-	c := newCluster(t, 6, 1)
-	home, next := c.standIn(c.seatHolder("slot", 0)), c.standIn(c.seatHolder("slot", 1))
-	c.start(outsider)
-	go func() { // the next seat answers at once, so a call that goes there first never reaches the home
-		for t.Context().Err() == nil {
-			if id, err := next.forwarded("slot"); err == nil {
-				next.tell(outsider, reply(id, replica.Chosen, "value"))
-			}
-		}
-	}()
-	c.expect(outsider, read("slot"), node.Decided, "value")
-
-	c.eventually(func() error {
-		ping := home.hears(turn.TagPing)
-		if ping == nil {
-			return errUnheard
-		}
-		home.tell(outsider, wire.AppendWord([]byte{turn.TagPong}, ping.Word()))
-		home.settle(c, outsider)
-		if c.expect(outsider, read("slot"), node.Decided, "value"); !home.wasAsked() {
-			return errors.New("the home is still passed over")
-		}
-		return nil
-	})
-}
-
 // A node that restarts at once is never silent for long, but has lost what it was asked.
 func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 	c := newCluster(t, 6, 1)
@@ -213,12 +192,11 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 		next.settle(c, outsider)
 		began := time.Now()
 		c.begin(outsider, read("slot"))
-		c.members[outsider].Excuse() // so neither silence nor slowness can move the call
 		_, err := home.forwarded("slot")
 		if home.Close(); err != nil {
 			return err
 		}
-		if _, err := next.forwarded("slot"); err != nil || time.Since(began) >= time.Second {
+		if _, err := next.forwarded("slot"); err != nil || time.Since(began) >= host.Patience {
 			return errors.New("the call waited for a request that was lost")
 		}
 		return nil
@@ -246,16 +224,21 @@ func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.
 		}
 		return served, turnedAway
 	}
-	ignore := func([]uint64) {}
 	allButOne := func(forwarded []uint64) {
 		for i := 1; i < len(forwarded); i++ {
 			neighbour.tell(0, reply(forwarded[i], replica.Undecided, ""))
 		}
 	}
 
+	refuse := func(forwarded []uint64) {
+		for _, id := range forwarded {
+			neighbour.tell(0, reply(id, replica.Refused, ""))
+		}
+	}
 	c.eventually(func() error {
-		if _, turnedAway := ask(ignore); turnedAway == 0 {
-			return errors.New("a whole crowd waits, though nobody has been served")
+		began := time.Now()
+		if served, _ := ask(refuse); served > 0 || time.Since(began) >= host.Patience {
+			return errors.New("a whole crowd waits, though the neighbour has no majority either")
 		}
 		return nil
 	})
@@ -293,70 +276,6 @@ func TestACallAsksNoNodeThatIsKnownToBeDownUntilItIsBack(t *testing.T) {
 	c.eventually(asks(1))
 	c.start(1)
 	c.eventually(asks(2))
-}
-
-func TestGroupsWithoutAMajorityDoNotNarrowTheDoorForThoseWithOne(t *testing.T) {
-	c := newCluster(t, 5, 1)
-	// narrows has the node turn futile calls away, and reports whether that leaves others less room.
-	narrows := func(othersDecide bool) (narrowed bool) {
-		c.start(0)
-		defer c.stop(0)
-		n := c.members[0]
-		if n.PretendTLS(); othersDecide {
-			n.PretendServed()
-		}
-		c.eventually(func() error {
-			var last <-chan node.Result
-			for i := range 100 {
-				last = c.begin(0, read(fmt.Sprint("crowd/", i)))
-			}
-			narrowed = !n.HasRoomFor(300)
-			if len(last) == 0 {
-				<-last
-				return errors.New("no call is turned away yet")
-			}
-			return nil
-		})
-		return narrowed
-	}
-	if narrows(true) {
-		t.Error("the door narrows although other groups decide")
-	}
-	c.eventually(func() error {
-		if !narrows(false) {
-			return errors.New("the door stays wide open through a total outage")
-		}
-		return nil
-	})
-}
-
-func TestOnlyWithTLSDoesANodeEaseInAndThenABacklogFirst(t *testing.T) {
-	c := newCluster(t, 6, 1)
-	c.standIn(1) // it answers nothing, so calls stay in flight
-	sheds := func(tls, direct bool) bool {
-		c.start(outsider)
-		defer c.stop(outsider)
-		if tls {
-			c.members[outsider].PretendTLS()
-		}
-		for i := range 100 {
-			c.members[outsider].EaseIn()
-			result := c.begin(outsider, node.Request{Slot: fmt.Sprint("crowd/", i), Direct: direct})
-			if len(result) > 0 && (<-result).Outcome == node.Overloaded {
-				return true
-			}
-		}
-		return false
-	}
-	if sheds(false, true) || sheds(true, false) {
-		t.Error("of a hundred calls some are shed in plain text, or though their callers cannot queue them")
-	}
-	c.eventually(func() error {
-		if !sheds(true, true) {
-			return errors.New("a backlog is let in all at once")
-		}
-		return nil
-	})
 }
 
 // wasAsked reports whether s has been passed a request, and forgets all that it has heard.

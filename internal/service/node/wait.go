@@ -19,9 +19,6 @@ const (
 	// maxPolls is about how many slots are polled unprompted in one interval. Each poll
 	// asks a majority, so more slots take turns, or they would crowd out the proposals.
 	maxPolls = 2048
-	// pollRoom bounds the calls in flight to which a crowd of slots adds its polls. On a
-	// busy node even their turns would fill the door, and have a proposal shed instead.
-	pollRoom = 128
 )
 
 // wait reads until the slot is decided or req.Wait is over. If the first read is shed it
@@ -65,7 +62,8 @@ func (w waiter) endsWith(r Result) bool {
 // remind is called in each interval for a slot that reads wait for, among so many slots.
 func (n *Node) remind(slot string, slots int) {
 	n.watchElsewhere(slot)
-	if rand.N(slots) < maxPolls && (slots <= pollRoom || n.door.Calls() < pollRoom) {
+	// On a busy node the polls of a crowd would take the places that proposals need.
+	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.admission.busy()) {
 		n.poll(slot)
 	}
 }
@@ -88,9 +86,9 @@ func (n *Node) hearOfDecision(slot string) {
 // watchElsewhere asks a member of the slot's group to report its decision, if
 // this node is none.
 func (n *Node) watchElsewhere(slot string) {
-	c := call{node: n, route: n.Map().Locate(slot)}
-	if member, ok := c.choose(); ok && member != n.id {
-		n.sendSlot(member, turn.TagWatch, slot)
+	c := call{node: n, route: n.replicasFor(&Request{Slot: slot})}
+	if first := c.choose(time.Now()); first != nil && first.node != n.id {
+		n.sendSlot(first.node, turn.TagWatch, slot)
 	}
 }
 

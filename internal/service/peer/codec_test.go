@@ -19,7 +19,7 @@ func sealed(s stamps, messages ...[]byte) []byte {
 }
 
 var (
-	someFrame = sealed(stamps{1, 2}, []byte("prepare"), nil, []byte("accept"))
+	someFrame = sealed(stamps{Sent: 1, Echo: 2, Held: 3, Probe: true}, []byte("prepare"), nil, []byte("accept"))
 	someHello = hello{Cluster: [16]byte{7}, Fingerprint: 9, From: 1, To: 300, Lane: Bulk, Address: "host:7401"}
 )
 

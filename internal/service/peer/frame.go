@@ -6,16 +6,17 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"time"
 )
 
 // A frame is, in little-endian order:
 //
 //	4  CRC-32C of all that follows
 //	4  length of the body
-//	16 stamps: Sent, Echo
+//	25 stamps: Sent, Echo, Held, Probe
 //	   body: messages, each behind its length as a varint
 const (
-	headerSize = 24
+	headerSize = 33
 	// maxFrame bounds a frame, and so a message, and all that a link may queue.
 	maxFrame = 8 << 20
 	// maxKept bounds the buffers that a link holds on to between frames.
@@ -58,6 +59,10 @@ func (f *frame) seal(s stamps) []byte {
 	little.PutUint32(f.bytes[4:], uint32(len(f.bytes)-headerSize))
 	little.PutUint64(f.bytes[8:], uint64(s.Sent))
 	little.PutUint64(f.bytes[16:], uint64(s.Echo))
+	little.PutUint64(f.bytes[24:], uint64(s.Held))
+	if f.bytes[32] = 0; s.Probe {
+		f.bytes[32] = 1
+	}
 	little.PutUint32(f.bytes, crc32.Checksum(f.bytes[4:], castagnoli))
 	return f.bytes
 }
@@ -112,7 +117,10 @@ func (f *received) decode(b []byte) error {
 	if little.Uint32(b) != crc32.Checksum(b[4:], castagnoli) {
 		return errBadFrame
 	}
-	f.stamps = stamps{Sent: instant(little.Uint64(b[8:])), Echo: instant(little.Uint64(b[16:]))}
+	f.stamps = stamps{
+		Sent: instant(little.Uint64(b[8:])), Echo: instant(little.Uint64(b[16:])),
+		Held: time.Duration(little.Uint64(b[24:])), Probe: b[32] != 0,
+	}
 	f.messages = f.messages[:0]
 	for b = b[headerSize:]; len(b) > 0; {
 		length, n := binary.Uvarint(b)

@@ -29,7 +29,7 @@ func (n *Network) dial(r *remote, lane Lane) (*conn, error) {
 		c.close()
 		return nil, err
 	}
-	c.establish(n.config.Self, n.clock.now())
+	c.establish(n.config.Self, n.now())
 	return c, nil
 }
 
@@ -77,7 +77,7 @@ func (n *Network) serve(tcp net.Conn, strangers <-chan struct{}) {
 	<-strangers
 	if r := n.open(theirs.From); r != nil {
 		r.address.Store(&theirs.Address)
-		c.establish(theirs.From, n.clock.now())
+		c.establish(theirs.From, n.now())
 		r.links[theirs.Lane].adopt(c)
 		r.links[theirs.Lane].read(c, first)
 	}

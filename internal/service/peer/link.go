@@ -31,6 +31,7 @@ type link struct {
 	queue    frame
 	spare    frame // the buffer that the next queue will use
 	due      bool  // a frame must go out, even an empty one
+	probing  bool  // the next frame asks to be echoed at once
 	writing  bool  // someone is in write's loop, and will see due
 }
 
@@ -52,8 +53,35 @@ func (l *link) flush() {
 	}
 	if l.conn == nil {
 		l.dial()
+		l.await(l.network.now())
 	}
 	l.write()
+}
+
+// await tells the detector that an echo is due. A link that is not connected yet is judged like any other.
+func (l *link) await(now instant) {
+	if l.lane == Urgent {
+		l.remote.detector.await(now)
+	}
+}
+
+// probe asks for an echo at once, unless that has been done.
+func (l *link) probe() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.remote.detector.probed.CompareAndSwap(0, int64(l.network.now())) {
+		l.probing = true
+		l.write()
+	}
+}
+
+// answerProbe sends an echo, unless the messages that came with the probe have caused one.
+func (l *link) answerProbe(c *conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.pulse.owes {
+		l.write()
+	}
 }
 
 // write sends the queue as one frame. It lets go of the lock meanwhile, and
@@ -65,14 +93,15 @@ func (l *link) write() {
 	}
 	l.writing = true
 	for l.due && l.conn != nil {
-		c, f, now := l.conn, l.queue, l.network.clock.now()
+		c, f, now := l.conn, l.queue, l.network.now()
 		l.queue, l.spare, l.due = l.spare, frame{}, false
-		stamps := c.pulse.send(now, f.messages > 0 || l.steady.Load())
+		stamps := c.pulse.send(now, f.messages > 0 || l.probing || l.steady.Load())
+		if stamps.Probe, l.probing = l.probing, false; stamps.asks() {
+			l.remote.used.Store(int64(now))
+			l.await(now)
+		}
 		l.mu.Unlock()
 
-		if stamps.asks() {
-			l.remote.used.Store(int64(now))
-		}
 		bytes := f.seal(stamps)
 		_, err := c.stream.Write(bytes)
 		l.metrics.sent(f.messages, len(bytes))
@@ -88,14 +117,14 @@ func (l *link) write() {
 
 // heard takes in the stamps of a frame that arrived on c.
 func (l *link) heard(c *conn, s stamps) {
-	now := l.network.clock.now()
+	now := l.network.now()
 	if s.asks() {
 		l.remote.used.Store(int64(now))
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c.pulse.receive(s) {
-		l.remote.heard.Store(int64(now))
+	if c.pulse.receive(s, now) && l.lane == Urgent {
+		l.remote.detector.echoed(s, now, c.pulse.waiting())
 	}
 }
 
@@ -170,9 +199,12 @@ func (l *link) adopt(c *conn) {
 		old.retire()
 		l.noteBreak()
 	}
-	l.conn = c
+	if l.conn = c; l.remote.state() == down {
+		l.noteBreak() // what was sent until now was dropped
+	}
 	if l.lane == Urgent {
 		l.remote.found(nil)
+		l.probing = true // which measures the round trip, and replaces any probe that was lost
 	}
 	l.write() // the listener waits for a first frame before it adopts c
 }
@@ -188,6 +220,9 @@ func (l *link) read(c *conn, first *received) {
 		l.heard(c, got.stamps)
 		if len(got.messages) > 0 {
 			l.network.config.Handler.Receive(l.remote.id, l.lane, got.messages)
+		}
+		if got.stamps.Probe {
+			l.answerProbe(c)
 		}
 	}
 	l.network.reports.refused(c.stream.RemoteAddr(), err)
@@ -231,7 +266,7 @@ func (l *link) fail(cause error) {
 
 func (l *link) noteBreak() {
 	if l.lane == Urgent {
-		l.remote.broke.Store(int64(l.network.clock.now()))
+		l.remote.broke.Store(int64(l.network.now()))
 	}
 }
 

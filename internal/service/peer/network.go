@@ -1,5 +1,5 @@
 // Package peer carries batches of opaque messages between nodes over TCP, and
-// says which nodes can be reached. A message may be lost or, when a connection
+// says which nodes can be reached and which are slow (detector.go). A message may be lost or, when a connection
 // is replaced, overtaken; it is never altered or delivered to the wrong node.
 //
 // From the top: a Network has a remote for each node that it talks to, a remote
@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -64,9 +65,11 @@ type Config struct {
 // Network is one node's links to the others. It is safe for concurrent use.
 type Network struct {
 	config  Config
-	clock   *clock
+	start   time.Time // of its clock
 	metrics *metrics
 	reports *reports
+
+	nearest, farthest atomic.Int64 // the smoothed round trips to those neighbours
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -79,7 +82,7 @@ type Network struct {
 // New starts to accept connections. The Handler may be called before it returns.
 func New(config Config) *Network {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	n := &Network{config: config, clock: newClock(), metrics: newMetrics(config.Metrics), remotes: map[uint32]*remote{}}
+	n := &Network{config: config, start: time.Now().Add(-1), metrics: newMetrics(config.Metrics), remotes: map[uint32]*remote{}}
 	n.reports = newReports(config.Logger, n.metrics.refusals)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.running.Go(n.accept)
@@ -122,11 +125,7 @@ func (n *Network) Flush(to uint32) {
 // unless an attempt to reach it has lately failed.
 func (n *Network) Up(node uint32) bool {
 	r := n.find(node)
-	if r == nil {
-		return true
-	}
-	state := r.state()
-	return state == up || state == untried && !r.links[Urgent].steady.Load()
+	return r == nil || r.up()
 }
 
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
@@ -138,30 +137,16 @@ func (n *Network) Down(node uint32) bool {
 // LastUp returns when a node that is Down was last up, or the zero time if it never was.
 func (n *Network) LastUp(node uint32) time.Time {
 	if r := n.find(node); r != nil && r.fell.Load() != 0 {
-		return n.clock.start.Add(time.Duration(r.fell.Load()))
+		return n.start.Add(time.Duration(r.fell.Load()))
 	}
 	return time.Time{}
 }
-
-// Silence returns how long it is since the node was heard, not counting time
-// for which this process was itself paused. One that talks but does not hear this
-// node is silent too. An idle neighbour is heard once a Beat. It is zero for a node with no link.
-func (n *Network) Silence(node uint32) time.Duration {
-	r := n.find(node)
-	if r == nil {
-		return 0
-	}
-	return n.clock.awakeSince(instant(r.heard.Load()))
-}
-
-// Awake returns how long this process has run without a pause.
-func (n *Network) Awake() time.Duration { return n.clock.awakeSince(0) }
 
 // BrokeWithin reports whether the connection to the node has ended in the last while,
 // so that urgent messages, to it or from it, may have been lost.
 func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
 	r := n.find(node)
-	return r != nil && r.broke.Load() > max(int64(n.clock.now())-int64(while), 0)
+	return r != nil && r.broke.Load() > max(int64(n.now())-int64(while), 0)
 }
 
 // Close ends every connection, and returns once the Handler will be called no more.

@@ -145,7 +145,7 @@ func TestAOneWayCutIsDownAtBothEndsUntilItHeals(t *testing.T) {
 			one.tell(2, peer.Bulk, "swallowed")
 			one.sees(t, 2, false)
 			two.sees(t, 1, false)
-			eventually(t, "the cut has lasted", func() bool { return one.Silence(2) >= lasts })
+			time.Sleep(lasts)
 
 			c.mute.Store(0)
 			one.sees(t, 2, true)

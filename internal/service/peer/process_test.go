@@ -104,7 +104,7 @@ func TestAPausedNodeIsDownToOthersButBlamesNobody(t *testing.T) {
 
 	processes[0].Signal(syscall.SIGSTOP)
 	one.sees(t, 2, false)
-	eventually(t, "abandoned dials have piled up", func() bool { return one.Silence(2) > 3*time.Second })
+	time.Sleep(3 * time.Second) // for abandoned dials to pile up
 	processes[0].Signal(syscall.SIGCONT)
 	one.sees(t, 2, true)
 

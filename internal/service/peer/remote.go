@@ -13,12 +13,12 @@ const (
 
 // remote is another node, as seen from this one.
 type remote struct {
-	network *Network
-	id      uint32
-	links   [lanes]*link
+	network  *Network
+	id       uint32
+	links    [lanes]*link
+	detector detector
 
 	reach   atomic.Uint32          // a state; written under the Urgent link's lock
-	heard   atomic.Int64           // the instant of its latest sign of life
 	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
 	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
@@ -27,8 +27,7 @@ type remote struct {
 
 func newRemote(n *Network, id uint32) *remote {
 	r := &remote{network: n, id: id}
-	r.heard.Store(int64(n.clock.now()))
-	r.used.Store(int64(n.clock.now()))
+	r.used.Store(int64(n.now()))
 	for lane := range lanes {
 		r.links[lane] = &link{network: n, remote: r, lane: lane, metrics: &n.metrics.lanes[lane]}
 	}
@@ -37,6 +36,11 @@ func newRemote(n *Network, id uint32) *remote {
 
 func (r *remote) state() state { return state(r.reach.Load()) }
 
+func (r *remote) up() bool {
+	state := r.state()
+	return state == up || state == untried && !r.links[Urgent].steady.Load()
+}
+
 // found records what the Urgent link found: nil for a working connection.
 func (r *remote) found(failure error) {
 	now := up
@@ -44,7 +48,7 @@ func (r *remote) found(failure error) {
 		now = down
 	}
 	if now == down && r.state() == up {
-		r.fell.Store(int64(r.network.clock.now()))
+		r.fell.Store(int64(r.network.now()))
 	}
 	was := state(r.reach.Swap(uint32(now)))
 	steady := r.links[Urgent].steady.Load()

@@ -26,13 +26,13 @@ func (n *Network) watch() {
 			return
 		case <-ticker.C:
 		}
-		n.clock.beat()
 		remotes := n.all()
 		for _, r := range remotes {
 			for _, l := range r.links {
 				l.beat()
 			}
 		}
+		n.survey(remotes)
 		n.evict(remotes)
 	}
 }
@@ -43,7 +43,7 @@ func (n *Network) evict(remotes []*remote) {
 		slices.SortFunc(remotes, func(a, b *remote) int { return cmp.Compare(b.used.Load(), a.used.Load()) })
 	}
 	for rank, r := range remotes {
-		if rank >= maxOnDemand || n.clock.awakeSince(instant(r.used.Load())) > idleAfter {
+		if rank >= maxOnDemand || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
 			n.forget(r)
 		}
 	}

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -64,33 +63,14 @@ func TestNoClientIsKeptWaitingWhileTheStoreOpens(t *testing.T) {
 	firstAccess.Do(func() { t.Error("the node never used its disk") })
 }
 
-// Sooner, it could only refuse its clients, and they would take the processor from a store that may yet open.
 func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	t.Parallel()
 	a := layOut(t)[0]
 	mended := make(chan struct{})
 	defer close(mended)
 	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
-	began := time.Now()
 	a.start()
-	if took := time.Since(began); took < server.StartGrace { // however slow the machine, it can only be longer
-		t.Errorf("with no store and no majority, the node took clients after %v", took)
-	}
 	a.get("/readyz").isProblem(503, "not-ready")
-}
-
-func TestARestartedNodeWithTLSGivesItsCatchUpAHeadStartButNotForEver(t *testing.T) {
-	t.Parallel()
-	l := layOutLocked(t)
-	l.start()
-	for _, m := range l.members {
-		m.stop()
-	}
-	began := time.Now()
-	l.members[0].start()                               // alone, so that it cannot catch up
-	if took := time.Since(began); took < time.Second { // however slow the machine, it can only be longer
-		t.Errorf("the node took clients after %v", took)
-	}
 }
 
 func TestANodeKnownByAHostNameListensOnEveryInterface(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 
 // syncTimes tells the time that commits wait for the disk from the time that they compute.
 type syncTimes struct {
-	mu          sync.Mutex
-	began       time.Time // zero between syncs
-	last, total time.Duration
+	mu    sync.Mutex
+	began time.Time // zero between syncs
+	last  time.Duration
 }
 
 func (t *syncTimes) begin() {
@@ -22,7 +22,7 @@ func (t *syncTimes) end() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.last = time.Since(t.began)
-	t.began, t.total = time.Time{}, t.total+t.last
+	t.began = time.Time{}
 }
 
 // SyncTime returns how long the last commit waited for the disk, or the present one if that is longer.
@@ -34,15 +34,4 @@ func (s *Store) SyncTime() time.Duration {
 		return t.last
 	}
 	return max(t.last, time.Since(t.began))
-}
-
-// TotalSyncTime returns how long all commits have waited for the disk so far, and whether one is waiting.
-func (s *Store) TotalSyncTime() (total time.Duration, syncing bool) {
-	t := &s.syncs
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.began.IsZero() {
-		return t.total, false
-	}
-	return t.total + time.Since(t.began), true
 }

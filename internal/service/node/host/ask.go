@@ -5,7 +5,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
@@ -45,10 +44,8 @@ func (g *group) askOrRefuse(t *turn.Turn, req *Request, from turn.Asker) {
 	switch {
 	case !g.canRunRound() && !g.replica.Knows(req.Slot):
 		t.Answer(from, replica.Refused, "")
-	case req.Propose && g.castingVote(req.Slot) && !g.proposes(req.Slot):
-		later := *req
-		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
-		g.yield(t, func(t *turn.Turn) { g.take(t, &later, from) })
+	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
+		g.park(req, from)
 	default:
 		g.ask(req, from)
 	}
@@ -73,7 +70,7 @@ func (rs *Replicas) AskIfDecided(t *turn.Turn, group uint32, req *Request, from 
 // The group must be entered.
 func (g *group) canRunRound() bool {
 	flusher := g.host.flusher
-	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > g.node.Pace.Forbearance() {
+	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > Patience {
 		return false
 	}
 	header := g.replica.Header()
@@ -92,7 +89,6 @@ type ask struct {
 	proposes bool
 	asker    turn.Asker
 	since    time.Time
-	wait     pace.Wait // zero if the answer was known
 }
 
 // ask hands a request to the replica. The group must be entered, and the slot in memory.
@@ -109,7 +105,6 @@ func (g *group) ask(req *Request, from turn.Asker) {
 	if g.replica.Open(req.Slot) {
 		s := g.openSlot(req.Slot)
 		s.asks = append(s.asks, id)
-		a.wait = g.node.Pace.Wait(req.Propose, a.since)
 	}
 	g.asks[id] = a
 }
@@ -117,9 +112,6 @@ func (g *group) ask(req *Request, from turn.Asker) {
 func (g *group) answer(t *turn.Turn, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
-	if a.wait != (pace.Wait{}) {
-		g.node.Pace.End(a.wait, answer.Outcome, time.Now())
-	}
 	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
-	g.disarm(a.slot)
+	g.closeIfDone(a.slot)
 }

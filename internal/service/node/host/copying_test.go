@@ -27,7 +27,7 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 		ID:      layout.Nodes[0].ID,
 		Store:   store.Options{FS: fs, Dir: t.TempDir(), MarkDir: t.TempDir()},
 		Map:     func() *topology.Map { return layout },
-		Outbox:  turn.NewOutbox(func() time.Duration { return 0 }),
+		Outbox:  turn.NewOutbox(),
 		Up:      func(uint32) bool { return false },
 		Decided: func(string) {},
 		Log:     slog.New(slog.DiscardHandler),

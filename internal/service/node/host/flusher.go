@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
-	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
@@ -23,9 +21,6 @@ const (
 	writeOverhead = 256
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
-	// After a longFlush the next waits for the secondPhase of the rounds whose promises have just
-	// left. Their votes would miss it by a round trip, and so take a whole flush more.
-	longFlush, secondPhase = 250 * time.Millisecond, 10 * time.Millisecond
 )
 
 // flusher is the node's one flush stream. A flush takes whatever all replicas
@@ -36,9 +31,8 @@ type flusher struct {
 	backlog atomic.Int64 // bytes taken in since the last flush began
 	charges atomic.Int64 // messages and requests taken in since the repair loop last looked
 	full    atomic.Bool
-	// began is when the flush in progress began, or 0, and took how long the last one took.
+	// began is when the flush in progress began, from the host's own beginning, or 0. took is how long the last one took.
 	began, took atomic.Int64
-	strain      strain
 
 	flushing sync.Mutex // held throughout a flush
 
@@ -79,11 +73,6 @@ func (f *flusher) Wake() {
 	}
 }
 
-// Prompt implements turn.Flusher.
-func (f *flusher) Prompt() bool {
-	return f.began.Load() == 0 && f.took.Load() < int64(turn.PromptFlush)
-}
-
 // flushTime returns how long the last flush took, or the one in progress if that is longer.
 func (f *flusher) flushTime() time.Duration {
 	return max(time.Duration(f.took.Load()), f.running())
@@ -92,7 +81,7 @@ func (f *flusher) flushTime() time.Duration {
 // running returns how long the flush in progress has taken, if there is one.
 func (f *flusher) running() time.Duration {
 	if began := time.Duration(f.began.Load()); began != 0 {
-		return pace.Now() - began
+		return time.Since(f.host.began) - began
 	}
 	return 0
 }
@@ -114,13 +103,9 @@ func (f *flusher) stalled() bool {
 
 func (f *flusher) run(ctx context.Context) {
 	for {
-		began := time.Now()
 		if err := f.flush(ctx); err != nil {
 			f.host.fail(err)
 			return
-		}
-		if time.Since(began) > longFlush {
-			sleep(ctx, secondPhase)
 		}
 		select {
 		case <-ctx.Done():
@@ -141,19 +126,17 @@ func (f *flusher) between(change func()) {
 func (f *flusher) flush(ctx context.Context) error {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
-	f.strain.begin(f.workClock())
-	defer func() { f.strain.end(f.workClock(), pace.Now()) }()
 	groups, updates, writes := f.collect()
 	if len(updates) == 0 {
 		return nil
 	}
 
-	start := pace.Now()
+	start := time.Since(f.host.began)
 	f.began.Store(int64(start))
 	if err := f.commit(ctx, updates); err != nil {
 		return err
 	}
-	took := pace.Now() - start
+	took := time.Since(f.host.began) - start
 	f.took.Store(int64(took))
 	f.began.Store(0)
 
@@ -192,7 +175,6 @@ func (f *flusher) release(groups []*group) {
 	for _, g := range groups {
 		if g.enter() {
 			g.endFlush()
-			g.resume(t)
 			g.leave(t)
 		}
 	}

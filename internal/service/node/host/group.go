@@ -35,7 +35,6 @@ type group struct {
 	asks        map[replica.RequestID]ask
 	open        map[string]*openSlot
 	rivals      rivals
-	yielded     []func(*turn.Turn) // see yield.go
 
 	copying copying
 }
@@ -73,14 +72,15 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 	for i := range effects.Messages {
 		g.send(t, &effects.Messages[i])
 	}
-	for _, slot := range effects.Timers {
-		g.arm(slot)
-	}
 	for _, answer := range effects.Answers {
 		g.answer(t, answer)
 	}
+	var settled []string // slots for which proposals are parked
 	for _, entry := range effects.Learned {
 		g.node.Decided(entry.Slot)
+		if s := g.open[entry.Slot]; s != nil && len(s.parked) > 0 {
+			settled = append(settled, entry.Slot)
+		}
 	}
 	for _, slot := range effects.Conflicts {
 		g.node.Log.Error("a slot has conflicting decisions, and is refused until it is settled; see 'verdict conflicts'", "slot", slot, "group", g.id)
@@ -94,6 +94,10 @@ func (g *group) apply(t *turn.Turn) (learned int) {
 	}
 	if g.host.flusher.enqueue(g) {
 		t.NeedFlush(g.host.flusher)
+	}
+	for _, slot := range settled {
+		g.unpark(slot)
+		g.apply(t)
 	}
 	return len(effects.Learned)
 }
@@ -132,5 +136,8 @@ func (g *group) close() {
 	}
 	for _, s := range g.open {
 		s.timer.Stop()
+		for _, p := range s.parked {
+			t.Answer(p.asker, replica.Refused, "")
+		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
@@ -64,7 +63,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		g.host.flusher.charge(size)
 	case replica.Query:
 		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
-		return !g.replica.Gated() || g.host.flusher.flushTime() < pace.Deadline
+		return !g.replica.Gated() || g.host.flusher.flushTime() < Deadline
 	case replica.Pull:
 		return !g.host.pages.behind() // even a probe, or this seat would be chosen to fetch from
 	}
@@ -78,9 +77,6 @@ func (g *group) receive(t *turn.Turn, m *replica.Message) {
 	case m.Kind == replica.Page:
 		later := *m
 		g.lookUp(func(t *turn.Turn) { g.takePage(t, &later) }, slotsOf(m.Page.Entries)...).start(t, g.host.pages)
-	case m.Kind == replica.Prepare && g.castingVote(m.Slot):
-		later := *m
-		g.yield(t, func(t *turn.Turn) { g.receive(t, &later) })
 	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
 		later := *m
 		g.lookUp(func(t *turn.Turn) { g.receive(t, &later) }, m.Slot).start(t, g.host.records)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
@@ -50,12 +49,12 @@ type reader struct {
 	summoned bool // one of the workers has yet to look at the queue
 	// slowLately counts up with each read that is not quick and down with each that is, from 0 to limit.
 	slowLately int
-	lastRead   time.Duration // when one last ended
+	lastRead   time.Time // when one last ended
 }
 
 type queued struct {
 	errand
-	since time.Duration
+	since time.Time
 }
 
 func newReader(h *host, limit int, patience time.Duration) *reader {
@@ -71,7 +70,7 @@ func (r *reader) add(e errand) bool {
 		r.turnedAway.Inc()
 		return false
 	}
-	r.queue = append(r.queue, queued{e, pace.Now()})
+	r.queue = append(r.queue, queued{e, time.Now()})
 	r.summon()
 	return true
 }
@@ -89,10 +88,10 @@ func (r *reader) behindLocked() bool {
 	if r.workers < r.limit || len(r.queue) == 0 {
 		return false
 	}
-	now := pace.Now()
-	diskIsSlow := r.slowLately > r.limit/2 || now-r.lastRead > r.patience
-	waited := now - r.queue[0].since
-	return waited > r.patience && (diskIsSlow || waited > pace.Deadline)
+	now := time.Now()
+	diskIsSlow := r.slowLately > r.limit/2 || now.Sub(r.lastRead) > r.patience
+	waited := now.Sub(r.queue[0].since)
+	return waited > r.patience && (diskIsSlow || waited > Deadline)
 }
 
 func (r *reader) summon() {
@@ -141,11 +140,11 @@ func (r *reader) readNext() {
 		r.summon()
 	}
 	r.mu.Unlock()
-	began := pace.Now()
+	began := time.Now()
 	e.read()
-	ended := pace.Now()
+	ended := time.Now()
 	r.mu.Lock()
-	if r.lastRead = ended; ended-began > quickRead {
+	if r.lastRead = ended; ended.Sub(began) > quickRead {
 		r.slowLately = min(r.slowLately+1, r.limit)
 	} else {
 		r.slowLately = max(r.slowLately-1, 0)

@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
@@ -25,9 +24,9 @@ func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 		behind bool
 	}{{"quick", quickRead / 2, false}, {"slow", 5 * quickRead, true}, {"hung", time.Minute, true}} {
 		synctest.Test(t, func(t *testing.T) {
-			const backlog = 2 * pace.Deadline
+			const backlog = 2 * Deadline
 			r := newReader(h, 2, recordPatience)
-			r.lastRead = pace.Now() // the bubble's clock is earlier than the start of the process
+			r.lastRead = time.Now()
 			for range 2*backlog/c.read + 3 {
 				r.add(delay(c.read))
 			}
@@ -35,7 +34,7 @@ func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 			if got := r.behind(); got != c.behind {
 				t.Errorf("after half a second, behind is %v for a %s disk", got, c.disk)
 			}
-			if time.Sleep(pace.Deadline); !r.behind() {
+			if time.Sleep(Deadline); !r.behind() {
 				t.Errorf("a %s disk takes on more, though its queue is older than any call", c.disk)
 			}
 			time.Sleep(time.Hour)

@@ -3,31 +3,11 @@ package host
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 )
 
-// How far a node has come since its start: its store is open, it has caught up, it is ready.
-
 // hungDisk is longer than any flush whose votes a caller still waits for.
 const hungDisk = 2 * time.Second
-
-// Opened reports whether the store is open. Until then the node runs no replica.
-func (rs *Replicas) Opened() bool { return rs.host.Load() != nil }
-
-// CaughtUp reports whether every replica has copied what it missed. Until then a
-// replica that votes needs two phases even for the slots whose home it is.
-func (rs *Replicas) CaughtUp() bool {
-	return !slices.ContainsFunc(rs.host.Load().all(), (*group).catchingUp)
-}
-
-func (g *group) catchingUp() bool {
-	if !g.enter() {
-		return false
-	}
-	defer g.mu.Unlock()
-	return g.replica.CatchingUp()
-}
 
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.

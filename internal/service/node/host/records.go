@@ -6,7 +6,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 )
 
 // What operators' commands may do with a replica's records (package records). All wait for the disk.
@@ -62,7 +61,7 @@ func (rs *Replicas) Learn(group uint32, slot string, settled paxos.Record) error
 	if g == nil || !g.withRecords(func() { g.replica.Learn(slot, settled) }, slot) {
 		return ErrNoReplica
 	}
-	for began := time.Now(); time.Since(began) < pace.Deadline; time.Sleep(busyTick) {
+	for began := time.Now(); time.Since(began) < Deadline; time.Sleep(busyTick) {
 		g.host.flusher.Wake()
 		if stored, err := g.disk.Record(slot); err != nil || stored.Merge(settled) == stored {
 			return err

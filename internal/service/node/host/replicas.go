@@ -5,7 +5,7 @@
 //
 //   - ask.go, message.go: requests and messages go to their group (group.go)
 //   - flusher.go: the one goroutine that makes all groups' writes durable
-//   - retry.go, rival.go, yield.go: when a round is tried again, and when it gives way to another
+//   - retry.go: when a round is tried again, and when it gives way to another
 //   - copying.go, repair.go, salvage.go: copying what was missed, in the background
 //   - seating.go, reclaim.go: following the map
 //   - status.go, ready.go, trouble.go, overrule.go: what an operator is told, and may do
@@ -28,7 +28,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -47,11 +46,14 @@ type Node struct {
 	NewMap   <-chan struct{}
 
 	Outbox *turn.Outbox
-	Pace   *pace.Pace
 	// Up, Down and LastUp say what is known of the link to a node, and Answering asks nodes whether they are there.
 	Up, Down  func(node uint32) bool
 	LastUp    func(node uint32) time.Time
 	Answering func(ctx context.Context, nodes []uint32) []uint32
+	// Suspects, BrokeWithin and LongestTimeout are those of the failure detector: see package peer.
+	Suspects       func(node uint32) bool
+	BrokeWithin    func(node uint32, while time.Duration) bool
+	LongestTimeout func() time.Duration
 	// FullCopies asks nodes of which groups they have a full copy, by the given map.
 	FullCopies func(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32
 	// Busy reports whether many calls are in flight.

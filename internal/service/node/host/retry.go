@@ -1,71 +1,90 @@
 package host
 
 import (
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
+	"github.com/verdict-project/verdict/internal/service/node/turn"
 )
 
-// A replica has no clock. It names the slots that it would like to try again, and
-// these timers call it back for as long as somebody waits.
+// A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
+//
+// That time has passed is no reason to act. A live connection loses nothing, so on slow disks or
+// a busy machine the replies are on their way, and a new ballot would undo a round that is nearly
+// over. A replica therefore has two rules:
+//
+//   - It asks again when a connection has broken, or after Patience.
+//   - It begins no ballot while another replica's round is at work on the slot.
+//
+// A proposer asks every seat, so a round that has not asked this replica is not at work. That is
+// how the rounds that an outage has left half done are told from slow ones, and finished.
 
-// looksPerRetry is how much sooner a slot is looked at again once it is overdue, but excused.
-const looksPerRetry = 4
+const (
+	// Deadline is when a call is given up. Clients are promised 2 s, and a request
+	// may have queued in the kernel before a node sees it.
+	Deadline = 1500 * time.Millisecond
+	// Patience is how long a node that is not suspected may take. Two replicas can
+	// be at fault while an answer is owed, and the third must have as long.
+	Patience = Deadline / 3
+	// roundLasts is how long a round counts as at work after it has asked this
+	// replica. A phase may wait for the flush in progress, and then for its own.
+	roundLasts = 2 * Patience
+)
 
-// openSlot is the retry timer of a slot that the replica has open.
+// Backoff returns how long to sleep before the next look at something that has been awaited
+// for a while: a link's timeout at first, and then as long again as it has waited.
+func Backoff(timeout, waited time.Duration) time.Duration {
+	return min(max(timeout, waited), Patience/2)
+}
+
+// openSlot is a slot for which requests wait here.
 type openSlot struct {
 	timer *time.Timer
-	wait  pace.Wait // begun when the timer was last armed
-	tries int
+	asked time.Time // when the replica last asked the other seats
 	asks  []replica.RequestID
-	pin   *pin // so that no reply and no timeout has to wait for the disk
-
-	hasty       bool         // the timer was cut short; see rival.go
+	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
+	parked      []parked
+	pin         *pin         // so that no reply and no timeout has to wait for the disk
 	rejectedFor paxos.Ballot // the highest that a rejection has named
 }
 
+type parked struct {
+	Request
+	asker turn.Asker
+	since time.Time
+}
+
+// openSlot returns the slot's entry. It makes one, and sets its timer, if need be.
 func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
 	if s == nil {
-		s = &openSlot{pin: g.pin(slot)}
+		s = &openSlot{pin: g.pin(slot), asked: time.Now()}
+		s.timer = time.AfterFunc(g.nextLook(0), func() { g.look(slot, s) })
 		g.open[slot] = s
 	}
 	return s
 }
 
-// arm sets the slot's timer, for longer with each try.
-func (g *group) arm(slot string) {
-	if !g.replica.Open(slot) {
-		return
-	}
-	s := g.openSlot(slot)
-	s.wait, s.hasty = g.node.Pace.Wait(false, time.Now()), false
-	delay := g.node.Pace.Retry(s.tries)
-	if s.timer != nil {
-		s.timer.Reset(delay)
-		return
-	}
-	s.timer = time.AfterFunc(delay, func() { g.timeout(slot, s) })
-	if !g.proposes(slot) && g.hasVote(slot) { // such a read asks nobody, so no reply will tell of the vote
-		g.hastenIfAbandoned(slot, s)
-	}
+// nextLook has a random part, which lets one of two proposers that cannot hear each other get ahead.
+func (g *group) nextLook(waited time.Duration) time.Duration {
+	delay := Backoff(g.node.LongestTimeout(), waited)
+	return delay + rand.N(delay/4)
 }
 
-// disarm drops the slot's timer if nobody waits for the slot any more.
-func (g *group) disarm(slot string) {
-	if s := g.open[slot]; s != nil && !g.replica.Open(slot) {
-		if s.timer != nil {
-			s.timer.Stop()
-		}
+// closeIfDone drops the slot's entry if nobody waits for the slot any more.
+func (g *group) closeIfDone(slot string) {
+	if s := g.open[slot]; s != nil && len(s.parked) == 0 && !g.replica.Open(slot) {
+		s.timer.Stop()
 		g.unpin(s.pin)
 		delete(g.open, slot)
 	}
 }
 
-func (g *group) timeout(slot string, s *openSlot) {
+func (g *group) look(slot string, s *openSlot) {
 	t := g.node.Outbox.Begin()
 	defer t.End()
 	if !g.enter() {
@@ -75,23 +94,54 @@ func (g *group) timeout(slot string, s *openSlot) {
 	if g.open[slot] != s {
 		return // the timer fired just as the slot was closed
 	}
-	g.expire(slot, s)
-	if now := time.Now(); !s.hasty && g.replica.Open(slot) && g.node.Pace.Excused(s.wait, now) {
-		s.timer.Reset(max(g.node.Pace.Retry(s.tries), s.wait.AsLongAgain(now)) / looksPerRetry)
-		return
+	now := time.Now()
+	g.expire(slot, s, now)
+	needsBallot, waited := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked)
+	switch {
+	case needsBallot && g.rivalAtWork(slot):
+	case len(s.parked) > 0:
+		s.asked = now
+		g.unpark(slot)
+	case needsBallot || waited >= Patience || g.linkBrokeWithin(waited):
+		s.asked = now
+		g.host.metrics.retries.Inc()
+		g.replica.Timeout(slot)
 	}
-	s.tries++
-	g.host.metrics.retries.Inc()
-	g.replica.Timeout(slot)
-	g.disarm(slot)
+	s.timer.Reset(g.nextLook(now.Sub(s.asked)))
+	g.closeIfDone(slot)
+}
+
+func (g *group) linkBrokeWithin(while time.Duration) bool {
+	epoch := g.replica.Header().Epoch
+	for _, life := range epoch[:epoch.Size()] {
+		// What is sent to a node that stays down is lost again.
+		if g.node.BrokeWithin(life.Holder, while) && g.node.Up(life.Holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// park sets a proposal aside until the slot is decided, or its rival is no longer at work.
+func (g *group) park(req *Request, from turn.Asker) {
+	s := g.openSlot(req.Slot)
+	s.parked = append(s.parked, parked{*req, from, time.Now()})
+}
+
+// unpark hands the slot's parked proposals to the replica.
+func (g *group) unpark(slot string) {
+	s := g.open[slot]
+	for i := range s.parked {
+		g.ask(&s.parked[i].Request, s.parked[i].asker)
+	}
+	s.parked = nil
 }
 
 // solicitAgain follows a change of epoch, which strikes a seat's promises and votes
-// from the rounds under way. A bare majority needs them, and would wait for the timers.
-// A read that waits for a rival is left to it, or it would start a round of its own.
+// from the rounds under way. A bare majority needs them, and would wait for Patience.
 func (g *group) solicitAgain() {
-	for slot, s := range g.open {
-		if g.proposes(slot) || !g.rivalAtWork(slot, s) {
+	for slot := range g.open {
+		if !g.replica.NeedsBallot(slot) || !g.rivalAtWork(slot) {
 			g.replica.Timeout(slot)
 		}
 	}
@@ -105,17 +155,62 @@ func (g *group) proposes(slot string) bool {
 
 // expire cancels the requests whose callers were told Unavailable long ago. Until
 // then the round goes on, so that on very slow disks a retry finds it finished.
-func (g *group) expire(slot string, s *openSlot) {
-	live := s.asks[:0]
-	for _, id := range s.asks {
-		switch a, waiting := g.asks[id]; {
-		case !waiting:
-		case time.Since(a.since) < 2*pace.Deadline:
-			live = append(live, id)
-		default:
-			delete(g.asks, id)
-			g.replica.Cancel(id, slot)
+func (g *group) expire(slot string, s *openSlot, now time.Time) {
+	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline })
+	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
+		a, waiting := g.asks[id]
+		if waiting && now.Sub(a.since) < 2*Deadline {
+			return false
+		}
+		delete(g.asks, id)
+		g.replica.Cancel(id, slot)
+		return true
+	})
+}
+
+// rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
+type rivals struct {
+	rounds map[string]rival
+	swept  time.Time
+}
+
+type rival struct {
+	ballot paxos.Ballot
+	node   uint32
+	heard  time.Time
+}
+
+func (rs *rivals) hear(m *replica.Message, now time.Time) {
+	if now.Sub(rs.swept) > roundLasts {
+		rs.swept = now
+		maps.DeleteFunc(rs.rounds, func(_ string, r rival) bool { return now.Sub(r.heard) > roundLasts })
+	}
+	if !m.Ballot.Less(rs.rounds[m.Slot].ballot) {
+		rs.rounds[m.Slot] = rival{m.Ballot, m.From, now}
+	}
+}
+
+// noteRival takes in what a message shows of other replicas' rounds.
+func (g *group) noteRival(m *replica.Message) {
+	switch m.Kind {
+	case replica.Prepare, replica.Accept:
+		g.rivals.hear(m, time.Now())
+	case replica.Decided:
+		delete(g.rivals.rounds, m.Slot)
+	case replica.Reject:
+		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
+			s.rejectedFor = m.Other
 		}
 	}
-	s.asks = live
+}
+
+// rivalAtWork reports whether another replica's round is likely to decide the slot.
+// One below the ballot for which this replica was rejected is as stuck as its own.
+func (g *group) rivalAtWork(slot string) bool {
+	r, heard := g.rivals.rounds[slot]
+	if s := g.open[slot]; !heard || s != nil && r.ballot.Less(s.rejectedFor) {
+		return false
+	}
+	silence := time.Since(r.heard)
+	return silence < roundLasts && !g.node.Suspects(r.node) && !g.node.BrokeWithin(r.node, silence)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/service/node/pace"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
@@ -20,7 +19,9 @@ import (
 // votingReplica is a lone replica that votes, and knows that it holds nothing for "slot".
 func votingReplica(t *testing.T, fs vfs.FS) *group {
 	g := loneReplica(t, fs)
-	g.node.Pace = pace.New(func() time.Duration { return 0 })
+	g.node.LongestTimeout = func() time.Duration { return 2 * roundTrip }
+	g.node.Suspects = func(uint32) bool { return false }
+	g.node.BrokeWithin = func(uint32, time.Duration) bool { return false }
 	header := g.replica.Header()
 	header.Joined, header.Standing = true, replica.Current
 	g.replica = replica.Start(replica.Config{Self: g.node.ID, Boot: 1, Seat: header.Seat}, g.memory, header, replica.Current)
@@ -56,7 +57,8 @@ func TestAReadAsksAgainInANewEpochUnlessItWaitsForARival(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			r := newDistantReplica(t)
 			if r.read(); rival {
-				r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
+				r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
+				r.hear(replica.Message{Kind: replica.HasVote})
 			}
 			r.event(func(*turn.Turn) {
 				header := r.replica.Header()
@@ -74,18 +76,17 @@ func TestAReadAsksAgainInANewEpochUnlessItWaitsForARival(t *testing.T) {
 	}
 }
 
-// distantReplica votes, on a simulated clock, where a decision usually takes three round trips.
+// distantReplica votes, on a simulated clock, far from the other seats.
 type distantReplica struct{ *group }
 
-const roundTrip = 100 * time.Millisecond
+const (
+	roundTrip = 100 * time.Millisecond
+	// aLook is the longest that the replica takes to look at a slot that has just been opened or tried.
+	aLook = 5 * roundTrip / 2
+)
 
-func newDistantReplica(t *testing.T) distantReplica { return distantReplicaOn(t, vfs.Default) }
-
-func distantReplicaOn(t *testing.T, fs vfs.FS) distantReplica {
-	g := votingReplica(t, fs)
-	for range 20 {
-		g.node.Pace.End(g.node.Pace.Wait(true, time.Now().Add(-3*roundTrip)), replica.Won, time.Now())
-	}
+func newDistantReplica(t *testing.T) distantReplica {
+	g := votingReplica(t, vfs.Default)
 	network := peer.New(peer.Config{
 		Self: g.node.ID, Listener: noListener{}, Address: func(uint32) (string, bool) { return "", false },
 		Handler: nobody{}, Logger: g.node.Log, Metrics: prometheus.NewRegistry(),
@@ -130,9 +131,9 @@ func (r distantReplica) hear(m replica.Message) {
 	})
 }
 
-// roundAfter lets so many round trips pass, and returns the round that the replica has promised.
-func (r distantReplica) roundAfter(roundTrips time.Duration) (round uint64) {
-	time.Sleep(roundTrips * roundTrip)
+// roundAfter lets some time pass, and returns the round that the replica has promised.
+func (r distantReplica) roundAfter(delay time.Duration) (round uint64) {
+	time.Sleep(delay)
 	synctest.Wait()
 	r.event(func(*turn.Turn) {
 		record, _ := r.replica.Record("slot")
@@ -148,14 +149,14 @@ func TestAReadDoesNotWaitForRoundsThatWereAbandoned(t *testing.T) {
 		r.read()
 		time.Sleep(roundTrip)
 		r.hear(replica.Message{Kind: replica.HasVote})
-		if r.roundAfter(1) != 1 {
+		if r.roundAfter(aLook) != 1 {
 			t.Fatal("the read waits for a vote to be followed up, though its proposer was never heard")
 		}
 
 		time.Sleep(roundTrip)
 		own := paxos.Ballot{Round: 1, Seat: r.replica.Header().Seat, Boot: 1}
 		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 5}})
-		if r.roundAfter(1) != 6 {
+		if r.roundAfter(aLook) != 6 {
 			t.Fatal("the rejected round waits for a rival that was never heard")
 		}
 	})
@@ -172,15 +173,19 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 			r.hear(accept)
 			time.Sleep(5 * time.Second)
 		},
+		"for a node that has restarted": func(r distantReplica) {
+			r.hear(accept)
+			r.event(func(*turn.Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+		},
 		"for a node that has just died": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*turn.Turn) { r.node.Up = func(uint32) bool { return false } })
+			r.event(func(*turn.Turn) { r.node.Suspects = func(uint32) bool { return true } })
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newDistantReplica(t)
 			cast(r)
-			if r.read(); r.roundAfter(1) != 2 {
+			if r.read(); r.roundAfter(aLook) != 2 {
 				t.Errorf("the read waits for a vote %s to be followed up", vote)
 			}
 		})
@@ -197,7 +202,7 @@ func TestARoundDoesNotWaitForARivalThatIsAsStuck(t *testing.T) {
 		time.Sleep(roundTrip)
 		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 5}})
 		r.hear(replica.Message{Kind: replica.Reject, Ballot: own, Other: paxos.Ballot{Round: 2}})
-		if r.roundAfter(1) != 6 {
+		if r.roundAfter(aLook) != 6 {
 			t.Error("each of the two waits for the other")
 		}
 	})
@@ -207,7 +212,7 @@ func TestRoundsThatAreOverAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
 		r.rivals.hear(&replica.Message{Slot: "never decided"}, time.Now())
-		time.Sleep(2 * pace.Deadline)
+		time.Sleep(2 * Deadline)
 		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
 		r.hear(replica.Message{Kind: replica.Decided})
 		if len(r.rivals.rounds) > 0 {
@@ -216,7 +221,7 @@ func TestRoundsThatAreOverAreForgotten(t *testing.T) {
 	})
 }
 
-func TestAReadLeavesARivalAtWorkItsUsualTime(t *testing.T) {
+func TestAReadLeavesARivalAtWorkTimeForTwoSlowFlushes(t *testing.T) {
 	read := distantReplica.read
 	accept := func(r distantReplica) { r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}}) }
 	hasVote := func(r distantReplica) { r.hear(replica.Message{Kind: replica.HasVote}) }
@@ -230,35 +235,67 @@ func TestAReadLeavesARivalAtWorkItsUsualTime(t *testing.T) {
 			for _, event := range events {
 				event(r)
 			}
-			if r.roundAfter(4) != 1 {
+			if r.roundAfter(9*roundTrip) != 1 {
 				t.Errorf("the read undoes a round that asked for a vote %s", when)
 			}
-			if r.roundAfter(10) == 1 {
+			if r.roundAfter(5*roundTrip) == 1 {
 				t.Error("the read never finishes the round")
 			}
 		})
 	}
 }
 
-func TestANewBallotYieldsToAVoteUntilThatIsFlushed(t *testing.T) {
-	for name, rival := range map[string]func(distantReplica){
-		"another replica's": func(r distantReplica) { r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 2}}) },
-		"its own": func(r distantReplica) {
-			r.event(func(t *turn.Turn) { r.take(t, &Request{Slot: "slot", Propose: true}, nobody{}) })
-		},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			r := newDistantReplica(t)
-			r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
-			if rival(r); r.roundAfter(0) != 1 {
-				t.Errorf("%s ballot takes the place of a vote whose reply has not left", name)
-			}
-			if err := r.host.flusher.flush(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			if r.roundAfter(0) != 2 {
-				t.Errorf("%s ballot still waits after the flush", name)
-			}
-		})
+// outcomes is an Asker that keeps what it is told.
+type outcomes chan replica.Outcome
+
+func (o outcomes) Answered(_ *turn.Turn, outcome replica.Outcome, _ string) { o <- outcome }
+
+func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
+	theirs := paxos.Proposal{Key: "theirs"}
+	meet := func(t *testing.T) (distantReplica, outcomes) {
+		r, told := newDistantReplica(t), make(outcomes, 1)
+		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}, Proposal: theirs})
+		r.event(func(t *turn.Turn) { r.take(t, &Request{Slot: "slot", Propose: true, Proposal: theirs}, told) })
+		if r.roundAfter(5*roundTrip) != 1 {
+			t.Error("a proposal undoes a round that is at work")
+		}
+		return r, told
 	}
+	synctest.Test(t, func(t *testing.T) {
+		r, told := meet(t)
+		r.hear(replica.Message{Kind: replica.Decided, Proposal: theirs})
+		if len(told) == 0 || <-told != replica.Won || len(r.open) > 0 {
+			t.Error("a retry that waited for its own first try is not told at once that it won")
+		}
+	})
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := meet(t)
+		r.event(func(*turn.Turn) { r.node.Suspects = func(uint32) bool { return true } })
+		if r.roundAfter(aLook*5/4) != 2 {
+			t.Error("a proposal goes on waiting for a node that is suspected")
+		}
+	})
+}
+
+func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		askedAgainIn := func(while time.Duration) (again bool) {
+			began := time.Now()
+			r.roundAfter(while)
+			r.event(func(*turn.Turn) { again = r.open["slot"].asked.After(began) })
+			return again
+		}
+		r.event(func(*turn.Turn) { r.ask(&Request{Slot: "slot", Propose: true}, nobody{}) })
+		if askedAgainIn(Patience - time.Millisecond) {
+			t.Error("it repeats what a live connection will deliver")
+		}
+		if !askedAgainIn(Patience * 2 / 3) {
+			t.Error("it never repeats what a seat may have dropped")
+		}
+		r.event(func(*turn.Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+		if !askedAgainIn(aLook * 5 / 4) {
+			t.Error("it does not repeat what was lost with a connection")
+		}
+	})
 }

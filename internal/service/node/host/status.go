@@ -80,12 +80,15 @@ func (rs *Replicas) Status() Status {
 // StatusOf describes the replica of a group, if the node runs one.
 func (rs *Replicas) StatusOf(group uint32) (ReplicaStatus, bool) { return rs.group(group).status() }
 
-// FlushTime returns how long the node's disk now takes for a flush.
-func (rs *Replicas) FlushTime() time.Duration {
-	if h := rs.host.Load(); h != nil {
-		return h.flusher.flushTime()
+// Troubled reports whether the node runs a replica of the group that reaches no majority of voters.
+func (rs *Replicas) Troubled(group uint32) bool {
+	g := rs.group(group)
+	if !g.enter() {
+		return false
 	}
-	return 0
+	defer g.mu.Unlock()
+	header := g.replica.Header()
+	return len(g.census()[Voting]) < paxos.Majority(header.Epoch.Size())
 }
 
 // SyncTime returns how much of the last flush was spent waiting for the disk.

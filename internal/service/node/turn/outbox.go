@@ -8,38 +8,43 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-// PromptFlush is a flush so short that messages may as well wait for its end.
-const PromptFlush = time.Millisecond
+const (
+	// maxGap bounds the delay that batching adds to one hop.
+	maxGap = 2 * time.Millisecond
+	// burst is how many batches may leave back to back after a quiet spell, so light traffic is never held.
+	burst = 4
+)
 
 // Outbox ends turns: it writes to their peers and wakes the flusher.
 //
-// As a rule it does so at once. But a packet costs a small machine far more than
-// the decision that it carries, and a node that answers each packet with others
-// spends its core on nothing else. So writes have a budget, and beyond it the
-// output of many turns leaves together. A machine with cores to spare never
-// reaches that point.
+// A packet or a flush costs far more than a decision in it, so output leaves in batches, at most
+// one for each round trip to the nearest neighbour, as in Nagle's algorithm. Where packets are
+// cheap and cores idle, that round trip is shorter than the time between events, and nothing is
+// held. Where packets are dear or queue for a core it is longer, and the batches grow with it.
 type Outbox struct {
-	network *peer.Network
+	network Network
 	began   time.Time
 
 	mu      sync.Mutex
-	budget  *budget  // whose times count from began
-	peers   []uint32 // those with messages queued
-	flusher Flusher  // set if a flush is due
+	next    time.Duration // when the next batch may leave, from began
+	peers   []uint32      // those with messages queued
+	flusher Flusher       // set if a flush is due
 	timer   *time.Timer
 	holding bool // the timer is set
 }
 
-// NewOutbox returns an outbox that asks queueing how long calls have lately waited
-// for each other.
-func NewOutbox(queueing func() time.Duration) *Outbox {
-	o := &Outbox{began: time.Now(), budget: newBudget(queueing)}
-	o.timer = time.AfterFunc(maxHold, o.expired)
-	return o
+// Network is the part of a [peer.Network] that an Outbox uses.
+type Network interface {
+	Send(to uint32, lane peer.Lane, message []byte)
+	Flush(to uint32)
+	Nearest() time.Duration
 }
 
-// Connect gives the outbox its network. It must come before the first message.
-func (o *Outbox) Connect(network *peer.Network) { o.network = network }
+// NewOutbox returns an outbox, which must be connected before its first turn ends.
+func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
+
+// Connect gives the outbox its network.
+func (o *Outbox) Connect(network Network) { o.network = network }
 
 // release lets t's output go, with whatever was held, or else holds it too.
 func (o *Outbox) release(t *Turn) {
@@ -47,23 +52,17 @@ func (o *Outbox) release(t *Turn) {
 	var flusher Flusher
 	o.mu.Lock()
 	o.collect(t)
-	o.budget.count(now, t.messages)
-	switch overBudget := now < o.budget.next; {
-	case overBudget && !t.flushed:
-		o.hold(now)
-	case overBudget:
-		// These replies have waited for a flush already. The next flush waits instead.
-		o.takeWrites(t, now)
-		if o.flusher != nil {
-			o.hold(now)
-		}
-	case o.holding && !t.flushed && o.flusher != nil && o.flusher.Prompt():
-		// The flush will soon have more for the same peers, so the writes wait for it.
-		flusher = o.takeFlush(now)
-		o.budget.next = max(o.budget.next, now+PromptFlush)
-	default:
-		o.takeWrites(t, now)
-		flusher = o.takeFlush(now)
+	due := now >= o.next
+	if due || t.flushed { // replies that have waited for a flush wait no longer
+		t.peers, o.peers = o.peers, t.peers
+	}
+	if due && (len(t.peers) > 0 || o.flusher != nil) {
+		gap := min(o.network.Nearest(), maxGap)
+		o.next = max(o.next, now-burst*gap) + gap
+		flusher, o.flusher = o.flusher, nil
+	}
+	if !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
+		o.hold(o.next - now)
 	}
 	o.mu.Unlock()
 
@@ -88,37 +87,20 @@ func (o *Outbox) collect(t *Turn) {
 	}
 }
 
-// takeWrites pays for all the writes that are due, and gives them to t to make.
-func (o *Outbox) takeWrites(t *Turn, now time.Duration) {
-	t.peers, o.peers = o.peers, t.peers
-	o.budget.spend(now, len(t.peers))
-}
-
-// takeFlush pays for the flush that is due, and returns the flusher to wake, if any.
-func (o *Outbox) takeFlush(now time.Duration) (flusher Flusher) {
-	if flusher, o.flusher = o.flusher, nil; flusher != nil {
-		o.budget.spend(now, syncWrites)
-	}
-	return flusher
-}
-
-// hold makes sure that what is in the outbox leaves once the budget allows.
-func (o *Outbox) hold(now time.Duration) {
-	if !o.holding {
-		o.holding = true
-		o.timer.Reset(o.budget.next - now)
+func (o *Outbox) hold(delay time.Duration) {
+	if o.holding = true; o.timer == nil {
+		o.timer = time.AfterFunc(delay, o.expired)
+	} else {
+		o.timer.Reset(delay)
 	}
 }
 
 func (o *Outbox) expired() {
-	t := o.Begin()
-	o.release(t)
 	o.mu.Lock()
 	o.holding = false
-	if len(o.peers) > 0 || o.flusher != nil {
-		o.hold(time.Since(o.began))
-	}
 	o.mu.Unlock()
+	t := o.Begin()
+	o.release(t)
 	t.peers = t.peers[:0]
 	t.End()
 }

@@ -7,38 +7,65 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-// disk counts how often it is told to flush.
-type disk struct{ flushes atomic.Int64 }
+// machine counts how often its disk is told to flush, and its network to write.
+type machine struct {
+	*turn.Outbox
+	roundTrip       time.Duration
+	flushes, writes atomic.Int64
+}
 
-func (d *disk) Wake()        { d.flushes.Add(1) }
-func (d *disk) Prompt() bool { return false }
+func (m *machine) Wake()                          { m.flushes.Add(1) }
+func (m *machine) Send(uint32, peer.Lane, []byte) {}
+func (m *machine) Flush(uint32)                   { m.writes.Add(1) }
+func (m *machine) Nearest() time.Duration         { return m.roundTrip }
 
-// busy ends turns that each need a flush, and returns how many flushes they have had so far.
-func busy(o *turn.Outbox, d *disk, turns int) int64 {
+func newMachine(roundTrip time.Duration) *machine {
+	m := &machine{Outbox: turn.NewOutbox(), roundTrip: roundTrip}
+	m.Connect(m)
+	time.Sleep(time.Second)
+	return m
+}
+
+// busy ends turns that each need a write and a flush, a given time apart.
+func (m *machine) busy(turns int, apart time.Duration) {
 	for range turns {
-		t := o.Begin()
-		t.NeedFlush(d)
+		time.Sleep(apart)
+		t := m.Begin()
+		t.Send(1, peer.Urgent, nil)
+		t.NeedFlush(m)
 		t.End()
 	}
-	return d.flushes.Load()
 }
 
 func TestLightTrafficIsNeverHeldAndHeavyTrafficSharesItsFlushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		o, d := turn.NewOutbox(func() time.Duration { return 0 }), new(disk)
-		time.Sleep(time.Second)
-		if flushes := busy(o, d, 10); flushes != 10 {
-			t.Errorf("10 turns had %d flushes at once", flushes)
+		m := newMachine(80 * time.Millisecond)
+		if m.busy(4, 0); m.flushes.Load() != 4 || m.writes.Load() != 4 {
+			t.Errorf("4 turns had %d flushes and %d writes at once", m.flushes.Load(), m.writes.Load())
 		}
-		flushes := busy(o, d, 1000)
-		if flushes > 100 {
+		m.busy(1000, 0)
+		flushes := m.flushes.Load()
+		if flushes > 10 {
 			t.Errorf("1,000 turns in one instant had %d flushes", flushes)
 		}
 		time.Sleep(5 * time.Millisecond)
-		if later := d.flushes.Load() - flushes; later != 1 {
-			t.Errorf("those that were held had %d flushes in 5 ms, want one for all", later)
+		if later := m.flushes.Load() - flushes; later != 1 || m.writes.Load() != flushes+1 {
+			t.Errorf("those that were held had %d flushes in 5 ms, want one flush and one write for all", later)
+		}
+	})
+}
+
+func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
+	const turns, apart = 1000, 200 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		quick, slow := newMachine(apart/2), newMachine(10*apart)
+		quick.busy(turns, apart)
+		slow.busy(turns, apart)
+		if quick.writes.Load() != turns || slow.writes.Load() > turns/8 {
+			t.Errorf("%d turns had %d writes on a quick network, and %d on a slow one", turns, quick.writes.Load(), slow.writes.Load())
 		}
 	})
 }

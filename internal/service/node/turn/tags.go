@@ -8,11 +8,8 @@ const (
 	TagReply                    // forward.go: id, outcome, value
 	TagWatch                    // wait.go: slot
 	TagWake                     // wait.go: slot
-	TagPing                     // suspect.go: the sender's time
-	TagPong                     // suspect.go: that time
 	TagVersion                  // gossip.go: the version of the sender's map
 	TagMap                      // gossip.go: that, and the map's cluster file
 	TagInquiry                  // inquiry/: id, topic, question
 	TagResponse                 // inquiry/: id, error, answer
-	TagStrain                   // strain.go: milliseconds
 )

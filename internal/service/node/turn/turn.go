@@ -16,13 +16,12 @@ import (
 
 // Turn gathers the output of a burst of events on one goroutine.
 type Turn struct {
-	outbox   *Outbox
-	scratch  []byte
-	peers    []uint32 // those with messages queued
-	messages int      // queued for them
-	answers  []answer
-	flusher  Flusher // set if it has urgent work
-	flushed  bool    // this is the turn that ends a flush
+	outbox  *Outbox
+	scratch []byte
+	peers   []uint32 // those with messages queued
+	answers []answer
+	flusher Flusher // set if it has urgent work
+	flushed bool    // this is the turn that ends a flush
 }
 
 // An Asker waits for a replica's answer: a local call, or another node.
@@ -32,11 +31,7 @@ type Asker interface {
 }
 
 // A Flusher makes the replicas' writes durable.
-type Flusher interface {
-	Wake()
-	// Prompt reports whether a flush begun now would probably end within PromptFlush.
-	Prompt() bool
-}
+type Flusher interface{ Wake() }
 
 type answer struct {
 	to      Asker
@@ -60,7 +55,6 @@ func (t *Turn) Message(tag byte) []byte { return append(t.scratch, tag) }
 // Send queues a message for a node, and keeps its memory for the next.
 func (t *Turn) Send(to uint32, lane peer.Lane, message []byte) {
 	t.scratch = message[:0]
-	t.messages++
 	t.outbox.network.Send(to, lane, message)
 	if !slices.Contains(t.peers, to) {
 		t.peers = append(t.peers, to)
