@@ -40,6 +40,7 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	}
 
 	g.ask(&Request{Slot: "slot", Propose: true}, nil)
+	g.open["slot"].timer.Stop()
 	if preparesAfterFlush() {
 		t.Error("a round asks again, though it has lost nothing")
 	}
