@@ -57,11 +57,13 @@ const (
 func (n *Node) replicasFor(req *Request) topology.Route {
 	layout := n.Map()
 	route := layout.Locate(req.Slot)
+	seats := layout.Groups[route.Group]
+	route = route.Nearest(req.Propose, func(s paxos.Seat) time.Duration { return n.peers.RoundTrip(seats[s].Node) })
 	if req.Propose && !req.Direct {
 		return route
 	}
 	// A read starts no round, so it need not go to the home.
-	seats, order := layout.Groups[route.Group], route.Order[:route.Size]
+	order := route.Order[:route.Size]
 	if i := slices.IndexFunc(order, func(s paxos.Seat) bool { return seats[s].Node == n.id }); i > 0 {
 		own := order[i]
 		copy(order[1:], order[:i])
