@@ -33,6 +33,11 @@ The HTTP layer and the Go client were being rewritten, and are left out.
 | reclaiming a seat's old records, after a 15 s test of "full copy" | the last copy goes | No replica runs on them, and the header says "behind" in the same commit. They are a last resort, and no quorum counts them. |
 | export: asking spare replicas after 250 ms, page sizes, `--resume` | a gap | A page needs a majority whatever the timer does, and ends where its shortest excerpt does. |
 
+To see whether the tests guard these arguments, we broke nine of them, one at a time: in the cache, the filter, the pins
+(three ways), the flusher, late pages, forwarding's ids and the boot id. Two breaks passed every test of the node: replies
+released after a failed flush, which the store's own failure usually overtakes, and a page sent after its replica had
+stopped. Each now has a test.
+
 ## Left, and known
 
 - **Salvage races `accept-loss`.** A node waits for its own damaged files to be read, but takes another node's copy for
@@ -47,6 +52,6 @@ The HTTP layer and the Go client were being rewritten, and are left out.
 
 ## Wrong guesses
 
-We began with the caches and the flusher, which are the cleverest parts, and found nothing: each has a test that was
-written with its danger in mind. All four holes were in input that is given once and so was never doubted: a file, a
+We began with the caches and the flusher, which are the cleverest parts, and found no fault in them.
+All four holes were in input that is given once and so was never doubted: a file, a
 path, a list of endpoints, a line of JSON.

@@ -93,6 +93,7 @@ func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
 	c := split(t, 1)
 	c.stop(1, 2)
 	knowsOnlyItsOwn := c.snapshot(0)
+	stall := c.stallable(2)
 	c.start(c.all()...)
 	c.awaitConflicts(1, c.all()...)
 	settle := func(slot, key string) ([]string, error) {
@@ -100,9 +101,19 @@ func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
 	}
 
 	c.stop(0)
-	if unconfirmed, err := settle("twice/0", "second"); err != nil || !slices.Equal(unconfirmed, []string{"n0"}) {
-		t.Fatal(unconfirmed, err)
+	mend := stall()
+	defer mend()
+	if _, err := settle("twice/0", "second"); err == nil {
+		t.Error("a settlement was confirmed with one disk of three")
 	}
+	mend()
+	c.eventually(func() error {
+		unconfirmed, err := settle("twice/0", "second")
+		if err == nil && !slices.Equal(unconfirmed, []string{"n0"}) {
+			t.Fatal("unconfirmed:", unconfirmed)
+		}
+		return err
+	})
 	for _, slot := range []string{"twice/0", "once/0"} {
 		if _, err := settle(slot, "first"); err == nil {
 			t.Errorf("%s was settled, though it is not in conflict", slot)

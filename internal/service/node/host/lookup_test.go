@@ -3,6 +3,7 @@ package host
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,5 +40,23 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 	}
 	if len(g.memory.pins) > 0 {
 		t.Error("the record is kept in memory for ever")
+	}
+}
+
+// Its records may have been discarded before it was read, while its header still vouches for them.
+func TestAPageIsNotSentOnceItsReplicaHasStopped(t *testing.T) {
+	g := loneReplica(t, vfs.Default)
+	sent := func() (did bool) {
+		defer func() { did = recover() != nil }() // the outbox has no network
+		page := blankPage{group: g, Message: replica.Message{Kind: replica.Page, Page: &replica.PullReply{}}}
+		page.read()
+		page.finish(turn.NewOutbox(func() time.Duration { return 0 }).Begin())
+		return false
+	}
+	if !sent() {
+		t.Fatal("a running replica's page was not sent")
+	}
+	if g.close(); sent() {
+		t.Error("a stopped replica's page was sent")
 	}
 }
