@@ -3,7 +3,6 @@ package host
 import (
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,7 +49,7 @@ func TestAPageIsNotSentOnceItsReplicaHasStopped(t *testing.T) {
 		defer func() { did = recover() != nil }() // the outbox has no network
 		page := blankPage{group: g, Message: replica.Message{Kind: replica.Page, Page: &replica.PullReply{}}}
 		page.read()
-		page.finish(turn.NewOutbox(func() time.Duration { return 0 }).Begin())
+		page.finish(turn.NewOutbox().Begin())
 		return false
 	}
 	if !sent() {
