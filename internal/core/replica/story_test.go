@@ -21,7 +21,7 @@ import (
 //	unreachable a b   a's node has lost its link to b
 //	settle a | accept-loss a [b c]
 //	backup a          for "restart a restored"
-//	pull a b c        a pulls from b and c
+//	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
@@ -130,9 +130,9 @@ func (g *group) event(verb string, i int, args []string) {
 		var zones [paxos.MaxSeats]string
 		zones[index(args[1])] = "home"
 		m.Rehome(paxos.NewHomes(uint32(args[0][0]-'0'), []paxos.HomeRule{{Zone: "home"}}, zones))
-	case "pull":
+	case "pull", "probe":
 		for _, source := range args {
-			m.Pull(paxos.Seat(index(source)), false)
+			m.Pull(paxos.Seat(index(source)), verb == "probe")
 		}
 	case "restart":
 		if slices.Contains(args, "empty") {
@@ -240,7 +240,10 @@ func (d *memoryDisk) Record(slot string) (paxos.Record, error) { return d.record
 
 func (d *memoryDisk) Summary(replica.Cursor, bool) replica.Summary { return "" }
 
-func (d *memoryDisk) Changes(replica.Cursor, replica.Summary, bool) (replica.Changes, error) {
+func (d *memoryDisk) Changes(_ replica.Cursor, _ replica.Summary, probe bool) (replica.Changes, error) {
+	if probe {
+		return replica.Changes{End: len(d.records) == 0}, nil
+	}
 	changes := replica.Changes{End: true}
 	for _, slot := range slices.Sorted(maps.Keys(d.records)) {
 		changes.Entries = append(changes.Entries, replica.Entry{Slot: slot, Record: d.records[slot]})
