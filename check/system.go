@@ -41,6 +41,8 @@ type System struct {
 	Goals []string
 	// Bounds states, for the report, any limits that the nodes apply themselves.
 	Bounds []string
+	// Glossary explains, on the page of a trace, the notation in which nodes and messages print.
+	Glossary []Term
 	// Endings test progress. Only packages exhaust and sample play them.
 	Endings []Ending
 	// Argument, if given, lets sampling find deep bugs by their first signs.
@@ -61,6 +63,14 @@ type System struct {
 	// of a slice, as it would by appending twice to the same one. States that differ
 	// only there are then one, which can make a search much smaller. The report says so.
 	IgnoreCapacity bool
+}
+
+// Term is a piece of notation, such as the way in which a ballot is printed.
+type Term struct {
+	// Pattern is a regular expression that finds it. Where two terms overlap, the earlier counts.
+	Pattern string
+	// Meaning explains it, and may quote the pattern's groups as $1, $2 and so on.
+	Meaning string
 }
 
 // Node is one process, together with whatever outlives its crashes.

@@ -2,9 +2,12 @@ package trace
 
 import (
 	_ "embed"
+	"fmt"
 	"html/template"
 	"io"
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/verdict-project/verdict/check"
 )
@@ -27,6 +30,8 @@ type story struct {
 	Nodes       []string `json:"nodes"`
 	Start       []string `json:"start"`
 	Steps       []scene  `json:"steps"`
+	// Glossary has the meaning of each piece of notation that occurs in the story.
+	Glossary map[string]string `json:"glossary"`
 }
 
 type scene struct {
@@ -47,7 +52,34 @@ func (r Result) WritePage(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	return page.Execute(w, map[string]any{"Story": r.story(), "Style": template.CSS(pageCSS), "Script": template.JS(pageJS)})
+	s := r.story()
+	if err := s.explain(r.sys.Glossary); err != nil {
+		return err
+	}
+	return page.Execute(w, map[string]any{"Story": s, "Style": template.CSS(pageCSS), "Script": template.JS(pageJS)})
+}
+
+// explain fills in the glossary.
+func (s *story) explain(terms []check.Term) error {
+	texts := append([]string{s.Explanation}, s.Start...)
+	for _, step := range s.Steps {
+		texts = slices.Concat(texts, []string{step.Input, step.State}, step.Sent, step.Seen)
+	}
+	text := strings.Join(texts, "\n")
+	s.Glossary = map[string]string{}
+	for _, term := range terms {
+		pattern, err := regexp.Compile(term.Pattern)
+		if err != nil {
+			return fmt.Errorf("the system's glossary: %w", err)
+		}
+		for _, match := range pattern.FindAllStringSubmatchIndex(text, -1) {
+			if found := text[match[0]:match[1]]; found != "" {
+				s.Glossary[found] = string(pattern.ExpandString(nil, term.Meaning, text, match))
+			}
+		}
+		text = pattern.ReplaceAllLiteralString(text, "\n")
+	}
+	return nil
 }
 
 var firstWords = regexp.MustCompile(`[\pL-]+( \pL{3,}$)?`)

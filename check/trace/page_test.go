@@ -10,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/locks"
 )
 
@@ -40,6 +41,19 @@ func TestAReaderWalksThroughThePageInABrowser(t *testing.T) {
 	page.shows("#position", "After step 3 of 7")
 	page.shows("#states del", "holder: 1")
 	page.shows("#states ins", "holder: 0")
+}
+
+func TestThePageExplainsNotationWhereItAppears(t *testing.T) {
+	system := locks.Service(false)
+	system.Glossary = []check.Term{{Pattern: `holder: (\d)`, Meaning: "client $1 has the lock"}, {Pattern: `holder`, Meaning: "hidden"}}
+	path := filepath.Join(t.TempDir(), "lock.trace")
+	if err := lockTrace(t).Save(system, path); err != nil {
+		t.Fatal(err)
+	}
+	page := open(t, path+".html")
+	page.do(chromedp.Click("#steps li:nth-child(2)"))
+	page.evaluates(`document.querySelector("#states ins abbr").title`, "client 1 has the lock")
+	page.shows("#states dl > *", "holder: 0|client 0 has the lock|holder: 1|client 1 has the lock")
 }
 
 func TestThePageOfFixedCodeSaysSo(t *testing.T) {

@@ -8,8 +8,34 @@ const laneX = (node) => (node + 0.5) * LANE;
 
 let shown = 0; // how many steps have happened
 
-function html(parent, tag, className, text) {
-  return parent.appendChild(Object.assign(document.createElement(tag), { className, textContent: text }));
+function html(parent, tag, className, text = "") {
+  const element = Object.assign(document.createElement(tag), { className });
+  write(element, text);
+  return parent.appendChild(element);
+}
+
+// terms finds the notation that the glossary explains, the longest first.
+const literal = (text) => text.replace(/[\\^$.*+?()[\]{}|]/g, "\\$&");
+const terms = new RegExp(`(${Object.keys(story.glossary).sort((a, b) => b.length - a.length).map(literal).join("|") || "(?!)"})`);
+
+// write appends text, in which each term shows its meaning when pointed at.
+function write(element, text) {
+  text.split(terms).forEach((part, i) => {
+    if (i % 2 === 0) element.append(part);
+    else element.append(Object.assign(document.createElement("abbr"), { textContent: part, title: story.glossary[part] }));
+  });
+}
+
+// drawNotation spells out the terms of the present step and of its node's state, for those who do not point.
+function drawNotation(panel) {
+  const used = new Set([...document.querySelectorAll(".current abbr")].map((term) => term.textContent));
+  if (used.size === 0) return;
+  html(panel, "h2", "", "Notation in this step");
+  const list = html(panel, "dl", "", "");
+  for (const term of used) {
+    html(list, "dt", "", "").textContent = term;
+    html(list, "dd", "", "").textContent = story.glossary[term];
+  }
 }
 
 function svg(parent, tag, attributes) {
@@ -24,7 +50,7 @@ function listSteps() {
     const row = html(byId("steps"), "li", "");
     const input = html(row, "div", step.kind);
     html(input, "b", "", (story.nodes[step.node] ?? "everyone") + " ");
-    input.append(step.input);
+    write(input, step.input);
     for (const text of step.sent ?? []) html(row, "div", "sent", text);
     for (const text of step.seen ?? []) html(row, "div", step.node < 0 ? "sent" : "seen", text);
     if (story.broken && i === story.steps.length - 1) html(row, "div", "violation", story.explanation);
@@ -94,6 +120,7 @@ function drawStates() {
     }
     for (const line of before) html(card, "del", "", line);
   });
+  drawNotation(panel);
 }
 
 function markProgress() {
