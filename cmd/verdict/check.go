@@ -25,6 +25,7 @@ type checker struct {
 	without   []string
 	trace     string
 	json      bool
+	verbose   bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -35,7 +36,8 @@ func newCheckCommand() *cobra.Command {
 		Long: `Check drives the replica code that 'serve' runs through every order of messages,
 flushes and faults within the given bounds, with any number of drops and duplicates.
 It tries smaller sizes first. With no bounds given, it climbs a ladder of small
-scenarios that between them hold every kind of fault.
+scenarios that between them hold every kind of fault, and every pair of kinds. It
+ends by saying what was proved, what was only sampled, and what was not covered.
 
 It exits 0 if all is safe and complete within the bounds that it prints, 3 after
 writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.
@@ -67,6 +69,7 @@ unless the bounds that were given are then proved safe.`,
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	flags.StringVar(&c.plan.Certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
+	flags.BoolVar(&c.verbose, "verbose", false, "with no bounds given, list every search of the ladder")
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
@@ -105,7 +108,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 	if err := c.completePlan(cmd.Flags().Changed); err != nil {
 		return exit(exitUsage, err)
 	}
-	out := newCheckOutput(cmd, c.json)
+	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil && !c.verbose)
 	c.plan.Options = check.Options{MemoryBytes: tuneForSearch(c.memoryGiB), Progress: out.progress}
 	c.plan.Searched = out.searched
 	result, err := c.plan.Climb(cmd.Context())
@@ -115,7 +118,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 	case result.Outcome == check.Violated || result.Outcome == check.Doubtful:
 		return c.explain(out, result)
 	}
-	return out.conclude(result)
+	return out.conclude(result, c.plan.Summary(result))
 }
 
 // explain shrinks and replays a violation, and only then reports it.

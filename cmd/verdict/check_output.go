@@ -17,14 +17,20 @@ import (
 type checkOutput struct {
 	stdout, stderr io.Writer
 	json, terminal bool
+	// brief leaves out the searches that end well. The standard ladder has some hundreds.
+	brief bool
+	done  int // searches
 }
 
-func newCheckOutput(cmd *cobra.Command, json bool) *checkOutput {
-	return &checkOutput{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, terminal: isTerminal(cmd.ErrOrStderr())}
+func newCheckOutput(cmd *cobra.Command, json, brief bool) *checkOutput {
+	return &checkOutput{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, brief: brief, terminal: isTerminal(cmd.ErrOrStderr())}
 }
 
 // progress keeps one line up to date on a terminal, and otherwise logs now and then.
 func (o *checkOutput) progress(r check.Report) {
+	if o.brief {
+		return
+	}
 	if o.terminal {
 		r.HandlerCalls = 0 // to fit the line
 		fmt.Fprintf(o.stderr, "\r\x1b[K%s", r.Figures())
@@ -33,16 +39,24 @@ func (o *checkOutput) progress(r check.Report) {
 	}
 }
 
-func (o *checkOutput) searched(r check.Report) {
+func (o *checkOutput) searched(r check.Report, left int) {
+	o.done++
 	if o.terminal {
 		fmt.Fprint(o.stderr, "\r\x1b[K")
 	}
-	if !o.json {
+	if !o.json && (!o.brief || r.Outcome == check.Violated || r.Outcome == check.Doubtful || r.Outcome == check.Vacuous) {
 		unit := "states"
 		if r.Runs > 0 {
 			unit = "runs"
 		}
 		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs), unit, r.Elapsed.Round(time.Millisecond))
+	}
+	switch count := fmt.Sprintf("searched %d of %d scenarios", o.done, o.done+left); {
+	case !o.brief || left == 0 || r.Outcome == check.Violated:
+	case o.terminal:
+		fmt.Fprint(o.stderr, count)
+	case o.done%50 == 0:
+		fmt.Fprintln(o.stderr, count)
 	}
 }
 
@@ -51,11 +65,11 @@ func (o *checkOutput) violation(r ladder.Result, shrunk *trace.Trace, path strin
 	if r.Outcome == check.Doubtful {
 		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
 	}
-	return errors.Join(o.print(r, path, text), exit(exitNo, nil))
+	return errors.Join(o.print(r, nil, path, text), exit(exitNo, nil))
 }
 
 // conclude reports a check that found no violation.
-func (o *checkOutput) conclude(r ladder.Result) error {
+func (o *checkOutput) conclude(r ladder.Result, summary ladder.Summary) error {
 	status := exit(exitUnknown, nil)
 	switch r.Outcome {
 	case check.Safe:
@@ -63,13 +77,18 @@ func (o *checkOutput) conclude(r ladder.Result) error {
 	case check.Vacuous:
 		status = errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")
 	}
-	return errors.Join(o.print(r, "", r.String()), status)
+	text := r.String() + "\n"
+	if o.brief && r.Outcome == check.Safe {
+		text = "No promise was broken, however messages were lost, repeated or reordered. --verbose lists each search.\n\n"
+	}
+	return errors.Join(o.print(r, &summary, "", text+summary.String()), status)
 }
 
-func (o *checkOutput) print(r ladder.Result, tracePath, text string) error {
+func (o *checkOutput) print(r ladder.Result, summary *ladder.Summary, tracePath, text string) error {
 	report := struct {
 		ladder.Result
-		Trace string `json:"trace,omitempty"`
-	}{r, tracePath}
+		Summary *ladder.Summary `json:"summary,omitempty"`
+		Trace   string          `json:"trace,omitempty"`
+	}{r, summary, tracePath}
 	return printReport(o.stdout, o.json, report, "\n"+text)
 }

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -53,6 +54,12 @@ func (n *node) offers(offer offer) {
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
 	n.offerDiskLoss(offer)
+	if n.group.Rehome && !n.rehomed {
+		offer("learn of the new home", "", func(*check.Env) {
+			n.rehomed = true
+			n.replica.Rehome(newHomes)
+		})
+	}
 	if n.group.ReadErrors > 0 && !n.disk.failing {
 		offer("make the next read of the disk fail", readErrors, func(*check.Env) { n.disk.failing = true })
 	}
@@ -63,9 +70,12 @@ func (n *node) offers(offer offer) {
 func (n *node) offerRequests(offer offer) {
 	g := n.group
 	for i, slot := range g.slots() {
-		// A proposal that joins a round begins no ballot, so it is tried only where
-		// the point is who is told that they won.
-		again := g.Retries > 0 && (g.Twins || !n.replica.Open(slot))
+		// A further proposal that would only join a round is left to offerJoin, unless it is a twin.
+		proposing := slices.ContainsFunc(n.requests, func(r request) bool { return r.slot == slot && r.read == 0 })
+		again := g.Retries > 0 && (g.Twins || !proposing)
+		if proposing && !g.NoJoins && !n.calm {
+			n.offerJoin(offer, i)
+		}
 		if first := n.proposed[i] == 0; g.mayPropose(n.id) && (first || again) {
 			p, budget := g.proposal(n.id, i, n.proposed[i]), g.retriesAt(n.id)
 			if first {
@@ -102,9 +112,26 @@ func (n *node) offerRequests(offer offer) {
 	for _, r := range n.requests {
 		if g.Cancels > 0 {
 			offer(fmt.Sprintf("cancel request %d", r.id), cancels, func(*check.Env) {
+				if r.id > n.lastID {
+					n.lastID++ // a rival that joins again needs a new id
+				}
 				n.replica.Cancel(n.close(r.id).id, r.slot)
 			})
 		}
+	}
+}
+
+// offerJoin lets a rival's proposal meet one that waits here, as rivals do at a slot's home. It
+// spends no budget, since it must begin no ballot. Its id is derived from the last one, so that once
+// both are answered the node is in the state that it would have reached without the rival.
+func (n *node) offerJoin(offer offer, slot int) {
+	const joinIDs = 1000
+	rival := request{id: n.lastID + replica.RequestID(joinIDs*(slot+1)), slot: slotNames[slot], proposal: rivalProposal(n.id, slot)}
+	if !slices.ContainsFunc(n.requests, func(r request) bool { return r.proposal == rival.proposal }) {
+		offer("propose "+rival.slot+" = "+proposalText(rival.proposal), "", func(*check.Env) {
+			n.requests = append(n.requests, rival)
+			n.replica.Propose(rival.id, rival.slot, rival.proposal)
+		})
 	}
 }
 
@@ -188,7 +215,7 @@ func (n *node) offerCopying(offer offer) {
 		if n.group.AcceptLoss {
 			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats) })
 		}
-	case n.group.Renewal && n.replica.CatchingUp() && n.group.isHome(n.id):
+	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.group.Repairs > 0:
 		offer("repair from the others", repairs, pullAll)

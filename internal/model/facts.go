@@ -40,6 +40,8 @@ func isLower(a, b paxos.Ballot) bool {
 	switch {
 	case a.Round != b.Round:
 		return a.Round < b.Round
+	case a.Homes != b.Homes:
+		return a.Homes < b.Homes
 	case a.Seat != b.Seat:
 		return a.Seat < b.Seat
 	}
@@ -51,6 +53,9 @@ type member struct {
 	speaker
 	votes   bool
 	records records
+	homes   paxos.HomesID
+	// decisions are those that its disk holds, or that it has told a client without recording them.
+	decisions [len(slotNames)]paxos.Proposal
 	// isBehind is what the disk shows, and admits whether the replica says so or has just caught up.
 	isBehind, admits bool
 }
@@ -59,11 +64,18 @@ func memberOf(each check.Node) any {
 	n := each.(*node)
 	header, saved := n.replica.Header(), n.disk.durable.savedHeader()
 	m := &member{
-		speaker:  speaker{n.id, header.Seat, saved.Epoch},
-		votes:    n.replica.Voting() && !n.replica.Gated(),
-		records:  n.disk.durable.records,
-		isBehind: max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
-		admits:   header.Standing == replica.Behind || header.Standing == replica.Current && header.Joined,
+		speaker:   speaker{n.id, header.Seat, saved.Epoch},
+		votes:     n.replica.Voting() && !n.replica.Gated(),
+		records:   n.disk.durable.records,
+		homes:     saved.Homes,
+		decisions: n.unrecorded,
+		isBehind:  max(saved.Standing, n.disk.durable.evidence) == replica.Behind || header.Term > 0 && !saved.Joined,
+		admits:    header.Standing == replica.Behind || header.Standing == replica.Current && header.Joined,
+	}
+	for slot, record := range m.records {
+		if record.Decided {
+			m.decisions[slot] = record.Proposal
+		}
 	}
 	m.epoch[m.seat] = header.Epoch[m.seat]
 	return m
@@ -134,14 +146,14 @@ func (f facts) firsts(kind replica.Kind) iter.Seq[*word] {
 
 // backers returns those who have given the kind of reply to w's ballot, and the
 // voters who are ready to.
-func (f facts) backers(kind replica.Kind, w *word, ready func(*paxos.Record) bool) (backers []*speaker) {
+func (f facts) backers(kind replica.Kind, w *word, ready func(*member, *paxos.Record) bool) (backers []*speaker) {
 	for other := range f.words {
 		if other.kind == kind && other.slot == w.slot && other.ballot == w.ballot {
 			backers = append(backers, &other.speaker)
 		}
 	}
 	for m := range f.voters {
-		if r := &m.records[w.slot]; !r.Decided && ready(r) {
+		if r := &m.records[w.slot]; !r.Decided && ready(m, r) {
 			backers = append(backers, &m.speaker)
 		}
 	}

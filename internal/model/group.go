@@ -82,9 +82,7 @@ func (g *group) newNode(id int) *node {
 	for _, step := range g.formation[id] {
 		step(n)
 	}
-	// Only a slot's home can tell its first process from a later one, so the
-	// others begin as later ones, whose crashes lead back to known states.
-	if len(g.formation[id]) > 0 && !g.isHome(id) {
+	if g.Restarted && len(g.formation[id]) > 0 && !g.isHome(id) {
 		n.restart(replica.Current)
 	}
 	return n
@@ -112,6 +110,9 @@ func (g *group) config(id int, settled bool) replica.Config {
 	for seat := range g.Replicas {
 		cfg.Holders[seat].Holder = nodeID(seat)
 	}
+	if g.Rehome {
+		cfg.Homes = oldHomes
+	}
 	if id == g.Replicas {
 		cfg.Seat, cfg.Term = 0, 1
 	}
@@ -120,6 +121,15 @@ func (g *group) config(id int, settled bool) replica.Config {
 	}
 	return cfg
 }
+
+// firstHome is the home before a change of homes. It is a higher seat than the one that follows it,
+// so that only the ids of the two assignments can put their ballots in order.
+const firstHome = 1
+
+var (
+	oldHomes = paxos.NewHomes(0, []paxos.HomeRule{{Zone: "first"}}, [paxos.MaxSeats]string{firstHome: "first"})
+	newHomes = paxos.NewHomes(1, nil, [paxos.MaxSeats]string{})
+)
 
 func nodeID(id int) replica.NodeID { return replica.NodeID(id + 1) }
 

@@ -23,6 +23,7 @@ func (g *group) argument() check.Argument {
 		lemma("a ballot has one proposal", facts.ballotsAreUnique),
 		lemma("what a quorum said outlives its disks", facts.quorumsAreKept),
 		lemma("no ballot overrules one that could still choose", facts.acceptsAreSafe),
+		lemma("a decision has a majority of votes in one ballot", facts.decisionsWereChosen),
 		lemma("every majority holds the decision", facts.decisionsAreHeld),
 	}}
 }
@@ -100,7 +101,7 @@ func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
 // phasesHaveQuorums: when a proposer first sends an accept or a decision, a majority
 // has agreed to the phase before it, in lives that the proposer takes to be present.
 func (g *group) phasesHaveQuorums(f facts) error {
-	never := func(*paxos.Record) bool { return false }
+	never := func(*member, *paxos.Record) bool { return false }
 	backed := func(w *word, kind replica.Kind, ballot *word) bool {
 		return f.quorum([]*speaker{&w.speaker}, f.backers(kind, ballot, never)) != nil
 	}
@@ -150,7 +151,7 @@ func (f facts) quorumsAreKept() error {
 			if m.seat != w.seat || m.life().Term < w.life().Term || m.keeps(w) {
 				continue
 			}
-			holds := func(r *paxos.Record) bool {
+			holds := func(_ *member, r *paxos.Record) bool {
 				return r.Voted == w.ballot || w.kind == replica.Promise && r.Promised == w.ballot
 			}
 			if quorum := f.quorum([]*speaker{&w.speaker}, f.backers(w.kind, w, holds)); quorum != nil {
@@ -168,11 +169,45 @@ func (f facts) acceptsAreSafe() error {
 		if !isLower(low.ballot, high.ballot) {
 			continue
 		}
-		mayVote := func(r *paxos.Record) bool { return !isLower(low.ballot, r.Promised) }
+		mayVote := func(m *member, r *paxos.Record) bool {
+			superseded := low.ballot.Round == 0 && low.ballot.Homes < m.homes && r.Voted != low.ballot
+			return !isLower(low.ballot, r.Promised) && !superseded
+		}
 		backers := slices.DeleteFunc(f.backers(replica.Accepted, low, mayVote), func(s *speaker) bool { return s.fences(&low.speaker) })
 		if quorum := f.quorum(nil, backers); quorum != nil {
 			return fmt.Errorf("ballot %s offers %s, though %s have voted, or still may, for %s in the lower ballot %s",
 				ballotText(high.ballot), proposalText(high.proposal), namesOf(quorum), proposalText(low.proposal), ballotText(low.ballot))
+		}
+	}
+	return nil
+}
+
+// decisionsWereChosen covers a decision however a replica came by it, and also one that
+// it only told a client. A proposer's vote for its own ballot is in no message, and is assumed.
+func (f facts) decisionsWereChosen() error {
+	chosen := func(slot int, decision paxos.Proposal) bool {
+		for accept := range f.firsts(replica.Accept) {
+			if accept.slot != slot || accept.proposal != decision {
+				continue
+			}
+			voters := paxos.Seats(0).With(accept.seat)
+			for w := range f.words {
+				if w.kind == replica.Accepted && w.slot == slot && w.ballot == accept.ballot {
+					voters = voters.With(w.seat)
+				}
+			}
+			if voters.Len() > f.size/2 {
+				return true
+			}
+		}
+		return false
+	}
+	for _, each := range f.nodes {
+		m := each.(*member)
+		for slot, decision := range m.decisions {
+			if decision != (paxos.Proposal{}) && !chosen(slot, decision) {
+				return fmt.Errorf("%s takes %s for decided, which no ballot has chosen", nodeName(m.node), proposalText(decision))
+			}
 		}
 	}
 	return nil

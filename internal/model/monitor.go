@@ -30,6 +30,12 @@ func (s *Scenario) proposal(id, slot int, nth uint8) paxos.Proposal {
 	return paxos.Proposal{Key: place + number, Value: slotNames[slot] + "-" + place + number}
 }
 
+// rivalProposal returns the proposal that may join a node's open round.
+func rivalProposal(id, slot int) paxos.Proposal {
+	key := nodeName(id) + "r"
+	return paxos.Proposal{Key: key, Value: slotNames[slot] + "-" + key}
+}
+
 // lateProposal is made for the first slot after the faults have stopped.
 var lateProposal = paxos.Proposal{Key: "late", Value: slotNames[0] + "-late"}
 
@@ -38,7 +44,7 @@ var lateProposal = paxos.Proposal{Key: "late", Value: slotNames[0] + "-late"}
 func (s *Scenario) wasProposed(slot int, p paxos.Proposal) bool {
 	for id := range s.nodes() {
 		for nth := range uint8(s.Retries + 1) {
-			if s.mayPropose(id) && p == s.proposal(id, slot, nth) {
+			if s.mayPropose(id) && (p == s.proposal(id, slot, nth) || p == rivalProposal(id, slot)) {
 				return true
 			}
 		}

@@ -27,6 +27,8 @@ type node struct {
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
 	reads    uint8
+	// unrecorded is a decision that a client was told, although the replica's record did not show it.
+	unrecorded [len(slotNames)]paxos.Proposal
 	// calm is set once the faults have stopped, after which timeouts cost nothing.
 	calm bool
 	// connected holds the nodes that reach each other in the calm.
@@ -40,6 +42,8 @@ type process struct {
 	replica *replica.Replica
 	// shown is set once anything outside the process may hold its boot id.
 	shown bool
+	// rehomed is set once it has learned of the new homes.
+	rehomed bool
 	// cutOff is set once it has taken the others for unreachable, where they are in reach.
 	cutOff   bool
 	lastID   replica.RequestID
@@ -178,6 +182,11 @@ func (n *node) answer(env *check.Env, r request, answer replica.Answer) {
 		env.Reach(goalRead)
 	case replica.Undecided:
 		env.Reach(goalUndecided)
+	}
+	if answer.Outcome != replica.Undecided && !n.disk.failing { // to look must not use a read error up
+		if record, _ := n.replica.Record(r.slot); !record.Decided {
+			n.unrecorded[slotIndex(r.slot)] = answer.Decision
+		}
 	}
 	env.Observe(told{r.slot, r.proposal, r.read, answer.Outcome, answer.Decision})
 }

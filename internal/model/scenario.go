@@ -40,6 +40,9 @@ type Scenario struct {
 	Each bool
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
+	// Rehome starts with the second seat as the slots' home. Each process may learn, at any time,
+	// of a map under which they are at their usual homes.
+	Rehome bool
 	// Forming starts from empty disks, instead of from a group that has formed.
 	Forming bool
 	// Renewal lets a home that has restarted copy, claim a life and copy again,
@@ -67,7 +70,7 @@ type Scenario struct {
 	// OneReader narrows Reads to the last node.
 	OneReader bool
 	// Twins gives rival proposals the same value, which may be empty, or the same
-	// key, and lets them meet at one replica. A third proposer retries for the first.
+	// key. A third proposer retries for the first.
 	Twins bool
 	// Paged copies a record at a time, with real cursors, summaries and probes, from a
 	// disk that may show a batch before it is durable.
@@ -77,6 +80,11 @@ type Scenario struct {
 	Prompt bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
 	Wipes bool
+	// Restarted restarts every replica but a slot's home before the search begins. Their crashes then
+	// lead back to known states, but nothing is proved of what they do in their first process.
+	Restarted bool
+	// NoJoins leaves out the rival proposal that may otherwise join each open round.
+	NoJoins bool
 	// Progress lets the faults stop at any moment, and requires answers in time.
 	Progress bool
 }
@@ -105,6 +113,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
+		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
@@ -120,6 +129,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "paged", Flag: &s.Paged, Help: "copy one record at a time, guided by summaries, from disks that may show unflushed writes"},
 		{Name: "prompt", Flag: &s.Prompt, Help: "flush every write at once, which hides bugs of flushing but reaches deeper"},
 		{Name: "wipes", Flag: &s.Wipes, Help: "let a lost disk only be one that is emptied, and known to be"},
+		{Name: "restarted", Flag: &s.Restarted, Help: "restart every replica but the home first, which hides bugs of a first start but is cheaper"},
+		{Name: "no-joins", Flag: &s.NoJoins, Help: "let no rival proposal join an open round, which hides bugs of sharing one but is cheaper"},
 		{Name: "progress", Flag: &s.Progress, Help: "also require answers in time once faults stop, from every state"},
 	}
 }
@@ -200,9 +211,9 @@ func (s *Scenario) nodes() int {
 	return s.Replicas
 }
 
-// ChangesEpoch reports whether any replica can come to claim a life.
+// ChangesEpoch reports whether any replica can come to copy from the others, and to claim a life.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal
+	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
 }
 
 // OnlyBallots reports whether nobody reads or claims a life, so that every promise
@@ -221,7 +232,9 @@ func (s *Scenario) mostUnnoticed() int {
 func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
-func (s *Scenario) isHome(id int) bool { return id < len(s.slots()) || id == s.Replicas }
+func (s *Scenario) isHome(id int) bool {
+	return id < len(s.slots()) || id == s.Replicas || s.Rehome && id == firstHome
+}
 
 // mayPropose reports whether clients propose at a node. A new holder is the
 // home of the first slot, as the old one was.

@@ -42,7 +42,7 @@ func TestRetriesAndACrashAreProvedOneNodeAtATime(t *testing.T) {
 // One counter or timestamp in the replica can multiply these counts (719 and 971),
 // and put the large searches out of reach.
 func TestTheReplicaHasFewStates(t *testing.T) {
-	system := model.Scenario{Replicas: 3, Proposers: 2}.System()
+	system := model.Scenario{Replicas: 3, Proposers: 2, NoJoins: true}.System()
 	report, err := merge.Search(t.Context(), system, merge.Options{Without: merge.Seals | merge.Covers})
 	if err != nil || report.Outcome != check.Safe || report.States > 1000 || report.LocalStates > 1500 {
 		t.Errorf("%v%v", report, err)

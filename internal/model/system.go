@@ -47,6 +47,7 @@ func (s Scenario) System() *check.System {
 		Goals:      s.goals(),
 		Bounds:     s.bounds(),
 		Argument:   g.argument(),
+		Glossary:   glossary,
 		Leads:      leads,
 		// A replica uses its buffers again, and what they held before would multiply the states.
 		IgnoreCapacity: true,
@@ -146,6 +147,9 @@ func (s *Scenario) bounds() []string {
 		}
 	}
 	none := s.absent()
+	add(!s.NoJoins, "wherever a proposal waits, a rival proposal may join its round")
+	add(s.NoJoins, "RESTRICTED: no rival proposal joins an open round")
+	add(s.Restarted, "RESTRICTED: every replica but the home has been restarted before the search begins")
 	add(s.Slots > 1, "each proposer may propose for either slot or both, with one proposal more than there are proposers")
 	add(s.AnyBoot, "after a disk loss, either of the next two boot ids: one above all earlier ones, and one below")
 	add(s.Each, fmt.Sprintf("each proposer may retry %d time(s), and each retry may begin a further ballot", s.Retries))
@@ -155,6 +159,7 @@ func (s *Scenario) bounds() []string {
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
 	add(s.InReach, "a minority may take all the others for unreachable, and the rest reach every seat")
+	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	return bounds
 }

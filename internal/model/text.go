@@ -2,11 +2,26 @@ package model
 
 import (
 	"fmt"
+	"hash/crc32"
 	"strings"
 
+	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
+
+// glossary explains, on a trace's page, the notation that this file prints.
+var glossary = []check.Term{
+	{Pattern: `home-([a-f])#([0-9a-f]+)\.([0-9a-f]+)`, Meaning: "The ballot with which seat $1, as the slot's home, skips asking for promises. " +
+		"It is below every numbered ballot. $2 counts that seat's incarnations, and $3 is the id of the process."},
+	{Pattern: `\b([0-9]+)([a-f])\.([0-9a-f]+)`, Meaning: "A ballot of round $1, made by seat $2 in the process whose id is $3. A higher round wins, and then a later seat."},
+	{Pattern: `\b([a-f])'?#([0-9]+)\.([0-9a-f]+)`, Meaning: "Incarnation $2 of node $1 in its seat, begun by the process whose id is $3. Replies of earlier incarnations no longer count."},
+	{Pattern: `boot:? ([0-9a-f]+)`, Meaning: "$1 is the id of a process. A real node draws a random one at each start; here the first is 50, and then they go down and up."},
+	{Pattern: `\b([xy])-([a-f])([0-9]+)`, Meaning: "The value that client $3 of node $2 proposed for the slot $1."},
+	{Pattern: `\b([xy])-([a-f])r\b`, Meaning: "The value of a rival, which joined the round that node $2 had open for the slot $1."},
+	{Pattern: `\bepoch\b`, Meaning: "The newest incarnation known in each seat. Those in which the group formed are not shown."},
+	{Pattern: `under map ([0-9]+)`, Meaning: "The homes are those that version $1 of the cluster map assigns."},
+}
 
 // packet is an encoded replica.Message.
 type packet string
@@ -19,25 +34,38 @@ func (p packet) String() string {
 		return fmt.Sprintf("undecodable %x", string(p))
 	}
 	text := m.Kind.String() + " " + m.Slot
+	shown := replica.Message{Kind: m.Kind, Seat: m.Seat, Epoch: m.Epoch, Homes: m.Homes, Slot: m.Slot}
 	switch m.Kind {
 	case replica.Prepare, replica.Accepted:
+		shown.Ballot = m.Ballot
 		text += " ballot " + ballotText(m.Ballot)
 	case replica.Promise:
+		shown.Ballot, shown.Other, shown.Proposal = m.Ballot, m.Other, m.Proposal
 		text += " ballot " + ballotText(m.Ballot) + ", " + voteText(m.Other, m.Proposal)
 	case replica.Accept:
+		shown.Ballot, shown.Proposal = m.Ballot, m.Proposal
 		text += " ballot " + ballotText(m.Ballot) + " = " + proposalText(m.Proposal)
 	case replica.Reject:
+		shown.Ballot, shown.Other = m.Ballot, m.Other
 		text += " ballot " + ballotText(m.Ballot) + ", promised " + ballotText(m.Other)
 	case replica.Decided:
+		shown.Proposal, shown.Dispute = m.Proposal, m.Dispute
 		text += " = " + decisionText(paxos.Record{Decided: true, Proposal: m.Proposal, Dispute: m.Dispute})
 	case replica.Query, replica.NoVote, replica.HasVote:
+		shown.Query = m.Query
 		text += fmt.Sprintf(" request %d of boot %x", m.Query.Request, m.Query.Boot)
 	case replica.Pull:
+		shown.Pull = m.Pull
 		text += pullText(m.Pull)
 	case replica.Page:
+		shown.Pull, shown.Page = m.Pull, m.Page
 		text += pullText(m.Pull) + ": " + pageText(m.Page)
 	}
-	return text + epochText(" in epoch ", m.Epoch)
+	if packet(shown.Append(nil)) != p {
+		// The protocol has gained a field. It must be possible to check that before this file knows of it.
+		text += fmt.Sprintf(" (and more: %08x)", crc32.ChecksumIEEE([]byte(p)))
+	}
+	return text + homesText(m.Homes) + epochText(" in epoch ", m.Epoch)
 }
 
 func pullText(p replica.PullRequest) string {
@@ -98,6 +126,9 @@ func epochText(prefix string, epoch replica.Epoch) string {
 	var lives []string
 	for seat, life := range epoch[:epoch.Size()] {
 		holder := nodeName(int(life.Holder) - 1)
+		if life.Term > 1 {
+			holder += "'" // it has been given its seat back
+		}
 		switch {
 		case life.Count == 0:
 			lives = append(lives, holder+"?")
@@ -117,9 +148,17 @@ func ballotText(b paxos.Ballot) string {
 		return "none"
 	}
 	if b.IsHome() {
-		return fmt.Sprintf("home-%s#%x.%x", nodeName(int(b.Seat)), b.Era, b.Boot)
+		return fmt.Sprintf("home-%s#%x.%x", nodeName(int(b.Seat)), b.Era, b.Boot) + homesText(b.Homes)
 	}
 	return fmt.Sprintf("%d%s.%x", b.Round, nodeName(int(b.Seat)), b.Boot)
+}
+
+// homesText names the map that assigned the homes, where they can change.
+func homesText(id paxos.HomesID) string {
+	if id == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" under map %d", id.Version())
 }
 
 // proposalText leaves out a key that the value spells out.
@@ -177,6 +216,9 @@ func (n *node) String() string {
 		line("not voting", standingText(header.Standing, header.Joined))
 	}
 	line("epoch", epochText("", header.Epoch))
+	if header.Homes != 0 {
+		line("homes", strings.TrimSpace(homesText(header.Homes)))
+	}
 	line("on disk", recordsText(n.disk.durable.records))
 	if n.disk.flushing != nil {
 		line("flushing", "["+recordsText(n.disk.flushing.records)+"]")

@@ -1,5 +1,5 @@
 // Package ladder is the logic of "verdict check": which scenarios are searched and in what
-// order (rungs.go), by which search (search.go), and what their reports add up to.
+// order (rungs.go, pairs.go), by which search (search.go), and what their reports add up to (summary.go).
 package ladder
 
 import (
@@ -32,8 +32,8 @@ type Plan struct {
 	Options     check.Options
 	// Without turns reductions of the merging search off.
 	Without merge.Reductions
-	// Searched is told each search's report as soon as there is one.
-	Searched func(check.Report)
+	// Searched is told each search's report as soon as there is one, and how many are still to come.
+	Searched func(report check.Report, left int)
 }
 
 // Result is the report that decides a check, with those of all its searches.
@@ -47,7 +47,7 @@ type Result struct {
 func (p Plan) Climb(ctx context.Context) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Budget)
 	defer cancel()
-	var reports []check.Report
+	var reports, deciding []check.Report
 	var failure error
 	ladder, pursuits := p.rungs(), map[int]int{}
 	for i := 0; i < len(ladder); i++ {
@@ -59,7 +59,11 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 			continue
 		}
 		reports = append(reports, report)
-		p.Searched(report)
+		p.Searched(report, len(ladder)-i-1)
+		if rung.mostStates > 0 && report.Outcome == check.Incomplete {
+			continue // no claim rests on it
+		}
+		deciding = append(deciding, report)
 		if report.Outcome == check.Violated {
 			return Result{report, reports}, nil
 		} else if ctx.Err() != nil && report.Outcome != check.Safe {
@@ -70,7 +74,8 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 			pursuits[rung.Replicas]++
 		}
 	}
-	return p.conclude(reports, failure)
+	report, err := p.conclude(deciding, failure)
+	return Result{report, reports}, err
 }
 
 func (p Plan) rungs() []rung {
@@ -78,7 +83,7 @@ func (p Plan) rungs() []rung {
 	case p.Goal == nil:
 		return standard()
 	case p.Samples > 0:
-		return []rung{{*p.Goal, p.Samples}}
+		return []rung{{Scenario: *p.Goal, samples: p.Samples}}
 	case p.Method == Stateless:
 		return approach(*p.Goal)
 	}
@@ -86,14 +91,26 @@ func (p Plan) rungs() []rung {
 	return slices.Insert(ladder, min(1, len(ladder)-1), scouting(*p.Goal)...)
 }
 
-// attempt gives a rung a quarter of the budget, unless it is the last.
+// attempt gives a rung a quarter of the budget, unless it is the last and has to be completed.
 func (p Plan) attempt(ctx context.Context, r rung, last bool) (check.Report, error) {
-	if !last {
+	if !last || r.mostStates > 0 {
 		var stop context.CancelFunc
 		ctx, stop = context.WithTimeout(ctx, p.Budget/4)
 		defer stop()
+		progress := p.Options.Progress
+		p.Options.Progress = func(report check.Report) {
+			if r.mostStates > 0 && report.States > r.mostStates {
+				stop()
+			}
+			if progress != nil {
+				progress(report)
+			}
+		}
 	}
 	report, err := p.search(ctx, r, last)
+	if report.Outcome == check.Incomplete && r.mostStates > 0 && report.States > r.mostStates {
+		report.Stopped = "it is larger than the ladder completes"
+	}
 	if report.Outcome == check.Sampled && report.Runs < r.samples {
 		report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
@@ -105,18 +122,18 @@ func (p Plan) attempt(ctx context.Context, r rung, last bool) (check.Report, err
 
 // conclude picks the worst of the reports, none of which is a violation, or else the last complete one.
 // Samples taken besides complete searches add to their claim, and take nothing from it.
-func (p Plan) conclude(reports []check.Report, failure error) (Result, error) {
+func (p Plan) conclude(reports []check.Report, failure error) (check.Report, error) {
 	doubt := slices.IndexFunc(reports, func(r check.Report) bool { return r.Outcome == check.Doubtful })
 	// Within bounds that were given and proved safe, a doubt about the argument is no violation.
 	if doubt >= 0 && (p.Goal == nil || reports[len(reports)-1].Outcome != check.Safe) {
-		return Result{reports[doubt], reports}, nil
+		return reports[doubt], nil
 	} else if failure != nil {
-		return Result{}, failure
+		return check.Report{}, failure
 	}
 	for _, outcome := range []check.Outcome{check.Vacuous, check.Incomplete, check.Safe, check.Sampled} {
 		for _, r := range slices.Backward(reports) {
 			if r.Outcome == outcome {
-				return Result{r, reports}, nil
+				return r, nil
 			}
 		}
 	}

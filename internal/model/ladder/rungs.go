@@ -12,11 +12,15 @@ type rung struct {
 	model.Scenario
 	// samples is the number of random runs to make, or 0 for a complete search.
 	samples int64
+	// mostStates, if set, ends a search that is too large for the ladder to complete. It goes breadth
+	// first, so up to there it has tried every short run, and those are what sampling may miss.
+	mostStates int64
 }
 
 // The runs of a sampled rung.
 const (
 	calmSamples    = 5000 // each is slow
+	pairSamples    = 15_000
 	swarmSamples   = 40_000
 	pursuitSamples = 400_000
 )
@@ -26,10 +30,10 @@ const (
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		rungs(0, small), rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(swarmSamples, swarm(lossOfThree)), rungs(5*swarmSamples, twoRollbacks), rungs(0, medium),
 		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
-		rungs(5*swarmSamples, swarm(lossOfThree)), // for a bug that was lucky the first time
+		rungs(pairSamples, pairs(threeRivals, faultless, mild, heavy)), begun(pairs(threeAlone, faultless)),
 	)
 }
 
@@ -37,7 +41,16 @@ func rungs(samples int64, scenarios []model.Scenario) (ladder []rung) {
 	for _, s := range scenarios {
 		s.Hurried = s.ChangesEpoch() && !s.Prompt
 		s.AnyBoot = s.AnyBoot || samples > 0 && s.DiskLosses > 0
-		ladder = append(ladder, rung{s, samples})
+		ladder = append(ladder, rung{Scenario: s, samples: samples})
+	}
+	return ladder
+}
+
+// begun returns complete searches that are given up if they grow too large.
+func begun(scenarios []model.Scenario) []rung {
+	ladder := rungs(0, scenarios)
+	for i := range ladder {
+		ladder[i].mostStates = 1_500_000
 	}
 	return ladder
 }
@@ -51,23 +64,23 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
 	}
 	small = []model.Scenario{
-		{Replicas: 3, Proposers: 2},                                                                                     // the rules of Paxos
-		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                          // the highest of several votes; who is told that they won
-		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                            // two winners with one key
-		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                             // a ballot used again by a later process
-		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                             // or by the same one
-		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                               // a reader that finishes a vote
-		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                         // the rest of the flush gate
-		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                               // two slots in one batch
-		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                               // a reply taken for a later read's
-		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                             // counting, where two are no majority
-		{Replicas: 3, Proposers: 3, Prompt: true},                                                                       // three values
-		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},                                                           // a reply counted for a later ballot
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                               // catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                               // a change of members
-		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the witnesses of an export
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
-		{Replicas: 3, Proposers: 2, ReadErrors: 1},
+		{Replicas: 3, Proposers: 2},                                                                                      // the rules of Paxos
+		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                           // the highest of several votes; who is told that they won
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                             // two winners with one key
+		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                              // a ballot used again by a later process
+		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                              // or by the same one
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                                // a reader that finishes a vote
+		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                          // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                                // two slots in one batch
+		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                                // a reply taken for a later read's
+		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                              // counting, where two are no majority
+		{Replicas: 3, Proposers: 3, Prompt: true},                                                                        // three values
+		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},                                                            // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                                // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                                // a change of members
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the witnesses of an export
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true},  // an error in a copy
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                          // two who believe that they are the home
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true}, // a survivor that is passed over
 	}
 	calms = []model.Scenario{
@@ -94,8 +107,8 @@ var (
 		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},               // a read that meets a vote that lost
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                              // a read that meets a vote that lost
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, NoJoins: true}, // an ordinary ballot used twice
 	}
 )
 
@@ -125,6 +138,7 @@ var troubles = []func(*model.Scenario){
 	func(s *model.Scenario) { s.Slots, s.Paged = 2, true },
 	func(s *model.Scenario) { s.Move, s.Crashes = true, 1 },
 	func(s *model.Scenario) { s.Forming = true },
+	func(s *model.Scenario) { s.Rehome, s.Crashes = true, 1 },
 }
 
 // The settings in which a swarm meets each trouble.
@@ -164,7 +178,7 @@ func scouting(s model.Scenario) []rung {
 	if s.Progress || s.Retries == 0 && !s.ChangesEpoch() {
 		return nil
 	}
-	return []rung{{s, 2 * swarmSamples}}
+	return []rung{{Scenario: s, samples: 2 * swarmSamples}}
 }
 
 // approach returns searches that lead up to a complete one of s, and end with it.
