@@ -161,6 +161,17 @@ paths:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "400": {$ref: "#/components/responses/Invalid"}
 
+  /livez:
+    get:
+      operationId: live
+      security: []
+      summary: Whether this node's process serves requests, whatever the state of its disk and of other nodes
+      responses:
+        "200":
+          description: It does.
+          content:
+            text/plain: {schema: {type: string}}
+
   /readyz:
     get:
       operationId: ready

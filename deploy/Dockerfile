@@ -1,14 +1,14 @@
 # Not yet run by a container engine; docs/operating.md says what was tried.
 # Build from the repository's root:
-#   docker build -f deploy/Dockerfile --build-arg VERSION=$(git describe --always) -t verdict .
+#   docker build -f deploy/Dockerfile --build-arg COMMIT=$(git rev-parse --short=12 HEAD) -t verdict .
 FROM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./
 RUN go mod download
 COPY . .
-ARG VERSION
+ARG COMMIT
 RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
-    -ldflags "-X github.com/verdict-project/verdict/internal/service/release.version=$VERSION" ./cmd/verdict
+    -ldflags "-X github.com/verdict-project/verdict/internal/service/release.commit=$COMMIT" ./cmd/verdict
 
 FROM alpine:3
 RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /mark

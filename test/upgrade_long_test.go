@@ -22,8 +22,8 @@ func buildRelease(t *testing.T, disk, wire int) string {
 	changes, err := plant.Parse("release", fmt.Sprintf(`A later release.
 
 --- internal/service/release/release.go
--var version string
-+var version = "v9"
+-var commit string
++var commit = "v9"
 --- internal/service/store/keys.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
@@ -61,7 +61,7 @@ func (c *cluster) awaitLog(n *local.Node, text string) {
 
 func (c *cluster) expectUpgraded(count int) {
 	c.t.Helper()
-	if status := c.until("status"); strings.Count(status, " v9\n") != count {
+	if status := c.until("status"); strings.Count(status, "+v9\n") != count {
 		c.t.Fatalf("%d nodes should run v9:\n%s", count, status)
 	}
 }

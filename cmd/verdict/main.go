@@ -43,7 +43,7 @@ a slot and be told its one decision, which never changes.`,
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
 	cmd.AddCommand(newMemberCommands()...)
-	cmd.AddCommand(newVouchCommand(), newAcceptLossCommand())
+	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newAcceptLossCommand())
 	return cmd
 }
 

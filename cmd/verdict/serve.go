@@ -45,6 +45,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.clusterFile == "" || o.cfg.Node.Name == "" || o.cfg.Node.Dir == "" {
 		return usagef("--cluster, --node and --data are all required")
 	}
+	if runtime.GOOS == "windows" {
+		return usagef("a node does not run on Windows, where its flushes are untested; the commands for clients and the proxy do")
+	}
 	log, err := process.OpenLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
 	if err != nil {
 		return exit(exitUsage, err)

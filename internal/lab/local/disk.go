@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 	"time"
 )
 
@@ -26,10 +25,10 @@ func (n *Node) Snapshot() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if n.running() && !n.paused {
-		if err := n.signal(syscall.SIGSTOP); err != nil {
+		if err := n.signal(sigstop); err != nil {
 			return err
 		}
-		defer n.signal(syscall.SIGCONT)
+		defer n.signal(sigcont)
 	}
 	// SIGSTOP lets a system call under way finish, so a file may still vanish.
 	var err error

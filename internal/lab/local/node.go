@@ -83,7 +83,7 @@ func (n *Node) Stop() error {
 	if !n.running() {
 		return nil
 	}
-	if err := errors.Join(n.signal(syscall.SIGTERM), n.signal(syscall.SIGCONT)); err != nil {
+	if err := errors.Join(n.signal(syscall.SIGTERM), n.signal(sigcont)); err != nil {
 		return err
 	}
 	overdue := time.AfterFunc(stopPatience, func() { _ = n.signal(syscall.SIGKILL) })
@@ -114,7 +114,7 @@ func (n *Node) Pause() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paused = true
-	err := n.signal(syscall.SIGSTOP)
+	err := n.signal(sigstop)
 	if err == nil && n.running() {
 		awaitStop(n.process.Pid)
 	}
@@ -126,7 +126,7 @@ func (n *Node) Resume() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.paused = false
-	return n.signal(syscall.SIGCONT)
+	return n.signal(sigcont)
 }
 
 func (n *Node) signal(s syscall.Signal) error {

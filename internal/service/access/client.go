@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 )
 
 // Client is how Verdict's own tools reach a node. The zero Client speaks plain text.
@@ -39,8 +40,19 @@ func LoadClient(caFile, credentialFile string) (c Client, err error) {
 	return c, err
 }
 
-func (c *Client) loadCredential(path string) error {
+// readPEM reads a file, and adds to a tls.crt the tls.key beside it. If the two are caught
+// half renewed, the key does not fit the certificate, and the pair is refused.
+func readPEM(path string) ([]byte, error) {
 	file, err := os.ReadFile(path)
+	if err != nil || filepath.Base(path) != "tls.crt" {
+		return file, err
+	}
+	key, err := os.ReadFile(filepath.Join(filepath.Dir(path), "tls.key"))
+	return append(append(file, '\n'), key...), err
+}
+
+func (c *Client) loadCredential(path string) error {
+	file, err := readPEM(path)
 	if err != nil {
 		return err
 	}

@@ -55,14 +55,20 @@ func NewGuard(dir string, cluster topology.ClusterID, node string) (*Guard, erro
 }
 
 func (g *Guard) read() (f files, err error) {
-	read := func(name string) string {
-		b, failure := os.ReadFile(filepath.Join(g.dir, name))
+	// read takes the first of the names that exists. The second is cert-manager's.
+	read := func(names ...string) string {
+		b, failure := readPEM(filepath.Join(g.dir, names[0]))
+		if len(names) > 1 && errors.Is(failure, os.ErrNotExist) {
+			if other, err := readPEM(filepath.Join(g.dir, names[1])); err == nil {
+				return string(other)
+			}
+		}
 		if err == nil {
 			err = failure
 		}
 		return string(b)
 	}
-	f = files{read(CAFile), read(nodeRole.file(g.node)), read(AccessFile)}
+	f = files{read(CAFile, "ca.crt"), read(nodeRole.file(g.node), "tls.crt"), read(AccessFile)}
 	return f, err
 }
 

@@ -62,7 +62,7 @@ func TestEveryRouteTurnsAwayEveryKindOfStranger(t *testing.T) {
 			a := l.members[0].as(credential)
 			a.t = t
 			for _, pattern := range server.Patterns() {
-				if got := a.ask(requestFor(pattern)); pattern != "GET /readyz" && pattern != "GET /status" {
+				if got := a.ask(requestFor(pattern)); pattern != "GET /livez" && pattern != "GET /readyz" && pattern != "GET /status" {
 					got.isProblem(401, "unauthenticated")
 				} else if got.StatusCode != http.StatusOK {
 					t.Errorf("%s is not open: %d", pattern, got.StatusCode)
@@ -90,7 +90,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	user := l.members[0].as(l.certificate("user", access.Rights{Propose: []string{""}}, tomorrow))
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
 	l.start()
-	forUsers := []string{"GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
 	for _, pattern := range server.Patterns() {
 		slot := strings.Contains(pattern, "/v1/slots/")
 		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot} {

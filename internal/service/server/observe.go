@@ -18,6 +18,10 @@ func (a *API) serveReady(w http.ResponseWriter, r *http.Request) {
 	io.WriteString(w, "ready\n")
 }
 
+// serveLive depends on neither the disk nor other nodes: a restart mends neither,
+// and whatever restarts nodes on a failed probe would take all of them down at once.
+func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") }
+
 // serveCluster looks for a newer map first: the file is mostly wanted for a node that
 // was added a moment ago, perhaps through another. Without a majority the last known will do.
 func (a *API) serveCluster(w http.ResponseWriter, r *http.Request) {

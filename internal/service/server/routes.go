@@ -38,6 +38,7 @@ type route struct {
 // api/openapi.yaml.
 func (a *API) routes() map[string]route {
 	return map[string]route{
+		"GET /livez":      {anyone, serveLive},
 		"GET /readyz":     {anyone, a.serveReady},
 		"GET /metrics":    {identified, promhttp.HandlerFor(a.Metrics, promhttp.HandlerOpts{}).ServeHTTP},
 		"GET /v1/cluster": {identified, a.serveCluster},

@@ -71,6 +71,9 @@ func TestANodeServesEvenIfItsDiskAnswersNothingAtAll(t *testing.T) {
 	a.cfg.Node.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error { <-mended; return nil }))
 	a.start()
 	a.get("/readyz").isProblem(503, "not-ready")
+	if got := a.get("/livez").StatusCode; got != 200 {
+		t.Errorf("/livez says %d without a disk or peers, which a restart would not mend", got)
+	}
 }
 
 func TestANodeKnownByAHostNameListensOnEveryInterface(t *testing.T) {

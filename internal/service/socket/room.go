@@ -1,3 +1,5 @@
+//go:build unix
+
 package socket
 
 import "golang.org/x/sys/unix"

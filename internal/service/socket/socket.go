@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"syscall"
 )
@@ -35,7 +36,7 @@ type transfer struct {
 // Wrap returns a *Conn for a TCP connection, and any other kind as it is.
 func Wrap(conn net.Conn) net.Conn {
 	tcp, ok := conn.(*net.TCPConn)
-	if !ok {
+	if !ok || runtime.GOOS == "windows" {
 		return conn
 	}
 	raw, err := tcp.SyscallConn()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -49,7 +48,7 @@ func checkPrivate(dir string) error {
 	if err != nil {
 		return markError(err)
 	}
-	if owner := info.Sys().(*syscall.Stat_t).Uid; !info.IsDir() || int(owner) != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
+	if owner := ownerOf(info); !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
 		return fmt.Errorf("%s (%v, of user %d) is not a directory that only this user can write, so a mark in it proves nothing: remove it, or name another mark directory", dir, info.Mode(), owner)
 	}
 	return nil

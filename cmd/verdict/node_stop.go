@@ -1,0 +1,63 @@
+package main
+
+import (
+	"os"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+func newWaitToStopCommand() *cobra.Command {
+	var nodes endpoints
+	cmd := &cobra.Command{
+		Use:   "wait-to-stop [NAME]",
+		Short: "Wait until stopping a node would cost no group its majority",
+		Long: `Wait until each of the node's groups has a majority without it, or it has no vote
+to lose. NAME is $VERDICT_NODE by default, for hooks that have no shell.
+
+It takes no lock: stop one node at a time.`,
+		Example:           `  verdict node wait-to-stop c && ssh c reboot`,
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(cmd *cobra.Command, args []string) error {
+			ctx, name := cmd.Context(), append(args, os.Getenv("VERDICT_NODE"))[0]
+			if name == "" {
+				return usagef("name a node, or set VERDICT_NODE")
+			}
+			cluster, err := nodes.admin()
+			if err != nil {
+				return err
+			}
+			// No error ends the wait: a hook that fails lets the node be stopped.
+			for said := ""; ; {
+				cluster.PreferReady(ctx)
+				view, err := cluster.Overview(ctx)
+				n, member := view.Node(name)
+				why := n.Advice()
+				switch {
+				case err != nil:
+					why = err.Error()
+				case member && (n.CanStop || n.Voting == 0):
+					return nil
+				case !member:
+					if layout, err := cluster.Map(ctx); err == nil && slices.Contains(layout.Removed, name) {
+						return nil
+					}
+					return usagef("the cluster has no node named %q; 'verdict status' lists them", name)
+				}
+				if why != said {
+					cmd.PrintErrln("Waiting:", why)
+					said = why
+				}
+				select {
+				case <-ctx.Done():
+					return ctx.Err()
+				case <-time.After(time.Second):
+				}
+			}
+		},
+	}
+	nodes.addFlags(cmd)
+	return cmd
+}

@@ -1,0 +1,7 @@
+//go:build unix
+
+package local
+
+import "syscall"
+
+const sigstop, sigcont = syscall.SIGSTOP, syscall.SIGCONT
