@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"path/filepath"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/lab/plant"
@@ -55,7 +54,7 @@ func run(ctx context.Context, args []string) error {
 }
 
 func show(ctx context.Context, name string, flags []string, dir string) error {
-	bug, err := load(name)
+	bug, err := plant.Load(name)
 	if err != nil {
 		return err
 	}
@@ -67,17 +66,6 @@ func show(ctx context.Context, name string, flags []string, dir string) error {
 	fmt.Printf("%v\nFound, shrunk and replayed in %.1f s. Open %s.html to step through it.\n", caught.Trace, caught.Elapsed.Seconds(), caught.Path)
 	fmt.Printf("To see that the real code does not have it: go run ./cmd/verdict replay %s\n", caught.Path)
 	return nil
-}
-
-func load(name string) (plant.Bug, error) {
-	if filepath.Ext(name) != ".diff" {
-		return plant.Find(name)
-	}
-	text, err := os.ReadFile(name)
-	if err != nil {
-		return plant.Bug{}, err
-	}
-	return plant.Parse(strings.TrimSuffix(filepath.Base(name), ".diff"), string(text))
 }
 
 func table(ctx context.Context, bugs []plant.Bug, dir string) (missed error) {

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"slices"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
@@ -50,4 +51,14 @@ func (r *run) cohorts() ([]cohort, error) {
 		}
 	}
 	return divide(r.history, layout, held), nil
+}
+
+// judge adds to findings what each cohort's record shows, and returns when the Go client was owed answers.
+func (c *chronicle) judge(cohorts []cohort, end time.Duration, findings history.Findings) (served []history.Span) {
+	for _, cohort := range cohorts {
+		reach := c.reach(end, cohort.holders)
+		findings.Add(cohort.record.Check(reach))
+		served = append(served, reach[history.AnyNode].Served...)
+	}
+	return served
 }

@@ -60,7 +60,7 @@ func (r *Report) Kept() bool { return len(r.Findings.Broken()) == 0 }
 func (r *Report) Verdict() string {
 	verdict := "no promise broken"
 	if !r.Kept() {
-		verdict = fmt.Sprintf("%d of %d promises BROKEN", len(r.Findings.Broken()), len(history.Promises))
+		verdict = fmt.Sprintf("%d of %d promises BROKEN", len(r.Findings.Broken()), len(r.Findings))
 	}
 	return fmt.Sprintf("%s in %.0f s, %d faults, %d requests and %d decisions", verdict, r.Seconds, r.Faults, r.Requests, r.Decisions)
 }
@@ -68,7 +68,7 @@ func (r *Report) Verdict() string {
 func (r *Report) String() string {
 	var b strings.Builder
 	fmt.Fprintf(&b, "%s: %s\n\n%12s %10s\n", r.Name, r.Verdict(), "tested", "broken")
-	for _, p := range history.Promises {
+	for _, p := range r.Findings.Judged() {
 		fmt.Fprintf(&b, "%12d %10d  %s\n", r.Findings[p].Tested, r.Findings[p].Broken, p)
 	}
 	if len(r.Effects) > 0 {
@@ -93,6 +93,8 @@ func (r *Report) String() string {
 	if r.HeldUpSeconds > 0 {
 		fmt.Fprintf(&b, "\nThis machine was held up for %.1f s, across which no deadline was judged.\n", r.HeldUpSeconds)
 	}
-	fmt.Fprintf(&b, "\nTimeline: %s\n", r.Timeline)
+	if r.Timeline != "" {
+		fmt.Fprintf(&b, "\nTimeline: %s\n", r.Timeline)
+	}
 	return b.String()
 }

@@ -8,6 +8,7 @@
 //   - situation.go, chronicle.go, cohorts.go: what the cluster owed, and when
 //   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults
 //   - report.go, timeline.go: the outcome
+//   - record.go: the same clients and judge, for the simulator
 package chaos
 
 import (
@@ -221,12 +222,7 @@ func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
 		}
 		effects = o.effects(cohorts, awake)
 	}
-	var served []history.Span
-	for _, c := range cohorts {
-		reach := r.chronicle.reach(end, c.holders)
-		r.findings.Add(c.record.Check(reach))
-		served = append(served, reach[history.AnyNode].Served...)
-	}
+	served := r.chronicle.judge(cohorts, end, r.findings)
 	report := &Report{
 		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: r.struck,
 		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: decisions, Findings: r.findings, Effects: effects,

@@ -29,7 +29,16 @@ const (
 	StaysUp  Promise = "no node exits unless it is told to"
 )
 
-// Promises lists every Promise, in the order of a report.
+// The rules that the promises rest on, and that only the simulator can see from inside the nodes.
+const (
+	FlushedFirst Promise = "no promise or vote leaves before it is durable"
+	Remembers    Promise = "nothing that was flushed is forgotten"
+	CopiesAll    Promise = "a replica that has caught up holds every earlier decision"
+	ShowsSplit   Promise = "two decisions for a slot are reported, and can be settled"
+	Converges    Promise = "in the end all the copies of a group agree"
+)
+
+// Promises lists those that every run judges, in the order of a report.
 var Promises = []Promise{
 	OneDecision, Proposed, OneWinner, Linearizable, WellFormed, Durable,
 	Progress, Prompt, NoGuess, Recovers, StaysUp,
@@ -65,23 +74,36 @@ func NewFindings() Findings {
 }
 
 // Kept counts one test that a promise passed.
-func (f Findings) Kept(p Promise) { f[p].Tested++ }
+func (f Findings) Kept(p Promise) { f.of(p).Tested++ }
+
+func (f Findings) of(p Promise) *Finding {
+	if f[p] == nil {
+		f[p] = &Finding{}
+	}
+	return f[p]
+}
+
+// Judged returns the promises that f has, in the order of a report.
+func (f Findings) Judged() []Promise {
+	all := append(slices.Clone(Promises), FlushedFirst, Remembers, CopiesAll, Converges, ShowsSplit)
+	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
+}
 
 // Broke counts one test that a promise failed.
 func (f Findings) Broke(p Promise, b Breach) {
-	f[p].add(&Finding{Tested: 1, Broken: 1, Earliest: []Breach{b}})
+	f.of(p).add(&Finding{Tested: 1, Broken: 1, Earliest: []Breach{b}})
 }
 
 // Add folds other into f.
 func (f Findings) Add(other Findings) {
 	for p, finding := range other {
-		f[p].add(finding)
+		f.of(p).add(finding)
 	}
 }
 
 // Broken returns the promises that were broken.
 func (f Findings) Broken() []Promise {
-	return slices.DeleteFunc(slices.Clone(Promises), func(p Promise) bool { return f[p].Broken == 0 })
+	return slices.DeleteFunc(f.Judged(), func(p Promise) bool { return f[p].Broken == 0 })
 }
 
 func (f *Finding) add(other *Finding) {

@@ -20,7 +20,9 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -63,6 +65,18 @@ func Find(name string) (Bug, error) {
 		return Bug{}, fmt.Errorf("no bug is called %q; list them with: go run ./cmd/plant", name)
 	}
 	return Parse(name, string(text))
+}
+
+// Load returns the bug in a .diff file, or else the known bug of that name.
+func Load(name string) (Bug, error) {
+	if filepath.Ext(name) != ".diff" {
+		return Find(name)
+	}
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return Bug{}, err
+	}
+	return Parse(strings.TrimSuffix(filepath.Base(name), ".diff"), string(text))
 }
 
 // Parse reads a bug in the format that the package's comment describes.

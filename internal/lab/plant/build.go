@@ -62,22 +62,30 @@ func (b Bug) changedSources(ctx context.Context) (map[string]string, error) {
 	if err != nil {
 		return nil, errors.New("planting a bug needs the go command, and must be run inside Verdict's source")
 	}
-	root := strings.TrimSpace(string(out))
 	sources := map[string]string{}
+	if err := b.Apply(strings.TrimSpace(string(out)), sources); err != nil {
+		return nil, b.stale(err)
+	}
+	return sources, nil
+}
+
+// Apply makes the bug's changes to the files under root, and puts their new text into
+// sources, by path. A file that is there already is changed further.
+func (b Bug) Apply(root string, sources map[string]string) (err error) {
 	for _, h := range b.hunks {
 		file := filepath.Join(root, h.file)
 		if _, read := sources[file]; !read {
 			source, err := os.ReadFile(file)
 			if err != nil {
-				return nil, b.stale(err)
+				return err
 			}
 			sources[file] = string(source)
 		}
 		if sources[file], err = h.apply(sources[file]); err != nil {
-			return nil, b.stale(err)
+			return err
 		}
 	}
-	return sources, nil
+	return nil
 }
 
 func (b Bug) stale(err error) error {

@@ -1,0 +1,187 @@
+// Command simulate runs whole clusters in a deterministic simulation, and judges them against
+// Verdict's promises. It is a developer's tool, run from the source tree. See docs/simulation.md.
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"github.com/verdict-project/verdict/internal/lab/plant"
+	"github.com/verdict-project/verdict/internal/lab/sim"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/lab/sim/overlay"
+)
+
+const usage = `Usage:
+  go run ./cmd/simulate --seed N      one run; its last line holds the hash of the whole history
+  go run ./cmd/simulate --seeds N     so many runs on all cores, up to the first that fails
+
+It exits with 0 if no promise was broken, and with 3 if one was.
+
+`
+
+const exitError, exitUsage, exitBroken = 1, 2, 3
+
+var (
+	seed      = pflag.Uint64("seed", 1, "the seed to run, or with --seeds the first")
+	seeds     = pflag.Int("seeds", 0, "how many seeds to run")
+	keepGoing = pflag.Bool("keep-going", false, "with --seeds, list every seed that fails")
+	budget    = pflag.Duration("budget", 0, "with --seeds, stop after so long")
+	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see docs/planted-bugs.md")
+	without   = pflag.StringSlice("without", nil, "skip these steps, and leave these constants as shipped")
+	noShrink  = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
+	outDir    = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
+)
+
+func main() {
+	pflag.Usage = func() { fmt.Fprint(os.Stderr, usage, pflag.CommandLine.FlagUsages()) }
+	if pflag.Parse(); pflag.NArg() > 0 || pflag.NFlag() == 0 || *seeds < 0 {
+		pflag.Usage()
+		os.Exit(exitUsage)
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	kept, err := run(ctx)
+	if stop(); err != nil {
+		fmt.Fprintln(os.Stderr, "simulate:", err)
+		os.Exit(exitError)
+	} else if !kept {
+		os.Exit(exitBroken)
+	}
+}
+
+func run(ctx context.Context) (kept bool, err error) {
+	var bugs []plant.Bug
+	if *bugFile != "" {
+		bug, err := plant.Load(*bugFile)
+		if err != nil {
+			return false, err
+		}
+		fmt.Printf("Planted: %s\n\n", bug.Story)
+		bugs = append(bugs, bug)
+	}
+	dir, err := os.MkdirTemp("", "verdict-simulator-")
+	if err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(dir)
+	slow := time.AfterFunc(10*time.Second, func() { fmt.Fprintln(os.Stderr, "Building the simulator, which takes a minute or two the first time.") })
+	program, err := overlay.Build(ctx, dir, bugs...)
+	if slow.Stop(); err != nil {
+		return false, err
+	}
+	s := sim.Simulator{Program: program}
+	if *seeds > 0 {
+		return search(ctx, s)
+	}
+	return show(ctx, s, hook.Order{Seed: *seed, Without: *without})
+}
+
+// show runs one seed, and explains it.
+func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, err error) {
+	order.Verbose = true
+	whole, err := s.Run(ctx, order)
+	if err != nil {
+		return false, err
+	}
+	shown, verdict := whole, "no promise broken"
+	if kept = len(whole.Broken) == 0; !kept {
+		verdict = "BROKEN: " + strings.Join(whole.Broken, "; ")
+	}
+	if !kept && !*noShrink {
+		fmt.Printf("Seed %d fails. Shrinking its %d steps and constants; --no-shrink skips this.\n\n", order.Seed, len(whole.Ingredients))
+		if shown, err = s.Shrink(ctx, whole); err != nil {
+			return false, err
+		}
+		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Without: shown.Without, Verbose: true}); err != nil {
+			return false, err
+		}
+	}
+	fmt.Println(shown.Setup)
+	for _, ingredient := range shown.Ingredients {
+		fmt.Printf("  %-26s %s\n", ingredient.Name, cmp.Or(ingredient.What, "only lets time pass"))
+	}
+	fmt.Printf("\n%s\n", shown.Report)
+	if !kept || *outDir != "" {
+		if err := save(fmt.Sprintf("seed-%d.log", order.Seed), shown.Log, "The log of all nodes"); err != nil {
+			return false, err
+		}
+		if err := save(fmt.Sprintf("seed-%d.svg", order.Seed), shown.Timeline, "The timeline"); err != nil {
+			return false, err
+		}
+	}
+	if !kept {
+		fmt.Printf("To replay the run above:\n  %s\nTo replay the seed as it failed, and shrink it again:\n  %s\n\n", command(shown.Order)+" --no-shrink", command(order))
+	}
+	fmt.Printf("seed %d: %s; history %016x\n", order.Seed, verdict, whole.History)
+	return kept, nil
+}
+
+func command(order hook.Order) string {
+	text := fmt.Sprint("go run ./cmd/simulate --seed ", order.Seed)
+	if *bugFile != "" {
+		text += " --plant " + *bugFile
+	}
+	if len(order.Without) > 0 {
+		text += " --without " + strings.Join(order.Without, ",")
+	}
+	return text
+}
+
+func save(name string, content []byte, what string) (err error) {
+	if len(content) == 0 {
+		return nil
+	}
+	if *outDir == "" {
+		*outDir, err = os.MkdirTemp("", "verdict-simulation-")
+	}
+	path := filepath.Join(*outDir, name)
+	fmt.Printf("%s: %s\n", what, path)
+	return errors.Join(err, os.MkdirAll(*outDir, 0o755), os.WriteFile(path, content, 0o644))
+}
+
+// search runs many seeds, and explains the first that fails.
+func search(ctx context.Context, s sim.Simulator) (kept bool, err error) {
+	var tally sim.Tally
+	began, told := time.Now(), time.Now()
+	err = s.Search(ctx, *seed, *seeds, func(r *sim.Run) bool {
+		if tally.Add(r); len(r.Broken) > 0 {
+			fmt.Printf("seed %d, after %.1f s: BROKEN: %s\n", r.Seed, time.Since(began).Seconds(), strings.Join(r.Broken, "; "))
+		}
+		if time.Since(told) > 5*time.Second {
+			told = time.Now()
+			left := time.Since(began) / time.Duration(tally.Seeds) * time.Duration(*seeds-tally.Seeds)
+			fmt.Fprintf(os.Stderr, "%d of %d seeds, %.1f simulated hours, %d failed, about %v to go\n", tally.Seeds, *seeds, tally.Seconds/3600, len(tally.Failed), left.Round(time.Second))
+		}
+		return (*keepGoing || len(r.Broken) == 0) && (*budget == 0 || time.Since(began) < *budget)
+	})
+	fmt.Printf("\n%v\n", &tally)
+	if err != nil {
+		return false, err
+	}
+	if len(tally.Failed) > 0 && !*keepGoing {
+		return show(ctx, s, tally.Failed[0].Order)
+	}
+	table, unreached := tally.Coverage(s.Branches)
+	fmt.Println(table)
+	if err := save("unreached.txt", []byte(unreached), "The branches that no seed reached"); err != nil {
+		return false, err
+	}
+	if len(tally.Failed) > 0 {
+		first := slices.MinFunc(tally.Failed, func(a, b *sim.Run) int { return cmp.Compare(a.Seed, b.Seed) })
+		fmt.Printf("%d of %d seeds BROKE a promise; begin with: %s\n", len(tally.Failed), tally.Seeds, command(first.Order))
+		return false, nil
+	}
+	fmt.Printf("no promise broken in %d seeds from %d on, in %v\n", tally.Seeds, *seed, time.Since(began).Round(time.Second))
+	return true, nil
+}

@@ -1,0 +1,86 @@
+package chaos
+
+import (
+	"context"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// Record lends a run's clients, judge and timeline to the simulator, which runs the nodes
+// and does the faults itself.
+type Record struct {
+	*clients
+	chronicle *chronicle
+	findings  history.Findings
+}
+
+// NewRecord begins the record of a cluster in plain text that is up and well.
+func NewRecord(endpoints []string, healthy fault.State) (*Record, error) {
+	origin := time.Now()
+	clients, err := newClients(endpoints, access.Client{}, origin)
+	now := func() time.Duration { return time.Since(origin) }
+	return &Record{clients, newChronicle(healthy, now), history.NewFindings()}, err
+}
+
+// Ask makes one request of a node or of the Go client (history.AnyNode), and records it.
+func (r *Record) Ask(ctx context.Context, node int, request workload.Request) load.Answer {
+	return r.ask(ctx, node, request)
+}
+
+// History returns the requests so far.
+func (r *Record) History() *history.History { return r.history }
+
+// HangUp closes the idle connections to a node.
+func (r *Record) HangUp(node int) { r.nodes[node].Close() }
+
+// Strike records a fault that takes effect at once.
+func (r *Record) Strike(f workload.Fault) {
+	r.chronicle.begin(f)
+	r.chronicle.end()
+}
+
+// State returns the faults in force.
+func (r *Record) State() fault.State {
+	s, _ := r.chronicle.current()
+	return s.faults
+}
+
+// Recovered records that a node has just said that it is ready.
+func (r *Record) Recovered(node int) {
+	_, version := r.chronicle.current()
+	r.chronicle.recovered(node, version)
+}
+
+// Findings holds what the caller has judged. Judge adds to it.
+func (r *Record) Findings() history.Findings { return r.findings }
+
+// Judge ends the record, and returns the report with its timeline. The founding layout
+// lets it judge each group by its own nodes, and is nil if the members have changed. The
+// slots that are excused are not judged.
+func (r *Record) Judge(name string, layout *topology.Map, excused func(slot string) bool) (report *Report, timeline func() []byte) {
+	end := r.chronicle.now()
+	judged := r.history.Without(excused)
+	last, _ := r.chronicle.current()
+	cohorts := []cohort{{last.everyNode(), judged}}
+	if layout != nil {
+		held := make([][]int, len(layout.Groups))
+		for number, n := range layout.Nodes {
+			for _, group := range layout.GroupsOf(n.ID) {
+				held[group] = append(held[group], number)
+			}
+		}
+		cohorts = divide(judged, layout, held)
+	}
+	served := r.chronicle.judge(cohorts, end, r.findings)
+	report = &Report{
+		Name: name, Seconds: end.Seconds(), Faults: len(r.chronicle.faults),
+		Requests: r.requests.Load(), Decisions: len(judged.Confirmed()), Findings: r.findings,
+	}
+	return report, func() []byte { return drawTimeline(report, r.chronicle, served, r.history, end) }
+}

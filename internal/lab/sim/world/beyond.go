@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/service/archive"
+)
+
+// Beyond what docs/failures.md says is survived, a slot may be decided twice. That excuses only
+// the slots whose decision no replica in reach has stored. Every promise still holds for the
+// others, and wherever two decisions survive they must be reported.
+
+// goBeyond reports whether a step that loses decisions may strike now. If so it ends the round.
+func (a action) goBeyond() bool {
+	lossy, _ := a.losses()
+	a.roundOver = lossy == 0 && !a.reseated && !a.rehomed && !a.setup.TrustDisk
+	return a.roundOver
+}
+
+// some returns so many members, those of the step first.
+func (a action) some(count int) []*machine { return slices.Concat(a.nodes, a.allBut(a.nodes))[:count] }
+
+// excuseAllBut excuses each slot whose decision none of some machines has stored.
+func (w *world) excuseAllBut(survivors []*machine) {
+	for _, s := range w.slots {
+		s.excused = s.excused || !slices.ContainsFunc(survivors, func(m *machine) bool {
+			return m.replicas[s.group] != nil && m.replicas[s.group].records[s.name].Decided
+		})
+	}
+}
+
+// loseMajority empties a majority of disks, perhaps while another node is away, and accepts the loss.
+func (a action) loseMajority() {
+	if !a.goBeyond() {
+		return
+	}
+	lost := a.some(a.tolerance() + 1)
+	away := a.allBut(lost)[:a.r.IntN(a.tolerance())]
+	a.say(lost, "lose-majority", "away:", names(away))
+	a.killAll(slices.Concat(lost, away))
+	a.excuseAllBut(a.allBut(slices.Concat(lost, away)))
+	for _, m := range lost {
+		m.harm, m.data.root = harm{lossy: true}, newDirectory()
+	}
+	a.strike("wipe", lost...)
+	a.restoreService(a.allBut(away))
+	a.goOnWithout(away, func(m *machine) {
+		verb := "accept-loss"
+		if !m.harm.lossy {
+			verb = "vouch"
+		}
+		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, verb, names(away)) // it is repeated
+	})
+}
+
+// rollBackBlind puts two machines back while a third is gone, which nothing can detect.
+func (a action) rollBackBlind() {
+	if a.tolerance() < 2 || !a.goBeyond() {
+		return
+	}
+	three := a.some(3)
+	a.say(three[:2], "roll-back-blind", "away:", three[2].name)
+	three[0].harm, three[1].harm = wholeMachine, wholeMachine
+	a.putBack(three[:2])
+	a.killAll(three)
+	a.excuseAllBut(a.allBut(three))
+	a.restoreService(a.allBut(three[2:]))
+	began := time.Now()
+	a.goOnWithout(three[2:], func(m *machine) {
+		if time.Since(began) > 10*time.Second { // the others may have seen through a rollback, and then rightly wait
+			_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, "accept-loss", names(three[2:])) // it is repeated
+		}
+	})
+}
+
+// goOnWithout waits for the other nodes, helping each that is not ready, and then has rivals propose for the excused slots.
+func (w *world) goOnWithout(away []*machine, help func(*machine)) {
+	var trouble string
+	ready := w.await(time.Second, func() bool {
+		trouble = ""
+		for _, m := range w.allBut(away) {
+			if why := w.notReady(m); why != "" {
+				trouble = "node " + m.name + " is not ready: " + why
+				help(m)
+			}
+		}
+		return trouble == ""
+	})
+	w.judge(history.Recovers, ready, "", "%s", trouble)
+	for _, s := range w.slots {
+		if s.excused {
+			w.crowd(1, time.Second, func() { w.question(w.anyone(), s) })
+		}
+	}
+	time.Sleep(2 * time.Second)
+}
+
+// settleSplits follows converge. Each slot with two decisions must be listed, and refused by every node, until it is settled.
+func (w *world) settleSplits() {
+	var splits []string
+	for _, s := range w.slots {
+		if holder := w.machines[w.layout.Groups[s.group][0].Node-1]; holder.replicas[s.group].records[s.name].Conflicted() {
+			splits = append(splits, s.name)
+		}
+	}
+	if len(splits) == 0 {
+		return
+	}
+	w.result.Faults["split"] += len(splits)
+	ctx := context.Background()
+	var listed []archive.Conflict
+	var err error
+	// A node may have written a conflict a moment before it counts it.
+	w.await(time.Second, func() bool {
+		listed, err = w.admin().Conflicts(ctx)
+		return len(listed) >= len(splits)
+	})
+	kept := map[string]string{}
+	for _, name := range splits {
+		i := slices.IndexFunc(listed, func(c archive.Conflict) bool { return c.Slot == name })
+		a := w.ask(w.anyone(), w.slotNamed[name], w.slotNamed[name].read())
+		refused := errors.Is(a.Err, client.ErrConflict) || a.Err != nil && strings.Contains(a.Err.Error(), "conflicting-decisions")
+		if w.judge(history.ShowsSplit, i >= 0 && refused, name, "listed: %t (%v); a read gets %.40q, with the error %v", i >= 0, err, a.Value, a.Err) {
+			s := w.slotNamed[name]
+			keep := pick(w.random, w.machines[w.layout.Groups[s.group][0].Node-1].replicas[s.group].records[name].Decisions()...)
+			_, err := w.admin().Settle(ctx, archive.Settlement{Slot: name, Keep: archive.ChoiceID(name, keep)})
+			w.judge(history.ShowsSplit, err == nil, name, "it cannot be settled: %v", err)
+			kept[name] = keep.Value
+		}
+	}
+	w.converge()
+	for name, value := range kept {
+		a := w.ask(w.anyone(), w.slotNamed[name], w.slotNamed[name].read())
+		w.judge(history.ShowsSplit, a.Outcome == load.Decided && string(a.Value) == value, name, "it was settled as %.40q, and a read gets %.40q, with the error %v", value, a.Value, a.Err)
+	}
+}

@@ -1,0 +1,472 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// verb is a kind of step, with how often it is drawn.
+type verb struct {
+	weight int
+	do     func(action)
+}
+
+var verbs = []verb{
+	{5, action.kill}, {2, action.stop}, {3, action.restart}, {4, action.undo}, {3, action.pause},
+	{2, action.reboot}, {5, action.losePower},
+	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
+	{2, action.slowDisk}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
+	{5, action.cut}, {2, action.impair}, {2, action.reset},
+	{2, action.burst}, {2, action.export}, {1, action.vouch}, {3, action.changeMembers}, {3, action.changeHome},
+	{2, action.loseMajority}, {1, action.rollBackBlind},
+}
+
+// action is a step whose time has come.
+type action struct {
+	*world
+	r     *rand.Rand
+	nodes []*machine
+	name  string
+}
+
+// say notes what the step does to some nodes, and reports whether there are any.
+func (a action) say(nodes []*machine, kind string, details ...any) bool {
+	if len(nodes) == 0 {
+		return false
+	}
+	what := strings.TrimSpace(fmt.Sprintln(slices.Concat([]any{kind, names(nodes)}, details)...))
+	a.log.Warn("STEP "+a.name, "does", what)
+	a.result.Faults[kind]++
+	a.result.Ingredients[len(a.result.Ingredients)-1].What = fmt.Sprintf("at %.3fs %s", time.Since(a.origin).Seconds(), what)
+	a.lastHit, a.everyHit = nodes, append(a.everyHit, nodes...)
+	return true
+}
+
+func names(machines []*machine) (names []string) {
+	for _, m := range machines {
+		names = append(names, m.name)
+	}
+	return names
+}
+
+func numbers(machines []*machine) (numbers []int) {
+	for _, m := range machines {
+		numbers = append(numbers, m.number)
+	}
+	return numbers
+}
+
+// strike tells the judge of a fault, in the words of a workload. The links and the disks follow what the judge was told.
+func (w *world) strike(do string, machines ...*machine) {
+	w.strikeWith(workload.Fault{Do: do}, machines...)
+}
+
+func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
+	if len(machines) == 0 || w.record == nil {
+		return
+	}
+	f.Nodes.Numbers = numbers(machines)
+	w.record.Strike(f)
+	for _, m := range machines {
+		m.data.setCondition(w.record.State()[m.number].Disk)
+	}
+}
+
+func running(m *machine) bool { return m.process != nil }
+
+// Processes and machines.
+
+func (w *world) killAll(machines []*machine) {
+	for _, m := range machines {
+		w.kill(m)
+	}
+	w.strike("kill", machines...)
+}
+
+func (w *world) startAll(machines []*machine) {
+	machines = those(machines, func(m *machine) bool { return !running(m) && m.file != nil })
+	for _, m := range machines {
+		w.start(m)
+		w.record.HangUp(m.number)
+	}
+	w.strike("start", machines...)
+}
+
+// perhapsStart brings machines back at once, half of the time.
+func (a action) perhapsStart(machines []*machine) {
+	if a.r.IntN(2) == 0 {
+		a.startAll(machines)
+	}
+}
+
+// awaitCall lets the first of some nodes run on until it is about to make one of its next
+// calls to its disk, so that crashes fall between any two calls.
+func (a action) awaitCall(machines []*machine) {
+	if len(machines) == 0 || machines[0].data.trap != nil || a.r.IntN(3) == 0 {
+		return
+	}
+	d, p, caught := machines[0].data, machines[0].process, make(chan bool, 1)
+	d.trapAfter, d.trapped = a.r.IntN(pick(a.r, 4, 12, 60)), func(kind call) bool { return kind != reading }
+	d.trap = func() error {
+		if caught <- true; a.caller() == p {
+			select {}
+		}
+		return nil
+	}
+	select {
+	case <-caught:
+	case <-time.After(time.Second):
+		d.trap = nil
+	}
+}
+
+func (a action) kill() {
+	a.awaitCall(a.nodes)
+	a.say(a.nodes, "kill")
+	a.killAll(a.nodes)
+}
+
+func (a action) restart() {
+	a.awaitCall(a.nodes)
+	a.say(a.nodes, "restart")
+	a.killAll(a.nodes)
+	a.startAll(a.nodes)
+}
+
+// stopPatience is how long a node with a sound disk may take to end after SIGTERM.
+const stopPatience = 10 * time.Second
+
+func (a action) stop() {
+	m := a.nodes[0]
+	p := m.process
+	if p == nil || a.record.State()[m.number].Process != fault.Running || m.data.condition.Stalled || m.data.condition.ReadsStalled {
+		return
+	}
+	a.say(a.nodes[:1], "stop")
+	a.strike("pause", m) // it owes nothing more, and may yet send something
+	p.stopping, p.leaving = true, true
+	p.stop()
+	select {
+	case <-p.exited:
+	case <-time.After(stopPatience):
+		a.judge(history.StaysUp, m.data.condition.Flush+m.data.condition.Read > 0, "", "node %s has not ended %v after SIGTERM", m.name, stopPatience)
+		a.killAll(a.nodes[:1])
+	}
+	a.perhapsStart(a.nodes[:1])
+}
+
+func (a action) pause() {
+	nodes := those(a.nodes, running)
+	a.say(nodes, "pause")
+	for _, m := range nodes {
+		hook.Runtime.Freeze(m.process.id, true)
+	}
+	a.strike("pause", nodes...)
+}
+
+// undo mends all that lasts on the nodes.
+func (a action) undo() {
+	a.say(a.nodes, "mend")
+	a.restoreService(a.nodes)
+}
+
+func (w *world) restoreService(machines []*machine) {
+	for _, do := range []string{"heal", "delay", "loss"} {
+		w.strikeWith(workload.Fault{Do: do, To: numbers(w.machines)}, machines...)
+	}
+	w.strike("mend-disk", machines...)
+	w.strike("resume", those(machines, func(m *machine) bool { return running(m) && !m.process.leaving })...)
+	for _, m := range those(machines, running) {
+		hook.Runtime.Freeze(m.process.id, false)
+	}
+	w.startAll(machines)
+}
+
+func (a action) reboot()    { a.goDown("reboot") }
+func (a action) losePower() { a.goDown("power-loss") }
+
+func (a action) goDown(how string) {
+	nodes := a.harming(a.nodes, harm{rebooted: true})
+	a.awaitCall(nodes)
+	a.say(nodes, how)
+	for _, m := range nodes {
+		a.world.reboot(m, how == "power-loss")
+	}
+	a.strike(how, nodes...)
+	a.perhapsStart(nodes)
+}
+
+// What is stored.
+
+func (m *machine) snapshot() { m.snapshots = append(m.snapshots, m.data.root.copy(true)) }
+
+func (a action) wipe() {
+	nodes := a.harming(a.nodes, harm{lossy: true})
+	a.say(nodes, "wipe")
+	a.killAll(nodes)
+	for _, m := range nodes {
+		if m.data.root = newDirectory(); a.r.IntN(2) == 0 {
+			m.mark.root = newDirectory() // a new machine
+		}
+	}
+	a.strike("wipe", nodes...)
+	a.perhapsStart(nodes)
+}
+
+// goBack puts an earlier copy in place of each data directory: one that is moments old, or of the start of some round.
+func (a action) goBack(nodes []*machine) {
+	recent := a.r.IntN(3) == 0
+	if recent {
+		for _, m := range nodes {
+			m.snapshot()
+		}
+		a.crowd(3, 0, a.propose)
+		time.Sleep(time.Duration(a.r.Int64N(int64(12 * (a.setup.Latency + a.setup.Sync)))))
+	}
+	a.killAll(nodes)
+	for _, m := range nodes {
+		if m.data.root = newDirectory(); len(m.snapshots) > 0 {
+			earlier := m.snapshots[len(m.snapshots)-1]
+			if !recent && a.r.IntN(3) == 0 {
+				earlier = pick(a.r, m.snapshots...)
+			}
+			m.data.root = earlier.copy(true)
+		}
+	}
+	a.strike("restore", nodes...)
+}
+
+// restore puts data directories back, and leaves the marks.
+func (a action) restore() {
+	nodes := a.harming(a.nodes, harm{lossy: true, silently: true})
+	if a.say(nodes, "restore") {
+		a.goBack(nodes)
+		a.perhapsStart(nodes)
+	}
+}
+
+// wholeMachine is the harm of a machine that is put back to a snapshot.
+var wholeMachine = harm{lossy: true, silently: true, rebooted: true}
+
+func (a action) putBack(nodes []*machine) {
+	a.goBack(nodes)
+	for _, m := range nodes {
+		a.world.reboot(m, false)
+		m.mark.root = newDirectory()
+	}
+	a.strike("reboot", nodes...)
+}
+
+// rollBack puts whole machines back. Two are survived only while the other three are in reach,
+// so that ends the round: the others are brought back before the two start.
+func (a action) rollBack() {
+	nodes := a.nodes[:min(2, len(a.nodes))]
+	if lossy, _ := a.losses(); lossy > 0 || len(nodes) < 2 || a.tolerance() < 2 || a.setup.TrustDisk {
+		if nodes = a.harming(nodes, wholeMachine); a.say(nodes, "roll-back") {
+			a.putBack(nodes)
+			a.perhapsStart(nodes)
+		}
+		return
+	}
+	nodes[0].harm, nodes[1].harm, a.roundOver = wholeMachine, wholeMachine, true
+	others := a.allBut(nodes)
+	// One that is in reach must be waited for, however hard it is to copy.
+	hard := others[0]
+	for _, m := range others {
+		if !slices.Contains(a.everyHit, m) {
+			hard = m
+		}
+	}
+	hindrance := pick(a.r, workload.Fault{}, workload.Fault{}, workload.Fault{Do: "delay", Ms: 150}, workload.Fault{Do: "stall-reads"},
+		workload.Fault{Do: "slow-reads", Ms: 400}, workload.Fault{Do: "stall-disk"}, workload.Fault{Do: "isolate", To: numbers(nodes[:1])})
+	a.say(nodes, "roll-back-two", hindrance.Do, "on", hard.name)
+	a.putBack(nodes)
+	a.restoreService(others)
+	if a.awaitOpen(others); hindrance.Do != "" {
+		a.strikeWith(hindrance, hard)
+		a.strike("mend-disk", nodes...)
+		a.startAll(nodes)
+		a.crowd(a.setup.Slots, 8*time.Second, func() { a.revisit(a.anyone()) })
+		time.Sleep(8 * time.Second)
+	}
+}
+
+func (w *world) allBut(machines []*machine) []*machine {
+	return those(w.members(), func(m *machine) bool { return !slices.Contains(machines, m) })
+}
+
+// awaitOpen waits until the nodes' stores have opened, and their ports.
+func (w *world) awaitOpen(machines []*machine) bool {
+	return w.await(10*time.Millisecond, func() bool {
+		return !slices.ContainsFunc(machines, func(m *machine) bool {
+			p := m.process
+			return p != nil && (p.listeners[clientPort] == nil || p.starting == nil && len(w.layout.GroupsOf(uint32(m.number+1))) > 0)
+		})
+	})
+}
+
+// move copies a data directory as cp does, which syncs nothing. The original is kept until the node has opened the copy.
+func (a action) move() {
+	m := a.nodes[0]
+	if m.harm.mayExit || len(a.layout.GroupsOf(uint32(m.number+1))) == 0 || a.change != nil {
+		return
+	}
+	a.say(a.nodes[:1], "move")
+	a.killAll(a.nodes[:1])
+	if dir := m.data.find(dataDir); dir != nil {
+		m.data.find(dataDir + "/..").rename(renaming{to: "verdict", inode: dir.copy(false)})
+	}
+	a.restoreService(a.nodes[:1])
+	a.awaitOpen(a.nodes[:1])
+}
+
+// truncate cuts a file short, or deletes it.
+func (a action) truncate() {
+	nodes := a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true})
+	a.killAll(nodes)
+	a.damage("truncate", nodes, func(m *machine, path string) {
+		n, size := m.data.find(path), a.r.IntN(len(m.data.find(path).data))
+		n.data, n.savedData, n.unsavedWrites = n.data[:size], n.savedData[:min(size, len(n.savedData))], nil
+		if n.touch(); a.r.IntN(4) == 0 {
+			dir := m.data.find(path + "/..")
+			delete(dir.names, path[strings.LastIndex(path, "/")+1:])
+			delete(dir.savedNames, path[strings.LastIndex(path, "/")+1:])
+		}
+	})
+	a.perhapsStart(nodes)
+}
+
+// rot flips a bit in a file, or zeroes a sector, while the node may be running.
+func (a action) rot() {
+	a.damage("rot", a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true}), func(m *machine, path string) {
+		n := m.data.find(path)
+		at, bit, sector := a.r.IntN(len(n.data)), byte(1)<<a.r.IntN(8), a.r.IntN(4) == 0
+		for _, content := range [][]byte{n.data, n.savedData} {
+			if at < len(content) && sector {
+				clear(content[at-at%sectorBytes : min(at-at%sectorBytes+sectorBytes, len(content))])
+			} else if at < len(content) {
+				content[at] ^= bit
+			}
+		}
+	})
+}
+
+func (a action) damage(kind string, nodes []*machine, harm func(m *machine, path string)) {
+	var paths []any
+	for _, m := range nodes {
+		if files := m.data.root.files(""); len(files) > 0 {
+			path := pick(a.r, files...)
+			harm(m, path)
+			paths = append(paths, path[strings.LastIndex(path, "/")+1:])
+		}
+	}
+	a.say(nodes, kind, paths...)
+	a.strike("rot", nodes...)
+}
+
+// Disks.
+
+func (a action) slowDisk() {
+	f := workload.Fault{Do: pick(a.r, "slow-disk", "slow-reads"), Ms: pick(a.r, 20.0, 100, 400)}
+	a.say(a.nodes, f.Do, f.Ms, "ms")
+	a.strikeWith(f, a.nodes...)
+}
+
+func (a action) hangDisk() {
+	do := pick(a.r, "stall-disk", "stall-reads")
+	a.say(a.nodes, do)
+	a.strike(do, a.nodes...)
+}
+
+func (a action) fillDisk() {
+	hidden := a.r.IntN(2) == 0
+	a.say(a.nodes, "fill-disk", "unannounced:", hidden)
+	for _, m := range a.nodes {
+		m.data.hidesFull = hidden
+	}
+	a.strike("fill-disk", a.nodes...)
+}
+
+// failCall has one of a node's next calls to a disk fail. The node may exit for that, or take its files for damaged.
+func (a action) failCall() {
+	nodes := a.harming(a.nodes, harm{lossy: true, mayExit: true})
+	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
+	after, onMark, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
+	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, "on the mark's device:", onMark, "with:", err)
+	for _, m := range nodes {
+		d := m.data
+		if onMark {
+			d = m.mark
+		}
+		d.trapAfter, d.trapped = after, func(kind call) bool { return slices.Contains(kinds, kind) }
+		d.trap = func() error {
+			a.kernel(func() { a.log.Warn("the call fails now", "node", m.name) })
+			return err
+		}
+	}
+	a.strike("rot", nodes...) // to the judge, both mean that the node may stop voting at any time
+	if a.r.IntN(2) == 0 {
+		a.killAll(nodes) // most kinds of call are made only by a start
+		a.startAll(nodes)
+	}
+}
+
+// Links.
+
+// cut parts some nodes from all the others or from a few, both ways or one.
+func (a action) cut() {
+	others := a.allBut(a.nodes)
+	if len(others) == 0 {
+		for _, m := range a.nodes {
+			a.strike("isolate", m)
+		}
+		a.say(a.nodes, "isolate", "from each other")
+		return
+	}
+	from, f := a.nodes, workload.Fault{Do: pick(a.r, "isolate", "isolate", "mute")}
+	switch a.r.IntN(4) {
+	case 0:
+		f.To = numbers(others[a.r.IntN(len(others)):])
+	case 1:
+		from, f.To = others, numbers(a.nodes)
+	}
+	a.say(from, f.Do, "towards", f.To)
+	a.strikeWith(f, from...)
+}
+
+func (a action) impair() {
+	f := pick(a.r, workload.Fault{Do: "delay", Ms: pick(a.r, 60.0, 150, 400)}, workload.Fault{Do: "loss", Share: pick(a.r, 0.02, 0.2)})
+	a.say(a.nodes, f.Do, f.Ms+f.Share)
+	a.strikeWith(f, a.nodes...)
+}
+
+// reset breaks connections of some nodes, to clients too. Each end may notice at another time.
+func (a action) reset() {
+	nodes := those(a.nodes, running)
+	a.say(nodes, "reset")
+	for _, m := range nodes {
+		for c := range m.process.conns {
+			if a.random.IntN(4) > 0 {
+				c.reset(syscall.ECONNRESET)
+				c.send(segment{end: syscall.ECONNRESET})
+			}
+		}
+		a.record.HangUp(m.number)
+	}
+	a.strike("reset", nodes...)
+}
+
+// burst has many callers come at once.
+func (a action) burst() {
+	a.say(a.nodes[:1], "burst")
+	a.crowd(2*a.setup.Slots, pick(a.r, 0, 50*time.Millisecond, time.Second), a.propose)
+}

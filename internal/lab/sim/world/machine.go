@@ -1,0 +1,177 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/service/node"
+	"github.com/verdict-project/verdict/internal/service/server"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+const clientPort, zones = 7400, 3
+
+// machine is what a node runs on.
+type machine struct {
+	number     int
+	zone       int
+	name       string
+	file       *topology.Map // its cluster file, and nil while it is no part of the cluster
+	data, mark *device
+	boots      int
+	off        bool
+	process    *process // nil while the node is down
+	snapshots  []*inode // of its data device
+
+	harm     harm
+	replicas map[uint32]*shadow // by group
+}
+
+// harm is what a machine has been through since the cluster was last whole.
+type harm struct {
+	lossy    bool // it may have lost data
+	silently bool // and only its mark could show that
+	rebooted bool
+	rotten   bool // it may not have met the damage yet
+	mayExit  bool // a call to its disk has failed
+}
+
+func (m *machine) address() string { return addressOf(m, clientPort).String() }
+
+func (m *machine) node() topology.Node {
+	return topology.Node{Name: m.name, Address: m.address(), Zone: zoneOf(m.zone)}
+}
+
+func zoneOf(zone int) string { return fmt.Sprint("zone-", zone) }
+
+// process is one run of a node's program. The world's own goroutines and the clients are processes too, with no machine.
+type process struct {
+	id        uint32
+	machine   *machine
+	conns     map[*conn]bool
+	listeners map[int]*listener
+	inspector bool // see world.inspect
+	checking  int  // how many of its goroutines are in the world's own code
+
+	stop     context.CancelFunc // as SIGTERM
+	stopping bool               // it has been told to
+	leaving  bool               // it is on its way out, for that or for a failed call
+	exited   chan struct{}
+	starting *shadow // of the last replica that it began to start
+}
+
+func (w *world) newProcess(m *machine) *process {
+	p := &process{id: uint32(len(w.processes)), machine: m, conns: map[*conn]bool{}, listeners: map[int]*listener{}, exited: make(chan struct{})}
+	w.processes = append(w.processes, p)
+	return p
+}
+
+func (w *world) caller() *process { return w.processes[hook.Runtime.Process()] }
+
+// uninterrupted keeps other goroutines out while the world's own code calls the product's, until end is called.
+func (p *process) uninterrupted() (end func()) {
+	p.checking++
+	return func() { p.checking-- }
+}
+
+// spawn runs f in a new goroutine of a process.
+func (p *process) spawn(f func()) {
+	own := hook.Runtime.Process()
+	hook.Runtime.Join(p.id)
+	go f()
+	hook.Runtime.Join(own)
+}
+
+// kernel runs f in a goroutine that no fault stops.
+func (w *world) kernel(f func()) { w.processes[1].spawn(f) }
+
+// inspect runs f as if on a machine, but with a disk that takes no time and never fails.
+func (w *world) inspect(m *machine, f func()) {
+	own, p := hook.Runtime.Process(), w.inspectors[m.number]
+	hook.Runtime.Join(p.id)
+	f()
+	hook.Runtime.Join(own)
+	runtime.Gosched() // in case the caller has been frozen meanwhile
+}
+
+func (w *world) inspecting() bool { return w.caller().inspector }
+
+// start runs what "verdict serve" runs.
+func (w *world) start(m *machine) {
+	p := w.newProcess(m)
+	m.process, m.off = p, false
+	ctx, stop := context.WithCancel(context.Background())
+	p.stop = stop
+	p.spawn(func() {
+		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
+			Map: m.file, Name: m.name, Dir: dataDir, MarkDir: markDir, SyncMark: w.setup.Mark == syncedMark,
+			TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
+		}})
+		w.kernel(func() { w.exit(p, err) })
+	})
+}
+
+func (w *world) exit(p *process, err error) {
+	m := p.machine
+	if m.process != p {
+		return
+	}
+	w.log.Info("exited", "node", m.name, "error", err)
+	w.judge(history.StaysUp, m.harm.mayExit || p.stopping && (err == nil || m.data.condition.Full), "", "node %s exited: %v", m.name, err)
+	w.kill(m)
+	w.strike("kill", m)
+	close(p.exited)
+}
+
+// kill ends a node's process, if it runs. Its goroutines stay frozen for good.
+func (w *world) kill(m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	hook.Runtime.Freeze(p.id, true)
+	for c := range p.conns {
+		if m.off {
+			c.unsent = nil
+			c.vanish()
+		} else {
+			c.Close()
+		}
+	}
+	m.process = nil
+	clear(m.data.locks)
+	clear(m.mark.locks)
+}
+
+// reboot takes a machine down. With a loss of power its connections go silent, and its disks keep only a part of what was not synced.
+func (w *world) reboot(m *machine, powerLost bool) {
+	m.off = m.off || powerLost
+	w.kill(m)
+	m.boots++
+	for _, d := range []*device{m.data, m.mark} {
+		if powerLost {
+			d.root.losePower(w.random)
+		}
+	}
+	if w.setup.Mark == markInMemory {
+		m.mark.root = newDirectory()
+	}
+}
+
+func (m *machine) bootID() string { return fmt.Sprint("boot ", m.boots) }
+
+// newLog returns the log of all nodes and of the faults, with times from the start of the run.
+func (w *world) newLog() *slog.Logger {
+	shorten := func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+			return slog.Duration("at", time.Since(w.origin).Round(time.Microsecond))
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{ReplaceAttr: shorten}))
+}

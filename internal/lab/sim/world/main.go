@@ -1,0 +1,275 @@
+// Command world is one simulation: real nodes and clients in one process, on a simulated clock,
+// scheduler, network and disks. It works only as package overlay builds it. Run cmd/simulate.
+//
+//   - main.go: what a seed draws for the cluster, and the course of a run
+//   - schedule.go: the faults that it draws, and how far they may go
+//   - faults.go, operator.go: doing them, and mending them
+//   - beyond.go: faults that are not survived, and the splits that they leave
+//   - clients.go: what is asked
+//   - inside.go: the checks from inside the nodes
+//   - machine.go, network.go, disk.go, inode.go: what the nodes run on
+package main
+
+import (
+	"context"
+	crypto "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// setup is what a seed draws for the whole run.
+type setup struct {
+	Nodes, Groups int
+	Latency       time.Duration // of a link, one way
+	Far           time.Duration // added between zones
+	Homes         []topology.HomeRule
+	Window        int           // bytes that a connection holds unread
+	Sync, Read    time.Duration // of a sound disk
+	Mark          string
+	TrustDisk     bool
+	Interrupts    int // branches of the product between two forced changes of goroutine, on average
+	Slots         int // new in each round, about
+	ValueBytes    int
+}
+
+// Where the machines keep their marks.
+const (
+	markInMemory = "in memory"
+	markOnDisk   = "on a second device"
+	syncedMark   = "synced"
+)
+
+// spares is how many machines stand by to join the cluster.
+const spares = 2
+
+func drawSetup() setup {
+	r := hook.Random("setup")
+	const us, ms = time.Microsecond, time.Millisecond
+	s := setup{
+		Nodes:      pick(r, 3, 4, 5, 5, 5, 5, 5, 5, 6, 7),
+		Groups:     pick(r, 1, 1, 1, 2, 2, 3, 3, 5, 8, 8, 20, 20, 60),
+		Latency:    pick(r, 50*us, 250*us, 250*us, 2*ms, 10*ms, 25*ms),
+		Window:     pick(r, 1<<10, 64<<10, 4<<20),
+		Sync:       pick(r, 100*us, ms, ms, 5*ms, 20*ms),
+		Read:       pick(r, 0, 0, 100*us, ms),
+		Mark:       pick(r, markInMemory, markInMemory, markOnDisk, syncedMark),
+		TrustDisk:  r.IntN(16) == 0,
+		Interrupts: pick(r, 100, 1000, 1000, 10_000, 1_000_000),
+		Slots:      pick(r, 10, 20, 20, 40, 40, 100),
+		ValueBytes: pick(r, 8, 8, 40, 400, 1500),
+	}
+	s.Far = min(pick(r, 0, 0, 0, 10*ms, 25*ms), 25*ms-s.Latency)
+	for _, prefix := range prefixes[:pick(r, 0, 0, 1, 2)] {
+		s.Homes = append(s.Homes, topology.HomeRule{Prefix: prefix, Zone: zoneOf(r.IntN(zones))})
+	}
+	if r.IntN(100) == 0 {
+		s.Groups, s.Slots = pick(r, 3, topology.DefaultGroups), 600
+	}
+	return s
+}
+
+func pick[T any](r *rand.Rand, among ...T) T { return among[r.IntN(len(among))] }
+
+type world struct {
+	setup  setup
+	random *rand.Rand // for what happens, as opposed to what is drawn beforehand
+	origin time.Time
+	log    *slog.Logger
+
+	founding, layout *topology.Map // the first map, and the latest that the operator has seen
+	machines         []*machine    // node N+1 is on machine N
+	processes        []*process    // by id
+	inspectors       []*process    // by machine
+	clients          *process
+	shadows          map[*replica.Replica]*shadow
+
+	record   *chaos.Record // nil until the cluster has formed
+	findings history.Findings
+	result   hook.Result
+
+	slotNamed map[string]*slot
+	slots     []*slot
+	busy      int  // callers that have not ended
+	reseated  bool // a change of members has been asked for
+	rehomed   bool // or one of home rules
+	rehoming  int  // changes of home rules that have not ended
+	change    *change
+	roundOver bool // its last step allows no other
+	lastHit   []*machine
+	everyHit  []*machine // in this round
+
+	interrupted   time.Time // when the last interrupt was
+	branchesSince int       // since the clock last moved
+}
+
+func main() {
+	if hook.Runtime == nil || runtime.GOMAXPROCS(0) != 1 {
+		fmt.Fprintln(os.Stderr, "this program is not run by hand: go run ./cmd/simulate")
+		os.Exit(2)
+	}
+	hook.Runtime.Run(hook.Ordered.Seed, func() {
+		w := newWorld()
+		w.run()
+		hook.Countdown = 1 << 30
+		check(json.NewEncoder(os.Stdout).Encode(w.finish()))
+		os.Exit(0) // the goroutines of dead nodes never end
+	})
+}
+
+func newWorld() *world {
+	w := &world{
+		setup: drawSetup(), random: hook.Random("world"), origin: time.Now(),
+		slotNamed: map[string]*slot{}, shadows: map[*replica.Replica]*shadow{}, findings: history.NewFindings(),
+		result: hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
+	}
+	w.log = w.newLog()
+	w.newProcess(nil) // 0 stands for none
+	w.newProcess(nil) // the caller's
+	w.clients = w.newProcess(nil)
+
+	crypto.Reader = rand.NewChaCha8([32]byte(fmt.Appendf(nil, "%032d", hook.Ordered.Seed)))
+	vfs.Default = disks{w}
+	*hook.Runtime.Dial, *hook.Runtime.Listen, *hook.Runtime.NoFiles = w.dial, w.listen, true
+	hook.Watcher, hook.Interrupt, hook.Countdown = w.watch, w.interrupt, 0
+
+	var founders []topology.Node
+	for i := range w.setup.Nodes + spares {
+		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), mark: newDevice(w), replicas: map[uint32]*shadow{}}
+		inspector := w.newProcess(m)
+		inspector.inspector = true
+		w.machines, w.inspectors = append(w.machines, m), append(w.inspectors, inspector)
+		founders = append(founders, m.node())
+	}
+	layout, _, err := topology.New(founders[:w.setup.Nodes], w.setup.Groups, w.setup.Homes...)
+	check(err)
+	w.founding, w.layout = layout, layout
+	return w
+}
+
+// check is for errors that only a mistake in the simulator could cause.
+func check(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// run forms the cluster, plays the rounds of faults, and then looks at what they have left.
+func (w *world) run() {
+	var endpoints []string
+	for _, m := range w.machines {
+		endpoints = append(endpoints, m.address())
+	}
+	for _, m := range w.machines[:w.setup.Nodes] {
+		m.file = w.founding
+		w.start(m)
+		time.Sleep(time.Duration(w.random.IntN(100)) * time.Millisecond)
+	}
+	formed := w.awaitReady()
+	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
+	var err error
+	w.record, err = chaos.NewRecord(endpoints, fault.Healthy(w.setup.Nodes, joining))
+	check(err)
+	if !formed {
+		return
+	}
+	w.origin = time.Now()
+	w.log.Info("the cluster has formed, and times count from here")
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	w.clients.spawn(func() { w.trickle(ctx) })
+	for _, round := range drawSchedule(w.setup) {
+		if !w.play(round) {
+			return
+		}
+	}
+	time.Sleep(history.Settling + history.Patience) // so that promise 4 falls due
+	stop()
+	w.readBack()
+	if w.converge() {
+		w.settleSplits()
+	}
+}
+
+func (w *world) finish() hook.Result {
+	layout := w.founding
+	if w.reseated {
+		layout = nil
+	}
+	history := *hook.Runtime.History
+	w.record.Findings().Add(w.findings)
+	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout, w.excused)
+	r := w.result
+	r.History, r.Report, r.Seconds, r.Requests = history, report.String(), report.Seconds, report.Requests
+	r.Setup, r.Reached = fmt.Sprintf("%+v", w.setup), hook.Reached
+	for _, promise := range report.Findings.Broken() {
+		r.Broken = append(r.Broken, string(promise))
+	}
+	if hook.Ordered.Verbose {
+		r.Timeline = timeline()
+	}
+	return r
+}
+
+// judge counts one test of a promise that the record of requests cannot show.
+func (w *world) judge(p history.Promise, kept bool, slot, format string, args ...any) bool {
+	if kept {
+		w.findings.Kept(p)
+		return true
+	}
+	what := fmt.Sprintf("%.600s", fmt.Sprintf(format, args...))
+	if w.findings.Broke(p, history.Breach{At: time.Since(w.origin), Slot: slot, What: what}); w.findings[p].Broken == 1 {
+		w.kernel(func() { w.log.Error("BROKEN: "+string(p), "slot", slot, "what", what) })
+	}
+	return false
+}
+
+// note adds some bytes, and the time, to the hash of the history. It takes all that is sent or logged.
+func (w *world) note(b []byte) {
+	h := hook.Runtime.History
+	*h = (*h^xxhash.Sum64(b))*0x9e3779b97f4a7c15 + uint64(time.Now().UnixNano())
+}
+
+// Write takes the log.
+func (w *world) Write(line []byte) (int, error) {
+	if w.note(line); hook.Ordered.Verbose {
+		return os.Stderr.Write(line)
+	}
+	return len(line), nil
+}
+
+// spinLimit is far more branches than any honest moment of a run takes.
+const spinLimit = 1 << 28
+
+// interrupt lets other goroutines overtake one that runs the product's code. Sometimes it
+// lets a little time pass as well, as if the kernel had taken the core away.
+func (w *world) interrupt() {
+	hook.Countdown = w.random.IntN(2 * w.setup.Interrupts)
+	if now := time.Now(); now != w.interrupted {
+		w.interrupted, w.branchesSince = now, 0
+	} else if w.branchesSince += hook.Countdown; w.branchesSince > spinLimit {
+		panic("the nodes compute for ever, and never wait")
+	}
+	switch p := w.caller(); {
+	case p.inspector || p.id == 1 || p.checking > 0:
+	case w.random.IntN(8) > 0:
+		runtime.Gosched()
+	default:
+		time.Sleep(time.Duration(w.random.Int64N(int64(min(time.Duration(w.setup.Interrupts)*2*time.Microsecond, 5*time.Millisecond)))))
+	}
+}

@@ -1,0 +1,261 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/admin"
+	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// What an operator does, through the routes that the verdict command uses.
+
+func (w *world) admin() *admin.Client {
+	c := &admin.Client{Timeout: 3 * time.Second}
+	members := w.members()
+	for _, i := range w.random.Perm(len(members)) {
+		c.Addresses = append(c.Addresses, members[i].address())
+	}
+	return c
+}
+
+// await reports whether something comes to hold in the time that a recovery may take. Drawn
+// constants can make a copy take a round trip for each record, so they earn it more.
+func (w *world) await(every time.Duration, holds func() bool) bool {
+	limit := fault.RecoveryTime
+	if len(hook.Constants) > 0 {
+		limit *= 15
+	}
+	for began := time.Now(); !holds(); time.Sleep(every + time.Since(began)/20) {
+		if time.Since(began) > limit {
+			return false
+		}
+	}
+	return true
+}
+
+// mend ends a round, and reports whether the cluster became whole.
+func (w *world) mend() bool {
+	w.log.Warn("MENDING")
+	for _, m := range w.machines {
+		m.data.trap, m.mark.trap = nil, nil
+	}
+	if c := w.change; c != nil && c.leaving != nil && !running(c.leaving) && w.random.IntN(2) == 0 {
+		c.leaving.file = nil // it is gone for good
+	}
+	w.restoreService(w.machines)
+	if rotten := those(w.members(), func(m *machine) bool { return m.harm.rotten }); len(rotten) > 0 {
+		// Damage must not lie hidden until a later round adds to it. A start and its first scrub find it.
+		w.killAll(rotten)
+		w.startAll(rotten)
+		w.awaitOpen(rotten)
+		time.Sleep(6 * time.Second)
+	}
+	if !w.awaitReady() {
+		return false
+	}
+	for _, m := range w.machines {
+		m.harm = harm{}
+	}
+	return true
+}
+
+// awaitReady waits until every member is ready, and any change of members has ended.
+func (w *world) awaitReady() bool {
+	lossy, _ := w.losses()
+	var trouble string
+	wasReady := map[*machine]bool{}
+	ready := w.await(100*time.Millisecond, func() bool {
+		trouble = ""
+		w.startAll(those(w.members(), func(m *machine) bool { return m.harm.mayExit || w.change != nil && m == w.change.joining }))
+		for _, m := range w.members() {
+			why := w.notReady(m)
+			if why == "" && !wasReady[m] && w.record != nil {
+				// A replica that has only just begun to vote is the likeliest to lack something.
+				wasReady[m] = true
+				w.crowd(w.setup.Slots/4, 100*time.Millisecond, func() { w.revisit(m.number) })
+			}
+			if why != "" && (w.change == nil || m != w.change.leaving) {
+				trouble = "node " + m.name + " is not ready: " + why
+			}
+			if why != "" && lossy >= w.tolerance() && m.harm.rebooted && !m.harm.lossy {
+				w.vouchFor(m) // too few disks are left to outvote a rollback, which docs/failures.md leaves to the operator
+			}
+		}
+		if c := w.change; c != nil && c.done {
+			w.endChange()
+			trouble = "the change of members has only just ended"
+		} else if c != nil {
+			trouble = "the change of members has not ended: " + c.trouble + "; " + trouble
+		}
+		if trouble == "" && w.rehoming > 0 {
+			trouble = "a change of home has not been made"
+		}
+		return trouble == ""
+	})
+	for _, m := range w.members() {
+		if ready && w.record != nil {
+			w.record.Recovered(m.number)
+		}
+	}
+	return w.judge(history.Recovers, ready, "", "%s", trouble)
+}
+
+// notReady returns what /readyz objects to.
+func (w *world) notReady(m *machine) string {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	answer, err := access.Client{}.Do(ctx, http.MethodGet, m.address(), "/readyz", nil)
+	if err != nil {
+		return err.Error()
+	}
+	defer answer.Body.Close()
+	if text, _ := io.ReadAll(answer.Body); answer.StatusCode != http.StatusOK {
+		return answer.Status + " " + string(text)
+	}
+	return ""
+}
+
+// vouch is honest: it names only disks that have lost nothing.
+func (a action) vouch() {
+	nodes := those(a.nodes, func(m *machine) bool { return m.harm.rebooted && !m.harm.lossy })
+	a.say(nodes, "vouch")
+	for _, m := range nodes {
+		a.vouchFor(m)
+	}
+}
+
+func (w *world) vouchFor(m *machine) {
+	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", nil) // the node may be down
+}
+
+// exporter stands for the caller of an export, in the record of requests. No deadline is owed to it.
+const exporter = history.AnyNode - 1
+
+// export runs beside the faults. One that ends counts as a read of every slot that has its prefix.
+func (a action) export() {
+	prefix := pick(a.r, append(prefixes, "", "", "")...)
+	a.say(a.nodes[:1], "export", prefix)
+	a.call(func() {
+		var out bytes.Buffer
+		began, slots := time.Now(), a.slots
+		e := archive.Exporter{Map: a.layout, Prefix: prefix, Fetch: a.admin().Export, Progress: func(archive.Position) {}}
+		_, err := e.Export(context.Background(), archive.Position{}, &out)
+		read := func(slot string, outcome history.Outcome, value string) {
+			a.record.History().Add(history.Request{Node: exporter, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
+		}
+		listed := map[string]bool{}
+		for line := range bytes.Lines(out.Bytes()) {
+			var d archive.Decision
+			if err := json.Unmarshal(line, &d); err != nil {
+				var split struct{ Slot string }
+				check(json.Unmarshal(line, &split))
+				a.judge(history.OneDecision, a.excused(split.Slot), split.Slot, "an export cannot be read: %v", err)
+				continue
+			}
+			listed[d.Slot] = true
+			read(d.Slot, history.Decided, d.Value)
+		}
+		for _, s := range slots {
+			if err == nil && !listed[s.name] && s.name[:min(len(prefix), len(s.name))] == prefix {
+				read(s.name, history.Undecided, "")
+			}
+		}
+	})
+}
+
+// change is a change of members that has been asked for.
+type change struct {
+	joining, leaving *machine // either may be nil
+	done             bool
+	trouble          string
+}
+
+// changeMembers adds, removes or replaces a node. The command is repeated until it has ended, while other faults strike.
+func (a action) changeMembers() {
+	if lossy, _ := a.losses(); a.change != nil || lossy >= a.tolerance() {
+		return
+	}
+	c, kind, request := &change{}, pick(a.r, "add", "remove", "replace", "replace"), topology.ChangeRequest{}
+	unused := those(a.machines, func(m *machine) bool { return m.number >= len(a.layout.Nodes)+len(a.layout.Removed) })
+	// A zone keeps a node, or a home rule could have the change refused.
+	lastOfZone := len(those(a.members(), func(m *machine) bool { return m.zone == a.nodes[0].zone })) == 1
+	if kind == "remove" && (lastOfZone || len(a.layout.Nodes) == len(a.layout.Groups[0])) || kind != "remove" && len(unused) == 0 {
+		return
+	}
+	if kind == "replace" && lastOfZone {
+		unused[0].zone = a.nodes[0].zone
+	}
+	if kind != "add" {
+		c.leaving, request.Remove = a.nodes[0], a.nodes[0].name
+		a.strike("remove", c.leaving)
+	}
+	if kind != "remove" {
+		c.joining, request.Add = unused[0], unused[0].node().String()
+		a.strike("add", c.joining)
+		a.strike("kill", c.joining) // it starts once there is a cluster file that names it
+	}
+	a.change, a.reseated = c, true
+	a.say(slices.DeleteFunc([]*machine{c.leaving, c.joining}, func(m *machine) bool { return m == nil }), kind)
+	a.kernel(func() {
+		for operator := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
+			a.pursue(operator, c, request)
+		}
+	})
+}
+
+func (w *world) pursue(operator *admin.Client, c *change, request topology.ChangeRequest) {
+	progress, err := operator.ChangeMembers(context.Background(), request)
+	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
+		return
+	}
+	layout, err := operator.Map(context.Background())
+	if err != nil || layout.Version < progress.Version {
+		return
+	}
+	if w.layout = layout; c.joining != nil && c.joining.file == nil {
+		c.joining.file = layout
+		w.startAll([]*machine{c.joining})
+	}
+	c.done = progress.Done
+}
+
+// changeHome sets or removes a home rule. The command is repeated until it has ended or been refused.
+func (a action) changeHome() {
+	rule := topology.HomeRule{Prefix: pick(a.r, prefixes...), Zone: pick(a.r, "", zoneOf(0), zoneOf(1), zoneOf(2))}
+	a.say(a.nodes[:1], "home", rule.Prefix+"="+rule.Zone)
+	a.rehomed = true
+	a.rehoming++
+	a.kernel(func() {
+		for ; ; time.Sleep(300 * time.Millisecond) {
+			progress, err := a.admin().ChangeMembers(context.Background(), topology.ChangeRequest{Home: &rule})
+			if _, unavailable := errors.AsType[admin.UnavailableError](err); progress.Begun || err != nil && !unavailable {
+				break
+			}
+		}
+		a.rehoming--
+	})
+}
+
+// endChange stops a removed node for good.
+func (w *world) endChange() {
+	if m := w.change.leaving; m != nil {
+		m.file = nil
+		w.killAll([]*machine{m})
+	}
+	w.record.Strike(workload.Fault{Do: "settle"})
+	w.change = nil
+}
