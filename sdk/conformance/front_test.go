@@ -160,7 +160,8 @@ func TestAClusterThatRefusesOrStallsIsNotFlooded(t *testing.T) {
 		return true
 	}
 	forEach(t, packages, func(t *testing.T, name string) {
-		for _, trouble := range []meddler{refuse(429, "overloaded"), stall} {
+		// A call that is refused may try once a second. One that is kept waiting has no cause to.
+		for tries, trouble := range map[int]meddler{seconds: refuse(429, "overloaded"), 1: stall} {
 			f := c.startFront(t)
 			d := c.driver(t, name, f.environment...)
 			d.read(name).is(t, "Undecided")
@@ -171,8 +172,8 @@ func TestAClusterThatRefusesOrStallsIsNotFlooded(t *testing.T) {
 				running.Go(func() { d.begin("propose", seconds*time.Second, name, "v", "").result() })
 			}
 			running.Wait()
-			if got, most := f.take(), int64(calls*seconds+budget+calls/10); got > most || got == 0 {
-				t.Errorf("%d calls made %d attempts; want at most %d, which is one a second each and the budget", calls, got, most)
+			if got, most := f.take(), int64(calls*tries+budget+calls/10); got > most || got == 0 {
+				t.Errorf("%d calls made %d attempts; want at most %d", calls, got, most)
 			}
 		}
 	})

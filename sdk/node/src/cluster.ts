@@ -172,7 +172,7 @@ class Call {
     }
     if (now < this.#free) this.pace.budget--;
     this.#due = now + this.pace.hedgeDelay() * 2 ** this.#open.size;
-    this.#free = now + freeRetryDelay();
+    this.#free = Infinity;
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
     const cancel = node.send(this.request, this.limit.deadline - now, response => this.#ended(attempt, response));
@@ -199,7 +199,7 @@ class Call {
       this.#refusal = error;
       attempt.node.suspect = true;
       this.#due = now + pauseAfter(now - this.#began);
-      this.#free = Math.min(this.#free, now + freeRetryDelay());
+      this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
     } else {
       this.#rejection = error;
       this.request.inDoubt--;
@@ -224,10 +224,6 @@ class Call {
     if (result instanceof Error) this.reject(result);
     else this.resolve(result);
   }
-}
-
-function freeRetryDelay(): number {
-  return 1000 + 1000 * Math.random();
 }
 
 function loadCredentials(caFile: string | undefined, credentialFile: string | undefined): Credentials {

@@ -229,7 +229,7 @@ class _Call:
             return
         if now < self._free:
             self._pace.budget -= 1
-        self._due, self._free = now + self._pace.hedge_delay() * 2 ** len(self._open), now + random.uniform(1, 2)
+        self._due, self._free = now + self._pace.hedge_delay() * 2 ** len(self._open), math.inf
         if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
             self._due = self._free = math.inf if self._open else self._due
         reply = node.send(self._request, self._deadline - now)

@@ -231,7 +231,7 @@ final class Cluster {
         pace.budget--;
       }
       due = now + pace.hedgeDelay() * Math.pow(2, open.size());
-      free = now + freeRetryDelay();
+      free = NEVER;
       if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
         due = free = open.isEmpty() ? due : NEVER;
       }
@@ -270,7 +270,7 @@ final class Cluster {
         refusal = error;
         attempt.node.suspect = true;
         due = now() + pauseAfter(now() - began);
-        free = Math.min(free, now() + freeRetryDelay());
+        free = Math.min(free, now() + 1000 * (1 + Math.random()));
       } else {
         rejection = error;
         inDoubt--;
@@ -292,9 +292,5 @@ final class Cluster {
       }
       reply.complete(new Reply(response, error, inDoubt));
     }
-  }
-
-  private static double freeRetryDelay() {
-    return 1000 + 1000 * Math.random();
   }
 }
