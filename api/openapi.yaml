@@ -10,8 +10,8 @@ info:
     a 404 means "undecided" only if its type says so.
 
     A node that runs with `--tls` wants a bearer token or a client certificate; any other ignores them. Slots need a right
-    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, `/readyz` and `/status` none, and the rest
-    an administrator's. See `docs/security.md`.
+    to their prefix. `/metrics` and `/v1/cluster` take any valid credential, `/readyz` and `/status` none,
+    `/v1/status` and `/v1/overview` the right to observe, and the rest an administrator's. See `docs/security.md`.
 security: [{token: []}, {}]
 servers:
   - {url: "http://127.0.0.1:7400", description: verdict dev}
@@ -140,6 +140,41 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "429": {$ref: "#/components/responses/Overloaded"}
 
+  /v1/decisions:
+    get:
+      operationId: list
+      summary: A page of the decisions under a prefix, with who won and when
+      description: |
+        It needs the right to read the whole prefix. Ask again with `cursor` until `next` is empty, at any node. The pages
+        then hold every decision that a client was told before the first request, each once, in no useful order.
+        A listing that would have a gap fails instead. Any other parameter gets 400.
+      parameters:
+        - {name: prefix, in: query, schema: {type: string}, example: payment/}
+        - name: since
+          in: query
+          description: |
+            Leaves out decisions whose `at` is earlier. A proposal that got no answer may win long after its `at`,
+            so let successive periods overlap. The whole prefix is read all the same.
+          schema: {type: string, format: date-time}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 1000}}
+        - {name: cursor, in: query, description: The `next` of the page before. It does not expire., schema: {type: string}}
+      responses:
+        "401": {$ref: "#/components/responses/Unauthenticated"}
+        "403": {$ref: "#/components/responses/Forbidden"}
+        "200":
+          description: A page may be short, or empty, without being the last.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [decisions, next]
+                properties:
+                  decisions: {type: array, items: {$ref: "#/components/schemas/Listed"}}
+                  next: {type: string, description: Empty on the last page.}
+        "400": {$ref: "#/components/responses/Invalid"}
+        "429": {$ref: "#/components/responses/Overloaded"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
   /v1/stream:
     get:
       operationId: stream
@@ -190,7 +225,7 @@ paths:
   /metrics:
     get:
       operationId: metrics
-      summary: This node's metrics
+      summary: This node's metrics, with those of the caller's identity or, for an observer, of all
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "200":
@@ -508,6 +543,18 @@ components:
         key: {type: string, description: "The winner's idempotency key; IDENTITY:KEY if it won over TLS."}
         key_base64: {type: string, format: byte}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
+    Listed:
+      type: object
+      description: A key or value that is not UTF-8 is in the field that ends in `_base64`.
+      required: [slot, at]
+      properties:
+        slot: {type: string}
+        value: {type: string}
+        value_base64: {type: string, format: byte}
+        winner: {type: string, description: The identity whose proposal won. Absent without TLS.}
+        key: {type: string, description: "That proposal's idempotency key. With TLS, only its own identity is shown it."}
+        key_base64: {type: string, format: byte}
+        at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     Conflict:
       type: object
       description: A slot that was decided more than once. Each decision has an `id`, and the fields of a Decision but `slot`.
@@ -612,7 +659,7 @@ components:
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Overloaded:
-      description: This node has more requests than it can serve.
+      description: This node has more requests than it can serve, or the caller is over its rate limit.
       headers:
         Retry-After: {required: true, description: Seconds to pause., schema: {type: integer}}
       content:

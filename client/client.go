@@ -43,6 +43,7 @@ type Option func(*options)
 type options struct {
 	dialer         stream.Dialer
 	maxConnections int
+	lister         *lister // made from the dialer
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
@@ -85,6 +86,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	for _, opt := range opts {
 		opt(&c.options)
 	}
+	c.lister = newLister(c.dialer, endpoints)
 	if c.dialer.Token != nil && c.dialer.TLS == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
@@ -108,6 +110,7 @@ func FromEnvironment(opts ...Option) (*Client, error) {
 
 // Close ends the calls in progress and closes the connections.
 func (c *Client) Close() error {
+	defer c.lister.Close()
 	c.close()
 	c.links.wait()
 	return nil

@@ -39,8 +39,8 @@ A node needs ca.pem, access.yaml and its own node-NAME.pem, and reads them again
 when they change. A client needs ca.pem and its own file. Keep authority.key off
 the nodes: whoever has it can be anyone.`,
 		Example: `  verdict certs
-  verdict certs --client settlement --propose batch/ --read payment/
-  verdict certs --client prometheus --token`,
+  verdict certs --client settlement --propose batch/ --read payment/ --rate 500
+  verdict certs --client prometheus --token --observe`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE:              func(*cobra.Command, []string) error { return c.run() },
@@ -56,6 +56,8 @@ the nodes: whoever has it can be anyone.`,
 	flags.BoolVar(&c.token, "token", false, "make that a bearer token, and not a certificate")
 	flags.StringArrayVar(&c.rights.Read, "read", nil, "let it read the slots that start with `PREFIX`; '' is all")
 	flags.StringArrayVar(&c.rights.Propose, "propose", nil, "let it propose for, and read, the slots that start with `PREFIX`")
+	flags.UintVar(&c.rights.Rate, "rate", 0, "limit it to `N` calls a second at each node")
+	flags.BoolVar(&c.rights.Observe, "observe", false, "let it see the cluster's status and all identities' metrics, but no slot")
 	flags.BoolVar(&c.rights.Admin, "admin", false, "let it administer the cluster, which includes export and import")
 	c.MarkFlagsMutuallyExclusive("client", "renew")
 	c.MarkFlagsMutuallyExclusive("client", "host")
@@ -63,8 +65,8 @@ the nodes: whoever has it can be anyone.`,
 }
 
 func (c *certsCommand) run() error {
-	if c.client == "" && (c.token || c.rights.Admin || c.rights.Read != nil || c.rights.Propose != nil) {
-		return usagef("--token, --read, --propose and --admin need a --client")
+	if c.client == "" && (c.token || c.rights.MayObserve() || c.rights.Rate != 0 || c.rights.Read != nil || c.rights.Propose != nil) {
+		return usagef("--token, --read, --propose, --rate, --observe and --admin need a --client")
 	}
 	if c.days < 1 {
 		return usagef("--days must be at least 1")

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os"
 	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,9 +16,9 @@ import (
 )
 
 type serveOptions struct {
-	cfg                    server.Config
-	clusterFile, logFormat string
-	logLevel               slog.Level
+	cfg                               server.Config
+	clusterFile, logFormat, auditFile string
+	logLevel                          slog.Level
 }
 
 // newServeCommand returns the command that runs a node with its data on fs.
@@ -58,6 +59,15 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
+	if o.auditFile != "" {
+		file, err := os.OpenFile(o.auditFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		if err != nil {
+			return err
+		}
+		audit, _ := process.OpenLog(file, "json", slog.LevelInfo) // only a bad format is an error
+		defer audit.Close()
+		o.cfg.Audit = audit.With("node", o.cfg.Node.Name)
+	}
 	go process.ShrinkAtRest(cmd.Context())
 	if err := server.Run(cmd.Context(), o.cfg); err != nil {
 		// By way of the log, or a node whose standard error is blocked would never exit.
@@ -83,6 +93,7 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
 	flags.StringVar(&o.logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
+	flags.StringVar(&o.auditFile, "audit-log", "", "append the audit log to `FILE` as JSON, and not to the node's log")
 	cmd.MarkFlagsMutuallyExclusive("tls", "insecure")
 }
 

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -165,7 +166,10 @@ func (a *Authority) grant(name string, rights Rights, tokens ...tokenEntry) erro
 		p.Identities[name] = new(Identity)
 	}
 	id := p.Identities[name]
-	id.Rights = Rights{id.Admin || rights.Admin, union(id.Read, rights.Read), union(id.Propose, rights.Propose)}
+	id.Rights = Rights{
+		Admin: id.Admin || rights.Admin, Observe: id.Observe || rights.Observe,
+		Read: union(id.Read, rights.Read), Propose: union(id.Propose, rights.Propose), Rate: cmp.Or(rights.Rate, id.Rate),
+	}
 	id.Tokens = append(id.Tokens, tokens...)
 	if file, err = p.marshal(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package access
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -186,6 +187,11 @@ func (t *trust) identifyBearer(authorization string) (*Identity, error) {
 		return nil, errors.New("the token has expired; 'verdict certs --client' makes another")
 	}
 	return b.identity, nil
+}
+
+// AccessDigest returns the SHA-256 of the access file that is in force.
+func (g *Guard) AccessDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(g.trust.Load().access)))
 }
 
 // HasIdentity reports whether the access file names the identity.

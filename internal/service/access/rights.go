@@ -38,9 +38,15 @@ const (
 // Rights are what an identity may do. The empty prefix covers every slot.
 type Rights struct {
 	Admin   bool     `yaml:"admin,omitempty"`
+	Observe bool     `yaml:"observe,omitempty"`
 	Read    []string `yaml:"read,omitempty,flow"`
 	Propose []string `yaml:"propose,omitempty,flow"`
+	// Rate, unless zero, is the most calls a second that each node takes from the identity.
+	Rate uint `yaml:"rate,omitempty"`
 }
+
+// MayObserve reports whether the rights cover the cluster's status and everybody's metrics, which show no slot.
+func (r Rights) MayObserve() bool { return r.Observe || r.Admin }
 
 // MayPropose reports whether the rights cover proposing for the slot.
 func (r Rights) MayPropose(slot string) bool { return covers(r.Propose, slot) }
@@ -117,7 +123,7 @@ func parsePolicy(file []byte) (*policy, error) {
 		p.revoked = append(p.revoked, serial)
 	}
 	for name, id := range p.Identities {
-		if id == nil { // a name alone has no rights, and may still read the metrics
+		if id == nil { // a name alone has no rights, and may still read the node's own metrics
 			id = new(Identity)
 			p.Identities[name] = id
 		}

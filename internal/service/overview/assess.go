@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/service/node/host"
@@ -35,7 +36,7 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		o.Conflicts += g.Conflicts
 	}
 	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
-	o.Traffic, o.Summary = total.traffic(), o.summarise()
+	o.Traffic, o.Summary = total.traffic(), o.summarise()+o.nameTheDown()
 	if o.Conflicts > 0 {
 		conflicts := fmt.Sprintf("CONFLICT: %d slots were decided more than once, and are refused. See 'verdict conflicts'.", o.Conflicts)
 		if o.Health != Full {
@@ -164,4 +165,26 @@ func (o *Overview) summarise() string {
 		return "Every seat votes, but not every node is ready."
 	}
 	return "All is well: every replica votes."
+}
+
+// nameTheDown returns a sentence to follow the summary, or nothing if every node answers.
+func (o *Overview) nameTheDown() string {
+	const mostNamed = 5
+	var down []string
+	for _, n := range o.Nodes {
+		if n.State == NodeDown {
+			down = append(down, n.Name)
+		}
+	}
+	if len(down) > mostNamed {
+		down = append(down[:mostNamed-1], fmt.Sprint(len(down)-mostNamed+1, " more"))
+	}
+	switch last := len(down) - 1; last {
+	case -1:
+		return ""
+	case 0:
+		return " Node " + down[0] + " is down."
+	default:
+		return " Nodes " + strings.Join(down[:last], ", ") + " and " + down[last] + " are down."
+	}
 }

@@ -97,3 +97,13 @@ func TestWaitsArePooledOverTheNodes(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestTheSummaryNamesTheNodesThatAreDown(t *testing.T) {
+	c := overviewtest.New(t, 9, 20)
+	for i, want := range []string{"every replica votes.", " Node n1 is down.", " Nodes n1 and n2 are down.", 5: "n3, n4 and n5 are down.", 7: "n3, n4 and 3 more are down."} {
+		delete(c.Reports, uint32(i))
+		if got := c.Overview().Summary; !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want it to end with %q", got, want)
+		}
+	}
+}

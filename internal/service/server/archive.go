@@ -74,39 +74,45 @@ func (a *API) serveImport(w http.ResponseWriter, r *http.Request) {
 		slotapi.BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
 		return
 	}
-	won := make([]bool, len(decisions))
+	outcomes := make([]node.Outcome, len(decisions))
 	importing, ctx := errgroup.WithContext(r.Context())
 	importing.SetLimit(maxImporting)
 	for i, d := range decisions {
 		importing.Go(func() (err error) {
-			won[i], err = a.restore(ctx, d)
+			outcomes[i], err = a.restore(ctx, d)
 			return err
 		})
 	}
-	if err := importing.Wait(); err != nil {
-		slotapi.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
-		return
-	}
+	err = importing.Wait()
+	slots := map[node.Outcome][]string{}
 	result := archive.Imported{Conflicts: []string{}}
 	for i, d := range decisions {
-		if !won[i] {
+		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] != node.Won {
 			result.Conflicts = append(result.Conflicts, d.Slot)
 		}
+	}
+	// A proposal without an answer may still win, so hanging up must not hide it.
+	a.Gate.audit.recordSlots(adminEvent("imported", r), slots[node.Won])
+	a.Gate.audit.recordSlots(adminEvent("import-unanswered", r), slots[node.Unavailable])
+	if err != nil {
+		slotapi.Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		return
 	}
 	writeJSON(w, result)
 }
 
-// restore proposes a decision as its winner once did.
-func (a *API) restore(ctx context.Context, d archive.Decision) (won bool, err error) {
+// restore proposes a decision as its winner once did. The outcome is zero if nothing was proposed.
+func (a *API) restore(ctx context.Context, d archive.Decision) (outcome node.Outcome, err error) {
 	for ctx.Err() == nil {
 		switch result := a.Node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
 		case node.Overloaded:
+			outcome = node.Unavailable
 			time.Sleep(importPause)
 		case node.Unavailable:
-			return false, errors.New(result.Reason)
+			return node.Unavailable, errors.New(result.Reason)
 		default:
-			return result.Outcome == node.Won, nil
+			return result.Outcome, nil
 		}
 	}
-	return false, ctx.Err()
+	return outcome, ctx.Err()
 }

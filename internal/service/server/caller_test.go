@@ -89,11 +89,13 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 	l := layOutLocked(t)
 	user := l.members[0].as(l.certificate("user", access.Rights{Propose: []string{""}}, tomorrow))
 	admin := l.members[0].as(l.token("admin", access.Rights{Admin: true}, tomorrow))
+	observer := l.members[0].as(l.token("observer", access.Rights{Observe: true}, tomorrow))
 	l.start()
 	forUsers := []string{"GET /livez", "GET /readyz", "GET /status", "GET /metrics", "GET /v1/cluster", "POST /v1/batch", "POST /v2/batch", "GET /v1/stream", "POST /v1/stream"}
+	forObservers := append([]string{"GET /v1/status", "GET /v1/overview"}, forUsers...)
 	for _, pattern := range server.Patterns() {
-		slot := strings.Contains(pattern, "/v1/slots/")
-		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot} {
+		slot := strings.Contains(pattern, "/v1/slots/") || pattern == "GET /v1/decisions"
+		for m, allowed := range map[*member]bool{user: slot || slices.Contains(forUsers, pattern), admin: !slot, observer: slices.Contains(forObservers, pattern)} {
 			if got := m.ask(requestFor(pattern)); !allowed {
 				got.isProblem(403, "forbidden")
 			} else if got.StatusCode == 401 || got.StatusCode == 403 {
@@ -101,7 +103,7 @@ func TestOnlyAnAdministratorAdministers(t *testing.T) {
 			}
 		}
 	}
-	if !l.logged(`identity=admin route="POST /v1/members"`) {
+	if !l.logged(`identity=admin action="POST /v1/members"`) {
 		t.Error("the log does not say who tried to change the members")
 	}
 }

@@ -65,5 +65,11 @@ func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
 	if !errors.Is(proposing, client.ErrConflict) || !errors.Is(waiting, client.ErrConflict) {
 		t.Errorf("the Go client: %v, and %v", proposing, waiting)
 	}
+	var listing error
+	for _, listing = range goClient.List(t.Context(), client.ListQuery{}) {
+	}
+	if !errors.Is(listing, client.ErrConflict) {
+		t.Errorf("a listing: %v", listing)
+	}
 	decide(a, "another", "slot")
 }

@@ -42,7 +42,7 @@ func (a *API) serveSettle(w http.ResponseWriter, r *http.Request) {
 		slotapi.BadRequest.Because("%v; nothing was changed", err).ServeHTTP(w, r)
 		return
 	}
-	a.Log.Warn("an operator settled conflicting decisions", "slot", s.Slot, "kept", s.Keep, "unconfirmed", unconfirmed)
+	a.Gate.audit.record(adminEvent("settled", r), "slot", s.Slot, "kept", s.Keep, "unconfirmed", unconfirmed)
 	if err != nil {
 		slotapi.Unavailable.Because("%v; send it again", err).ServeHTTP(w, r)
 		return

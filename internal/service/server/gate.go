@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -19,6 +20,8 @@ type Gate struct {
 	node     *node.Node
 	guard    *access.Guard // nil lets anyone do anything
 	metrics  *metrics
+	tenants  tenants
+	audit    *auditLog
 	stopping context.Context // reads stop waiting when it ends
 }
 
@@ -35,28 +38,33 @@ func (g *Gate) Do(ctx context.Context, req node.Request) (node.Result, *slotapi.
 }
 
 func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Result, *slotapi.Problem) {
-	if p := g.admit(from, &req); p != nil {
+	began, result := time.Now(), node.Result{Outcome: node.Unavailable}
+	tenant, hold, p := g.admit(from, &req)
+	if sleep(ctx, hold); p != nil {
 		return node.Result{}, p
 	}
-	began, result := time.Now(), node.Result{Outcome: node.Unavailable}
 	switch {
 	case ctx.Err() != nil:
 	case req.Wait == 0:
 		result = g.node.Do(ctx, req)
 	default:
 		result = g.wait(ctx, req)
-		if p := g.admit(from, &req); p != nil { // the credential or the right may have ended meanwhile
+		id, p := g.Identify(from) // the credential or the right may have ended meanwhile
+		if p == nil {
+			p = g.authorize(from, id, &req)
+		}
+		if p != nil {
 			return node.Result{}, p
 		}
 	}
 	if result.Outcome != node.Unavailable || ctx.Err() == nil {
-		return g.conclude(req, began, result)
+		return g.conclude(tenant, req, began, result)
 	}
 	// Callers that hedge, or that tire of a wait, must not raise an alarm about a healthy cluster.
 	if req.Wait > 0 || errors.Is(ctx.Err(), context.Canceled) {
 		g.metrics.of(req).abandoned.Inc()
 	} else {
-		g.metrics.of(req).observe(node.Unavailable, time.Since(began))
+		g.conclude(tenant, req, began, result)
 	}
 	return result, errGaveUp
 }
@@ -121,13 +129,29 @@ func (b Burst) End() { b.burst.End() }
 
 // Submit is [Gate.Do] without the wait. It calls done once, which must not block.
 func (b Burst) Submit(from Caller, req node.Request, done func(node.Result, *slotapi.Problem)) {
-	g := b.gate
-	if p := g.admit(from, &req); p != nil {
-		done(node.Result{}, p)
-		return
-	}
 	began := time.Now()
-	b.burst.Submit(req, func(result node.Result) { done(g.conclude(req, began, result)) })
+	tenant, hold, p := b.gate.admit(from, &req)
+	if hold > 0 {
+		b.gate.submitAfter(hold, tenant, req, began, p, done)
+	} else {
+		b.submit(tenant, req, began, p, done)
+	}
+}
+
+func (g *Gate) submitAfter(hold time.Duration, tenant *tenant, req node.Request, began time.Time, p *slotapi.Problem, done func(node.Result, *slotapi.Problem)) {
+	time.AfterFunc(hold, func() {
+		b := g.Burst()
+		b.submit(tenant, req, began, p, done)
+		b.End()
+	})
+}
+
+func (b Burst) submit(tenant *tenant, req node.Request, began time.Time, p *slotapi.Problem, done func(node.Result, *slotapi.Problem)) {
+	if g := b.gate; p != nil {
+		done(node.Result{}, p)
+	} else {
+		b.burst.Submit(req, func(result node.Result) { done(g.conclude(tenant, req, began, result)) })
+	}
 }
 
 // Probe reads a slot only to show that the node can. It needs no right, since
@@ -144,8 +168,10 @@ func (b Burst) Probe(slot string, done func(node.Result, *slotapi.Problem)) {
 	})
 }
 
-func (g *Gate) conclude(req node.Request, began time.Time, result node.Result) (node.Result, *slotapi.Problem) {
-	g.metrics.of(req).observe(result.Outcome, time.Since(began))
+func (g *Gate) conclude(tenant *tenant, req node.Request, began time.Time, result node.Result) (node.Result, *slotapi.Problem) {
+	took := time.Since(began)
+	g.metrics.of(req).observe(result.Outcome, took)
+	tenant.observe(req, result.Outcome, took)
 	return result, g.refusal(req, result)
 }
 
@@ -180,6 +206,7 @@ func (g *Gate) refusal(req node.Request, result node.Result) *slotapi.Problem {
 type Caller struct {
 	Authorization string // the header of that name
 	Chain         *access.Chain
+	Address       string // for the audit log
 }
 
 // Identify returns who is calling, which is nil on a server without TLS.
@@ -189,7 +216,7 @@ func (g *Gate) Identify(from Caller) (*access.Identity, *slotapi.Problem) {
 	}
 	id, err := g.guard.Identify(from.Authorization, from.Chain)
 	if err != nil {
-		return nil, g.deny(slotapi.Unauthenticated, "%v", err)
+		return nil, g.turnAway(from, err)
 	}
 	return id, nil
 }
@@ -202,27 +229,45 @@ func (g *Gate) Identities() func(name string) bool {
 	return g.guard.HasIdentity
 }
 
-// admit checks a request's caller, limits and rights, and makes its key the caller's own.
-func (g *Gate) admit(from Caller, req *node.Request) *slotapi.Problem {
+// admit checks a request, and takes its turn in the caller's rate. The request must be held for the time
+// returned, and then refused if there is a problem. So a flood of forbidden requests is slowed down too.
+func (g *Gate) admit(from Caller, req *node.Request) (*tenant, time.Duration, *slotapi.Problem) {
 	id, p := g.Identify(from)
 	if p != nil {
-		return p
+		return nil, 0, p
 	}
+	tenant := g.tenants.of(id)
+	hold, limited := tenant.turn(id, 1+len(req.Proposal.Value)/bytesPerCall)
+	return tenant, hold, cmp.Or(g.authorize(from, id, req), limited)
+}
+
+// authorize checks a request's size and its caller's rights, and makes its key the caller's own.
+func (g *Gate) authorize(from Caller, id *access.Identity, req *node.Request) *slotapi.Problem {
 	switch p := slotapi.Check(*req); {
 	case p != nil:
 		return g.Reject(*req, p)
 	case id == nil:
 	case req.Propose && !id.MayPropose(req.Slot):
-		return g.deny(slotapi.Forbidden, "%s may not propose for this slot; ask for the right in %s", id.Name, access.AccessFile)
+		return g.forbid(from, id, "propose", "slot", req.Slot)
 	case req.Propose:
 		req.Proposal.Key = id.Own(req.Proposal.Key)
 	case !id.MayRead(req.Slot):
-		return g.deny(slotapi.Forbidden, "%s may not read this slot; ask for the right in %s", id.Name, access.AccessFile)
+		return g.forbid(from, id, "read", "slot", req.Slot)
 	}
 	return nil
 }
 
-func (g *Gate) deny(kind slotapi.Kind, format string, args ...any) *slotapi.Problem {
-	g.metrics.denied.WithLabelValues(kind.Name).Inc()
-	return kind.Because(format, args...)
+// turnAway refuses a caller who has no valid credential.
+func (g *Gate) turnAway(from Caller, why error) *slotapi.Problem {
+	g.metrics.denied.WithLabelValues(slotapi.Unauthenticated.Name).Inc()
+	g.audit.recordOrCount(auditEvent{kind: "refused", action: "authenticate"}, "reason", why, "from", from.Address)
+	return slotapi.Unauthenticated.Because("%v", why)
+}
+
+// forbid refuses an identity an action on a thing of some kind, such as a slot.
+func (g *Gate) forbid(from Caller, id *access.Identity, action, kind, name string) *slotapi.Problem {
+	g.metrics.denied.WithLabelValues(slotapi.Forbidden.Name).Inc()
+	g.tenants.of(id).forbidden.Inc()
+	g.audit.recordOrCount(auditEvent{"refused", id.Name, action}, kind, name, "from", from.Address)
+	return slotapi.Forbidden.Because("%s may not %s (%s %q); ask for the right in %s", id.Name, action, kind, name, access.AccessFile)
 }

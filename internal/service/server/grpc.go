@@ -57,7 +57,7 @@ func (a *API) grpcHandler() http.Handler {
 			to = anyone
 		}
 		x.answerCopies = grpcCopies
-		if p := a.deny(to, x); p != nil {
+		if p := a.deny(to, x, "gRPC"); p != nil {
 			refuse(w, r, p)
 		} else if method := methods[r.URL.Path]; method == nil {
 			refuse(w, r, slotapi.NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))

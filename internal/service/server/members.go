@@ -16,7 +16,7 @@ const (
 
 func (a *API) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
-	a.logChange(r, change)
+	a.auditChange(r, change)
 	if err != nil {
 		slotapi.BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
@@ -31,14 +31,11 @@ func (a *API) serveMembers(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// logChange leaves out a repeat, since the command asks again until its change is done.
-func (a *API) logChange(r *http.Request, change topology.Change) {
-	id := exchangeOf(r.Context()).identity // nil without TLS; restrict has refused strangers
-	if id == nil {
-		return
-	}
-	if asked := [2]any{id.Name, change}; a.latestChange.Swap(asked) != asked {
-		a.logCommand(r, id.Name, change.LogFields()...)
+// auditChange leaves out a repeat, since the command asks again until its change is done.
+func (a *API) auditChange(r *http.Request, change topology.Change) {
+	e := adminEvent("command", r)
+	if asked := [2]any{e.identity, change}; a.latestChange.Swap(asked) != asked {
+		a.Gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...)
 	}
 }
 

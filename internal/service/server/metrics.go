@@ -26,6 +26,8 @@ type operationMetrics struct {
 	duration  prometheus.Observer
 }
 
+var durationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
+
 func newMetrics(registry prometheus.Registerer) *metrics {
 	requests := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_requests_total",
@@ -34,7 +36,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	durations := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
 		Name:    "verdict_request_duration_seconds",
 		Help:    "How long clients waited for this node, by operation. Requests shed or rejected are left out.",
-		Buckets: prometheus.ExponentialBuckets(0.000125, 2, 16),
+		Buckets: durationBuckets,
 	}, []string{"operation"})
 
 	operation := func(name string, answers map[node.Outcome]string) operationMetrics {

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/verdict-project/verdict/internal/service/overview"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
 	"github.com/verdict-project/verdict/internal/service/topology"
@@ -28,6 +30,12 @@ func (a *API) serveCluster(w http.ResponseWriter, r *http.Request) {
 	layout, _ := a.Node.LatestMap(r.Context())
 	w.Header().Set("Content-Type", "application/yaml")
 	w.Write(layout.Marshal())
+}
+
+// serveMetrics shows a tenant nothing of the others.
+func (a *API) serveMetrics(w http.ResponseWriter, r *http.Request) {
+	visible := append(a.Gate.tenants.metricsFor(exchangeOf(r.Context()).identity), a.Metrics)
+	promhttp.HandlerFor(visible, promhttp.HandlerOpts{}).ServeHTTP(w, r)
 }
 
 func (a *API) serveStatus(w http.ResponseWriter, _ *http.Request) {

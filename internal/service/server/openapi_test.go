@@ -62,6 +62,7 @@ func TestOpenAPIDescribesTheAnswers(t *testing.T) {
 		}
 	}
 	conforms("GET /v1/slots/{name}", a.read("s"))
+	conforms("GET /v1/decisions", a.get("/v1/decisions?prefix=s"))
 	conforms("GET /v1/slots/{name}", a.read("s?wait=soon"))
 	conforms("PUT /v1/slots/{name}", a.propose("%00", "v"))
 	conforms("PUT /v1/slots/{name}", a.propose("s", strings.Repeat("v", 65537)))

@@ -2,7 +2,6 @@ package server
 
 import (
 	"encoding/json"
-	"log/slog"
 	"maps"
 	"net/http"
 	"path"
@@ -11,7 +10,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
@@ -24,7 +22,6 @@ type API struct {
 	Node    *node.Node
 	Gate    *Gate
 	Metrics prometheus.Gatherer
-	Log     *slog.Logger
 
 	latestChange atomic.Value // of members, and who asked for it
 }
@@ -40,12 +37,14 @@ func (a *API) routes() map[string]route {
 	return map[string]route{
 		"GET /livez":      {anyone, serveLive},
 		"GET /readyz":     {anyone, a.serveReady},
-		"GET /metrics":    {identified, promhttp.HandlerFor(a.Metrics, promhttp.HandlerOpts{}).ServeHTTP},
+		"GET /metrics":    {identified, a.serveMetrics},
 		"GET /v1/cluster": {identified, a.serveCluster},
-		"GET /v1/status":  {admins, a.serveStatus},
+		"GET /v1/status":  {observers, a.serveStatus},
+
+		"GET " + stream.ListPath: {identified, a.serveListing},
 
 		"GET /status":      {anyone, statuspage.Serve},
-		"GET /v1/overview": {admins, a.serveOverview},
+		"GET /v1/overview": {observers, a.serveOverview},
 		"GET /v1/inspect":  {admins, a.serveInspect},
 		"GET /v1/export":   {admins, a.serveExport},
 		"POST /v1/import":  {admins, a.serveImport},
@@ -131,6 +130,7 @@ type audience int
 
 const (
 	admins     audience = iota // first, so that a route that names none is locked
+	observers                  // administrators, and those who may only look
 	identified                 // any valid credential; each slot's rights are checked besides
 	anyone
 )
@@ -139,34 +139,53 @@ const (
 func (a *API) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		x := exchangeOf(r.Context())
-		if p := a.deny(to, x); p != nil {
+		if p := a.deny(to, x, r.Pattern); p != nil {
 			p.ServeHTTP(w, r)
 			return
 		}
 		if to == admins {
-			x.allowMoreTime(idleTimeout)                                                       // an import or a copy may take long
-			if x.identity != nil && r.Method == http.MethodPost && r.Pattern != membersRoute { // which logs for itself
-				a.logCommand(r, x.identity.Name)
-			}
+			x.allowMoreTime(idleTimeout) // an import or a copy may take long
+			a.auditCommand(r)
 		}
 		handler(w, r)
 	}
 }
 
 // deny returns the problem of a caller who is not of the audience, or nil.
-func (a *API) deny(to audience, x *exchange) *slotapi.Problem {
+func (a *API) deny(to audience, x *exchange, route string) *slotapi.Problem {
 	switch {
 	case a.Gate.guard == nil || to == anyone:
 	case x.identity == nil:
-		return a.Gate.deny(slotapi.Unauthenticated, "%v", x.unidentified)
+		return a.Gate.turnAway(x.caller, x.unidentified)
 	case to == admins && !x.identity.Admin:
-		return a.Gate.deny(slotapi.Forbidden, "%s may not administer the cluster; use an administrator's credential", x.identity.Name)
+		return a.Gate.forbid(x.caller, x.identity, "administer", "route", route)
+	case to == observers && !x.identity.MayObserve():
+		return a.Gate.forbid(x.caller, x.identity, "observe", "route", route)
 	}
 	return nil
 }
 
-func (a *API) logCommand(r *http.Request, identity string, more ...any) {
-	a.Log.With("identity", identity, "route", r.Pattern, "from", r.RemoteAddr).Info("an administrator's command", more...)
+// auditCommand records an administrator's request before it is carried out.
+func (a *API) auditCommand(r *http.Request) {
+	switch query := r.URL.Query(); {
+	case r.Pattern == membersRoute: // which records what it has read from the body
+	case r.Method == http.MethodPost:
+		a.Gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
+	default: // all the pages of an export are one event
+		query.Del("group")
+		query.Del("after")
+		e := adminEvent("read", r)
+		e.action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
+		a.Gate.audit.recordOrCount(e, "from", r.RemoteAddr)
+	}
+}
+
+func adminEvent(kind string, r *http.Request) auditEvent {
+	e := auditEvent{kind: kind, action: r.Method + " " + r.URL.RequestURI()}
+	if id := exchangeOf(r.Context()).identity; id != nil {
+		e.identity = id.Name
+	}
+	return e
 }
 
 // withRoomForAReport reserves memory for a route whose answer is large, such as the metrics or a page of an export.

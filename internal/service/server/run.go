@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,9 +21,10 @@ type Config struct {
 
 	// Listen and PeerListen replace the addresses in the cluster file, if set.
 	Listen, PeerListen string
-	TLSDir             string   // holds the files of package access; empty for plain text
-	Insecure           bool     // allow plain text beyond loopback
-	Hosts              []string // as in Server
+	TLSDir             string       // holds the files of package access; empty for plain text
+	Insecure           bool         // allow plain text beyond loopback
+	Hosts              []string     // as in Server
+	Audit              *slog.Logger // takes the audit log; by default the node's own log does
 }
 
 // Run starts a node and serves its clients, until ctx ends or the node fails.
@@ -47,10 +50,19 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	audit := cmp.Or(cfg.Audit, cfg.Node.Logger)
 	if guard := cfg.Node.Guard; guard != nil {
+		// The digest shows which rights were in force, also if they were changed while the node was down.
+		noteRights := func() {
+			newAuditLog(audit).record(auditEvent{kind: "rights", action: "load"}, "sha256", guard.AccessDigest())
+		}
+		noteRights()
 		watching, stop := context.WithCancel(ctx)
 		defer stop()
-		go guard.Watch(watching, cfg.Node.Logger, n.DropLapsedPeers)
+		go guard.Watch(watching, cfg.Node.Logger, func() {
+			n.DropLapsedPeers()
+			noteRights()
+		})
 	}
 	clients, err := listen(clientAddress)
 	if err != nil {
@@ -62,7 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 		log.Warn("insecure: whoever can reach this node's ports can read and decide any slot")
 	}
 
-	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, MaxConns: maxConns(), Hosts: cfg.Hosts}
+	s := Server{Node: n, Guard: cfg.Node.Guard, Registry: registry, Log: log, Audit: audit, MaxConns: maxConns(), Hosts: cfg.Hosts}
 	failure := s.serveWhileWell(ctx, clients)
 	log.Info("stopping")
 	return errors.Join(failure, n.Close())

@@ -29,11 +29,8 @@ type Poster struct {
 // dialPoster makes one call, to see that it is answered and by which cluster.
 func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error) {
 	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.TLS.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
-	p := &Poster{url: "http://" + address + Path, token: d.token(), replies: make(chan Reply)}
-	p.web = &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
-	if d.TLS != nil {
-		p.url = "https://" + address + Path
-	}
+	p := &Poster{url: d.url(address, Path), token: d.token(), replies: make(chan Reply)}
+	p.web = &http.Client{Transport: transport, CheckRedirect: noRedirect}
 	var err error
 	if _, p.cluster, err = p.post(ctx, Call{Kind: GetMap}); err != nil {
 		transport.CloseIdleConnections()
@@ -42,6 +39,15 @@ func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error)
 	p.open, p.fail = context.WithCancelCause(context.Background())
 	return p, nil
 }
+
+func (d Dialer) url(address, path string) string {
+	if d.TLS == nil {
+		return "http://" + address + path
+	}
+	return "https://" + address + path
+}
+
+func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 
 // Send is like [Conn.Send].
 func (p *Poster) Send(call Call) {

@@ -96,7 +96,7 @@ function showNodes() {
 }
 
 function askForToken(error) {
-  announce('', 'Sign in with an administrator’s token.', sessionStorage.getItem('token') ? `That one was refused: ${error.message}.` : '');
+  announce('', 'Sign in with a token that may observe.', sessionStorage.getItem('token') ? `That one was refused: ${error.message}.` : '');
   $('login').hidden = false;
 }
 

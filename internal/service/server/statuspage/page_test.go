@@ -49,6 +49,7 @@ func TestAnOperatorWatchesANodeDie(t *testing.T) {
 	localtest.Apply(t, cluster, "kill", 3)
 	page.shows("#nodes-up, #groups-note", `^4 of 5\|20 short$`)
 	page.shows("#nodes td:nth-child(3)", `^up\|up\|up\|down\|up$`)
+	page.shows("#summary", " Node n3 is down.$")
 	page.paints("down", 20)
 
 	page.do(chromedp.SendKeys("#slot", "batch/42 #?"+kb.Enter))
@@ -83,7 +84,7 @@ func TestAThousandNodesStayReadable(t *testing.T) {
 	page.shows("#nodes td:nth-child(8)", `^((–|no)\|?){5}$`)
 }
 
-func TestOnlyAnAdministratorsTokenOpensThePage(t *testing.T) {
+func TestOnlyAValidTokenOpensThePage(t *testing.T) {
 	page := newBrowser(t)
 	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true})
 	page.do(chromedp.Navigate("https://" + cluster.Nodes[0].Addr + "/status#slot=owner"))
