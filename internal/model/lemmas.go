@@ -170,7 +170,7 @@ func (f facts) acceptsAreSafe() error {
 			continue
 		}
 		mayVote := func(m *member, r *paxos.Record) bool {
-			superseded := low.ballot.Round == 0 && low.ballot.Homes < m.homes && r.Voted != low.ballot
+			superseded := low.ballot.Round == 0 && low.ballot.Homes < m.homes
 			return !isLower(low.ballot, r.Promised) && !superseded
 		}
 		backers := slices.DeleteFunc(f.backers(replica.Accepted, low, mayVote), func(s *speaker) bool { return s.fences(&low.speaker) })
