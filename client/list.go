@@ -104,7 +104,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		default:
 			cause = fmt.Errorf("%s: %w", address, err)
 		}
-		l.current.CompareAndSwap(turn, turn+1)
+		l.current.CompareAndSwap(turn, turn+1) // also if the caller has run out of time, so that its next call is spared this node
 		select {
 		case <-time.After(pageRetryGap):
 		case <-ctx.Done():

@@ -104,6 +104,8 @@ func TestOnlyAWholeReplyFromVerdictPassesForAnAnswer(t *testing.T) {
 		d.read(slot).is(t, "Invalid")
 		d.begin("readMany", patience, slot).result().is(t, "Invalid")
 		d.propose(slot, "v").is(t, "OutcomeUnknown")
+		f.meddle(answerWith(200, "application/json", "{}"))
+		d.list(patience, slot, 0)[0].is(t, "Invalid")
 		f.meddle(answerWith(404, "text/html", "<h1>Not found</h1>"))
 		d.read(slot).is(t, "Invalid")
 

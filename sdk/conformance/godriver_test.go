@@ -83,6 +83,16 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 	case "wait":
 		value, err := g.client.Wait(ctx, args[0])
 		return describe(err, "value", string(value))
+	case "list":
+		since, _ := strconv.ParseInt(args[1], 10, 64)
+		results := []result{{"end"}}
+		for d, err := range g.client.List(ctx, client.ListQuery{Prefix: args[0], Since: time.UnixMilli(since)}) {
+			if err != nil {
+				return describe(err)
+			}
+			results = append(results, result{"listed", d.Slot, string(d.Value), d.Winner, d.Key, fmt.Sprint(d.At.UnixMilli())})
+		}
+		return results
 	case "once":
 		r, err := g.once(ctx, args[0], []byte(args[1]), args[2])
 		return describe(err, map[bool]string{true: "ran", false: "replayed"}[r.Ran], string(r.Value), strconv.Itoa(r.Fence))

@@ -185,6 +185,8 @@ func TestThePackagesWorkThroughTheSidecar(t *testing.T) {
 		d := startDriver(t, name, endpoints(sidecar.Addr))
 		checkNames(t, c, d)
 		checkValues(t, c, d)
+		d.propose("listed/"+name, "v").is(t, "won")
+		d.list(patience, "listed/"+name, 0)[0].is(t, "listed", "listed/"+name, "v", "lab")
 	})
 }
 

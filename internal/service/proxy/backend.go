@@ -2,13 +2,16 @@ package proxy
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/http"
 	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/service/node"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 // callTimeout lets the proxy refuse within 2 s, as a node does.
@@ -83,6 +86,29 @@ func (b backend) ask(ctx context.Context, req node.Request) (node.Outcome, []byt
 		return node.Won, decision.Value, err
 	}
 	return node.Lost, decision.Value, err
+}
+
+func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
+	q, err := stream.ParseListQuery(r.URL.RawQuery)
+	switch {
+	case r.Method != http.MethodGet:
+		slotapi.RefuseMethod(w, r, "GET")
+	case err != nil:
+		slotapi.BadRequest.Because("%v", err).ServeHTTP(w, r)
+	case !b.memory.grow(pageBytes):
+		errBusy.ServeHTTP(w, r)
+	default:
+		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+		defer cancel()
+		page, err := b.client.ListPage(ctx, q)
+		if err != nil {
+			problemOf(err, node.Request{}).ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("Content-Type", "application/json")
+		json.NewEncoder(w).Encode(page)
+	}
 }
 
 func problemOf(err error, req node.Request) *slotapi.Problem {

@@ -24,6 +24,7 @@ import (
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
+	"github.com/verdict-project/verdict/internal/service/stream"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
@@ -37,6 +38,7 @@ const (
 	budgetBytes = 256 << 20
 	callBytes   = 16 << 10 // for a request, or a call of a batch: its goroutine, headers and timers
 	bodyCopies  = 4        // as read, as decoded, in the client's call and in its stream
+	pageBytes   = 4 << 20  // for a page of a listing
 
 	readTimeout = 10 * time.Second
 	idleTimeout = 2 * time.Minute
@@ -121,6 +123,10 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(readTimeout, cancel) })()
 		r = r.WithContext(ctx)
+	}
+	if r.URL.Path == stream.ListPath {
+		b.serveListing(w, r)
+		return
 	}
 	slotapi.Handler{Backend: b, Next: http.HandlerFunc(p.serveReady)}.ServeHTTP(w, r)
 }

@@ -1,6 +1,7 @@
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.github.verdictproject.client.Decision;
+import io.github.verdictproject.client.Listed;
 import io.github.verdictproject.client.Proposal;
 import io.github.verdictproject.client.VerdictClient;
 import io.github.verdictproject.client.VerdictException;
@@ -8,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -53,6 +55,7 @@ public class Driver {
       case "propose" -> client.propose(new Proposal(slot, args.get(1), text(args.get(2))));
       case "read" -> client.read(slot);
       case "wait" -> client.await(slot, timeout);
+      case "list" -> client.list(slot, Instant.ofEpochMilli(Long.parseLong(text(args.get(1))))).map(Driver::listed).collect(Collectors.joining("", "end", ""));
       case "readMany" -> client.readMany(args.stream().map(Driver::text).toList());
       case "proposeMany" -> client.proposeMany(
           IntStream.range(0, args.size() / 2).mapToObj(i -> new Proposal(text(args.get(2 * i)), args.get(2 * i + 1))).toList());
@@ -77,6 +80,9 @@ public class Driver {
   static String describe(Supplier<?> call) {
     try {
       Object result = call.get();
+      if (result instanceof String described) {
+        return described;
+      }
       if (result instanceof List<?> results) {
         return results.stream().map(each -> describe(((VerdictClient.Result<?>) each)::get)).collect(Collectors.joining("\t"));
       }
@@ -91,6 +97,10 @@ public class Driver {
     } catch (RuntimeException e) {
       return word(e.getClass().getSimpleName(), e instanceof VerdictException.OfRun run ? run.fence() : e);
     }
+  }
+
+  static String listed(Listed d) {
+    return "\t" + word("listed", d.slot(), d.value(), d.winner(), d.key(), d.at().toEpochMilli());
   }
 
   static String word(String kind, Object... fields) {

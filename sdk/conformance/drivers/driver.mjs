@@ -12,6 +12,8 @@ function say(number, results) {
 
 function describe(result) {
   if (Buffer.isBuffer(result)) return ['value', result];
+  if (result === 'end') return [result];
+  if ('winner' in result) return ['listed', result.slot, result.value, result.winner, result.key, result.at.getTime()];
   if ('won' in result) return [result.won ? 'won' : 'lost', result.value];
   if ('ran' in result) return [result.ran ? 'ran' : 'replayed', result.value, result.fence];
   if (result instanceof verdict.AbandonError) return ['Abandoned'];
@@ -27,6 +29,12 @@ async function act(number, fence) {
   throw `${how}` === 'abandon' ? new verdict.AbandonError() : new Error(`${value}`);
 }
 
+async function list(prefix, options) {
+  const all = ['end'];
+  for await (const decision of client.list(prefix, options)) all.push(decision);
+  return all;
+}
+
 function invoke(number, op, options, args) {
   switch (op) {
     case 'propose':
@@ -35,6 +43,8 @@ function invoke(number, op, options, args) {
       return client.proposeMany(args.flatMap((slot, i) => (i % 2 ? [] : {slot: `${slot}`, value: args[i + 1]})), options);
     case 'readMany':
       return client.readMany(args.map(String), options);
+    case 'list':
+      return list(`${args[0]}`, {...options, since: new Date(Number(args[1]))});
     case 'once':
       return client.once(`${args[0]}`, args[1], fence => act(number, fence), {...options, takeOver: Number(args[2]) || undefined});
     default:

@@ -4,6 +4,7 @@ import queue
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timedelta, timezone
 from typing import Any
 
 import verdict
@@ -21,6 +22,10 @@ def say(number: str, *results: tuple[Any, ...]) -> None:
 def describe(result: object) -> tuple[Any, ...]:
     if isinstance(result, verdict.Decision):
         return "won" if result.won else "lost", result.value
+    if result == "end":
+        return ("end",)
+    if isinstance(result, verdict.Listed):
+        return "listed", result.slot, result.value, result.winner, result.key, round(result.at.timestamp() * 1000)
     if isinstance(result, verdict.Outcome):
         return "ran" if result.ran else "replayed", result.value, result.fence
     if isinstance(result, verdict.OutcomeUnknown):
@@ -43,6 +48,10 @@ def parse(line: str) -> tuple[str, str, float, list[bytes]]:
     return number, op, int(timeout) / 1000, [bytes.fromhex(arg) for arg in args]
 
 
+async def collect(found: Any) -> list[object]:
+    return ["end", *[each async for each in found]]
+
+
 def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: object) -> Any:
     if op == "propose":
         return client.propose(args[0].decode(), args[1], key=args[2].decode(), timeout=timeout)
@@ -50,6 +59,10 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
         return client.propose_many([(slot.decode(), value) for slot, value in zip(args[::2], args[1::2])], timeout=timeout)
     if op == "readMany":
         return client.read_many([slot.decode() for slot in args], timeout=timeout)
+    if op == "list":
+        since = datetime.fromtimestamp(int(args[1]) / 1000, timezone(timedelta(hours=2)))
+        found = client.list_decisions(args[0].decode(), since=since, timeout=timeout)
+        return ["end", *found] if isinstance(client, verdict.Client) else collect(found)
     if op == "once":
         return client.once(args[0].decode(), args[1], action, take_over=int(args[2]) or None, timeout=timeout)
     return getattr(client, op)(args[0].decode(), timeout=timeout)

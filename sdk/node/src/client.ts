@@ -1,7 +1,7 @@
 import {randomUUID} from 'node:crypto';
 import {setTimeout as sleep} from 'node:timers/promises';
 
-import {type ClientOptions, Cluster, errorOf, type Limit, pauseAfter, type Problem} from './cluster.js';
+import {type ClientOptions, Cluster, errorOf, type Limit, LIST_PATH, pauseAfter, type Problem} from './cluster.js';
 import {ConflictError, InvalidError, OutcomeUnknownError, UnavailableError, UndecidedError, VerdictError} from './errors.js';
 import type {Request, Response} from './node.js';
 import {type Action, once, type Outcome} from './once.js';
@@ -35,8 +35,32 @@ export interface Proposal {
   key?: string;
 }
 
+export interface ListOptions extends CallOptions {
+  /** Leaves out decisions whose `at` is earlier. */
+  since?: Date;
+}
+
+/** One decision of a listing. */
+export interface Listed {
+  slot: string;
+  value: Buffer;
+  /** The identity whose proposal won. Empty without TLS. */
+  winner: string;
+  /** That proposal's key. Empty if the winner is another identity than the reader. */
+  key: string;
+  /** When a node first saw that proposal, by its own clock. */
+  at: Date;
+}
+
+/** Some decisions, perhaps none. `next` is the cursor of the next page, and empty on the last. */
+export interface Page {
+  decisions: Listed[];
+  next: string;
+}
+
 type BatchValue = {value: string; value_base64?: string};
 type BatchResult = {propose: BatchValue & {won: boolean}; read: BatchValue & {decided: boolean}; problem?: Problem};
+type ListedJSON = BatchValue & {slot: string; winner?: string; key?: string; key_base64?: string; at: string};
 
 interface BatchCall {
   json: string;
@@ -156,6 +180,32 @@ export class Client {
   }
 
   /**
+   * Yields the decisions under a prefix, in no useful order. Unless it throws, it yields every one that any client
+   * was told before it began. The timeout is for each page.
+   */
+  async *list(prefix: string, options: ListOptions = {}): AsyncGenerator<Listed, void> {
+    let cursor = '';
+    do {
+      const page = await this.listPage(prefix, {...options, cursor});
+      yield* page.decisions;
+      cursor = page.next;
+    } while (cursor);
+  }
+
+  /** Returns one page of `list`, for a caller that keeps the cursor itself. Throws UnavailableError. */
+  async listPage(prefix: string, options: ListOptions & {cursor?: string} = {}): Promise<Page> {
+    const query = new URLSearchParams({prefix: prefix === '' ? '' : nameOf(prefix), cursor: options.cursor ?? ''});
+    if (options.since) query.set('since', options.since.toISOString());
+    const response = await this.#cluster.ask({method: 'GET', path: `${LIST_PATH}?${query}`, inDoubt: 0}, limitOf(options));
+    try {
+      const {decisions, next} = JSON.parse(holding(response, 'application/json').body.toString());
+      return {decisions: decisions.map(listedIn), next};
+    } catch (cause) {
+      throw new InvalidError(NOT_VERDICT, {cause});
+    }
+  }
+
+  /**
    * Runs `action(fence)` if nobody has claimed the name, and gives every caller its result.
    *
    * An error from the action is recorded for good and thrown as FailedError, unless it is an AbandonError or the
@@ -202,6 +252,11 @@ function* partsOf(calls: BatchCall[]): Generator<BatchCall[]> {
 
 function valueIn(answer: BatchValue): Buffer {
   return answer.value_base64 === undefined ? Buffer.from(answer.value) : Buffer.from(answer.value_base64, 'base64');
+}
+
+function listedIn(answer: ListedJSON): Listed {
+  const key = answer.key ?? Buffer.from(answer.key_base64 ?? '', 'base64').toString();
+  return {slot: answer.slot, value: valueIn(answer), winner: answer.winner ?? '', key, at: new Date(answer.at)};
 }
 
 function nameOf(slot: string): string {

@@ -12,6 +12,7 @@ const FIRST_LATENCY = 75; // assumed until some have been measured
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 
+export const LIST_PATH = '/v1/decisions';
 const DEV_ENDPOINTS = '127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404';
 const ENDPOINT = /^(?:https?:\/\/)?((?:\[[0-9a-fA-F:.]+\]|[^\s:/]+):\d+)\/?$/;
 
@@ -77,7 +78,7 @@ class Pace {
 export class Cluster {
   closed = false;
   readonly #nodes: Node[];
-  readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace()};
+  readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
   constructor(options: ClientOptions) {
     const {env} = process;
@@ -100,7 +101,7 @@ export class Cluster {
 
   /** Returns the first answer of any node, or nothing if that is "undecided". */
   ask(request: Request, limit: Limit): Promise<Response | undefined> {
-    const pace = this.#paces[request.wait ? 'wait' : request.method];
+    const pace = this.#paces[request.wait ? 'wait' : request.path.startsWith(LIST_PATH) ? 'list' : request.method];
     pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     return new Promise((resolve, reject) => new Call(this, pace, request, limit, resolve, reject).start());
   }

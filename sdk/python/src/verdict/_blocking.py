@@ -3,13 +3,14 @@ import asyncio
 import functools
 import os
 import threading
-from collections.abc import Callable, Coroutine, Iterable, Sequence
+from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
+from datetime import datetime
 from pathlib import Path
 from typing import Any, TypeVar
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, to_bytes
 from ._once import Once
-from ._types import Decision, Outcome, Proposal, Unavailable, VerdictError
+from ._types import Decision, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
 
 T = TypeVar("T")
 
@@ -63,6 +64,17 @@ class Client:
         """Read in bulk. Each slot gets what `read` would return or raise, in order."""
         listed = list(slots)
         return self._worker.run(lambda client: client.read_many(listed, timeout=timeout))
+
+    def list_decisions(self, prefix: str, *, since: datetime | None = None, timeout: float = DEFAULT_TIMEOUT) -> Iterator[Listed]:
+        """Yield the decisions under a prefix, in no useful order. See AsyncClient.list_decisions."""
+        cursor = None
+        while cursor != "":
+            decisions, cursor = self.list_page(prefix, since=since, cursor=cursor or "", timeout=timeout)
+            yield from decisions
+
+    def list_page(self, prefix: str, *, since: datetime | None = None, cursor: str = "", timeout: float = DEFAULT_TIMEOUT) -> Page:
+        """Return one page of `list_decisions`, for a caller that keeps the cursor itself. Raises Unavailable."""
+        return self._worker.run(lambda client: client.list_page(prefix, since=since, cursor=cursor, timeout=timeout))
 
     def once(
         self,

@@ -5,16 +5,17 @@ import json
 import math
 import re
 import secrets
-from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator, Sequence
+from datetime import datetime, timezone
 from pathlib import Path
 from time import monotonic
 from typing import Any
-from urllib.parse import quote
+from urllib.parse import quote, urlencode
 
-from ._cluster import Cluster, Request, error_of, pause_after
+from ._cluster import LIST_PATH, Cluster, Request, error_of, pause_after
 from ._http2 import Response
 from ._once import Once
-from ._types import Conflict, Decision, Invalid, Outcome, OutcomeUnknown, Proposal, Unavailable, Undecided, VerdictError
+from ._types import Conflict, Decision, Invalid, Listed, Outcome, OutcomeUnknown, Page, Proposal, Unavailable, Undecided, VerdictError
 
 DEFAULT_TIMEOUT = 10.0
 _LONG_POLL = 5.0
@@ -148,6 +149,33 @@ class AsyncClient:
             pass
         return [Invalid(_NOT_VERDICT)] * size
 
+    async def list_decisions(
+        self, prefix: str, *, since: datetime | None = None, timeout: float = DEFAULT_TIMEOUT
+    ) -> AsyncIterator[Listed]:
+        """Yield the decisions under a prefix, in no useful order. The timeout is for each page.
+
+        Unless it raises, it yields every one that any client was told before it began, and whose `at` is not before `since`.
+        """
+        cursor = None
+        while cursor != "":
+            decisions, cursor = await self.list_page(prefix, since=since, cursor=cursor or "", timeout=timeout)
+            for decision in decisions:
+                yield decision
+
+    async def list_page(self, prefix: str, *, since: datetime | None = None, cursor: str = "", timeout: float = DEFAULT_TIMEOUT) -> Page:
+        """Return one page of `list_decisions`, for a caller that keeps the cursor itself. Raises Unavailable."""
+        query = {"prefix": to_bytes(prefix), "cursor": cursor}
+        if since:
+            if since.utcoffset() is None:
+                raise Invalid("since has no time zone; give one, as datetime.now(timezone.utc) does")
+            query["since"] = since.astimezone(timezone.utc).isoformat()
+        response = await self._cluster.ask(Request("GET", f"{LIST_PATH}?{urlencode(query)}"), monotonic() + timeout)
+        try:
+            page = json.loads(_holding(response, b"application/json").body)
+            return Page([_listed(each) for each in page["decisions"]], page["next"])
+        except (ValueError, LookupError, TypeError):
+            raise Invalid(_NOT_VERDICT) from None
+
     async def once(
         self,
         name: str,
@@ -240,3 +268,9 @@ def _base64(value: bytes | str) -> str:
 
 def _value_in(answer: dict[str, str]) -> bytes:
     return base64.b64decode(answer["value_base64"]) if "value_base64" in answer else answer["value"].encode()
+
+
+def _listed(answer: dict[str, str]) -> Listed:
+    key = answer.get("key") or base64.b64decode(answer.get("key_base64", "")).decode(errors="replace")
+    at = datetime.strptime(answer["at"], "%Y-%m-%dT%H:%M:%S.%f%z" if "." in answer["at"] else "%Y-%m-%dT%H:%M:%S%z")
+    return Listed(answer["slot"], _value_in(answer), answer.get("winner", ""), key, at)

@@ -30,6 +30,7 @@ _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 
+LIST_PATH = "/v1/decisions"
 _DEV_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404"
 _ENDPOINT = re.compile(r"(https?://)?(\[[0-9a-fA-F:.]+\]|[^\s:/]+):(\d{1,5})/?")
 
@@ -178,7 +179,8 @@ class Cluster:
 
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
         """Return the first answer of any node, or None if that is "undecided"."""
-        return _Call(self, self._paces["wait" if request.wait else request.method], request, deadline).answer
+        kind = "wait" if request.wait else "list" if request.path.startswith(LIST_PATH) else request.method
+        return _Call(self, self._paces[kind], request, deadline).answer
 
     def choose(self, tried: Counter[_Node]) -> _Node | None:
         for node in self._nodes:

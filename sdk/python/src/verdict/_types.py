@@ -1,5 +1,6 @@
 """What calls take, return and raise."""
 from dataclasses import dataclass
+from datetime import datetime
 from typing import NamedTuple
 
 
@@ -28,6 +29,24 @@ class Outcome:
     value: bytes
     fence: int
     ran: bool
+
+
+@dataclass(frozen=True)
+class Listed:
+    """One decision of a listing. `at` is when a node first saw the winning proposal, by its own clock."""
+
+    slot: str
+    value: bytes
+    winner: str  # the identity whose proposal won; empty without TLS
+    key: str  # of that proposal; empty if the winner is another identity than the reader
+    at: datetime
+
+
+class Page(NamedTuple):
+    """Some decisions, perhaps none. `next` is the cursor of the next page, and empty on the last."""
+
+    decisions: list[Listed]
+    next: str
 
 
 class VerdictError(Exception):

@@ -34,9 +34,7 @@ final class Batch {
     }
 
     byte[] value() {
-      return result.get("value_base64") instanceof String encoded
-          ? Base64.getDecoder().decode(encoded)
-          : ((String) result.get("value")).getBytes(UTF_8);
+      return Listed.bytes(result, "value");
     }
   }
 

@@ -24,6 +24,8 @@ import java.util.concurrent.TimeUnit;
  * Python and Node packages share. All its state belongs to one thread, which never blocks.
  */
 final class Cluster {
+  static final String LIST_PATH = "/v1/decisions";
+
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
@@ -182,7 +184,8 @@ final class Cluster {
       this.request = request;
       this.limit = limit;
       this.reply = reply;
-      pace = paces.computeIfAbsent(request.hold() > 0 ? "wait" : request.method(), kind -> new Pace());
+      String kind = request.hold() > 0 ? "wait" : request.path().startsWith(LIST_PATH) ? "list" : request.method();
+      pace = paces.computeIfAbsent(kind, unused -> new Pace());
       pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     }
 

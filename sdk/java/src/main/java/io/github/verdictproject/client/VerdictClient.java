@@ -15,15 +15,18 @@ import java.net.URISyntaxException;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A client of one cluster, which any number of threads may share. It connects at its first call.
@@ -215,6 +218,25 @@ public final class VerdictClient implements AutoCloseable {
     List<Batch.Call> calls = items.stream().map(toCall).toList();
     Batch.run(cluster, limit(timeout), calls);
     return IntStream.range(0, calls.size()).<Result<T>>mapToObj(i -> () -> toResult.apply(items.get(i), calls.get(i))).toList();
+  }
+
+  /**
+   * Streams the decisions under a prefix, in no useful order. Unless it throws, the stream has every one that any client
+   * was told before this call. The timeout is for each page.
+   *
+   * @param since leaves out decisions whose {@code at} is earlier; or null
+   */
+  public Stream<Listed> list(String prefix, Instant since) {
+    return Stream.iterate(listPage(prefix, since, ""), Objects::nonNull, page -> page.next().isEmpty() ? null : listPage(prefix, since, page.next()))
+        .flatMap(page -> page.decisions().stream());
+  }
+
+  /** Returns one page of {@link #list}, for a caller that keeps the cursor itself. The first is "". Throws Unavailable. */
+  public Listed.Page listPage(String prefix, Instant since, String cursor) {
+    String query = "?prefix=" + URLEncoder.encode(prefix.isEmpty() ? "" : Proposal.checkName(prefix), UTF_8)
+        + "&cursor=" + URLEncoder.encode(cursor, UTF_8) + (since == null ? "" : "&since=" + since);
+    Limit limit = limit(timeout);
+    return Listed.Page.parse(block(limit, limit.ask(new Request("GET", Cluster.LIST_PATH + query, Map.of(), null, 0))).body("application/json"));
   }
 
   /** What {@link #once} runs. The fence is 1 for the first run, and one more after each takeover. */
