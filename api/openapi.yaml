@@ -55,7 +55,10 @@ paths:
             With TLS, each identity has keys of its own.
           schema: {type: string, maxLength: 128}
       requestBody:
-        description: The proposed value, 0 to 64 KiB of any bytes. Its content type is ignored.
+        description: |
+          The proposed value, 0 to 64 KiB of any bytes, taken as they are. A JSON string that is sent as
+          `application/json` gets 400, since its quotes would be stored. A client that can only
+          speak JSON should use `/v2/batch`.
         content:
           application/octet-stream:
             schema: {$ref: "#/components/schemas/Value"}

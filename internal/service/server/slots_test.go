@@ -217,3 +217,12 @@ func TestWithoutTLSAPageCannotReachANodeUnderItsOwnName(t *testing.T) {
 		}
 	}
 }
+
+// A client that is generated from the OpenAPI file may encode every body as JSON.
+func TestAStringThatALibraryHasQuotedIsRefused(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	a.propose("owner", `"alice"`, "Content-Type: application/json; charset=utf-8").isProblem(400, "bad-request")
+	a.propose("owner", `"alice"`, "Content-Type: application/octet-stream").is(201, `"alice"`)
+	a.propose("object", `{"owner": "alice"}`, "Content-Type: application/json").is(201, `{"owner": "alice"}`)
+}

@@ -5,11 +5,14 @@
 package slotapi
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/json"
 	"errors"
 	"io"
+	"mime"
 	"net"
 	"net/http"
 	"net/netip"
@@ -204,7 +207,22 @@ func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *Pr
 	}
 	value, p := readBody(w, r, topology.MaxValue, errValueTooLarge)
 	req.Proposal.Key, req.Proposal.Value = strings.Join(keys, ""), string(value)
+	if isJSONString(r, value) {
+		return errQuoted
+	}
 	return p
+}
+
+var errQuoted = BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
+	"as application/octet-stream (with openapi-fetch, set bodySerializer), or use %s. Nothing was proposed", batchPath)
+
+// isJSONString reports whether a body is what many libraries make of a string unless they are told not to.
+func isJSONString(r *http.Request, body []byte) bool {
+	if !bytes.HasPrefix(body, []byte(`"`)) {
+		return false
+	}
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	return kind == "application/json" && json.Valid(body)
 }
 
 // readBody returns the whole of what the caller meant to send, or a problem. A part,

@@ -1,0 +1,249 @@
+//go:build long && linux
+
+package test
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+
+	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/service/socket"
+	"github.com/verdict-project/verdict/internal/service/stream"
+)
+
+const (
+	attackTime = 6 * time.Second
+	largeSlots = 200
+)
+
+var largest = strings.Repeat("\x01", 64<<10) // each byte takes six in JSON
+
+// attacker opens connections to one node, and leaves them open until the attack ends.
+type attacker struct {
+	ctx   context.Context
+	addr  string
+	tls   *tls.Config
+	token string
+}
+
+// Each attack is made by so many attackers at once. None takes an answer that it can avoid.
+var attacks = map[string]struct {
+	attackers int
+	attack    func(attacker)
+}{
+	"a stranger's answers in HTTP2": {20, func(a attacker) { a.openStreams(16000, nil, ":method", "GET", ":path", "/readyz") }},
+	"a stranger's malformed requests in HTTP2": {20, func(a attacker) {
+		a.openStreams(16000, nil, append([]string{":method", "GET", ":path", "/", "connection", "x"}, slices.Repeat([]string{"a", "b"}, 400)...)...)
+	}},
+	"a stranger's unfinished headers": {4000, func(a attacker) {
+		var head strings.Builder
+		for i := 0; head.Len() < 16<<10; i++ {
+			fmt.Fprintf(&head, "%c%c%c:\n", 'a'+i%26, 'a'+i/26%26, 'a'+i/676)
+		}
+		io.WriteString(a.dial("http/1.1"), "GET / HTTP/1.1\r\n"+head.String())
+	}},
+	"a stranger's certificates": {400, func(a attacker) {
+		a.tls = a.tls.Clone()
+		a.tls.Certificates = []tls.Certificate{hugeCertificate()}
+		a.dial("h2")
+	}},
+	"a stranger's unfinished health checks": {20, func(a attacker) {
+		a.openStreams(16000, []byte("\x00\x00\x40\x00\x00x"), grpcCall("/grpc.health.v1.Health/Check", "")...)
+	}},
+	"waits in HTTP2": {20, func(a attacker) {
+		a.openStreams(16000, nil, ":method", "GET", ":path", "/v1/slots/never?wait=1h", "authorization", "Bearer "+a.token)
+	}},
+	"large answers in HTTP2": {20, func(a attacker) {
+		a.openStreams(16000, nil, ":method", "GET", ":path", "/v1/slots/large/0", "authorization", "Bearer "+a.token)
+	}},
+	"metrics": {20, func(a attacker) {
+		a.openStreams(16000, nil, ":method", "GET", ":path", "/metrics", "authorization", "Bearer "+a.token)
+	}},
+	"batches with large answers": {40, func(a attacker) {
+		a.post("/v2/batch", `{"calls": [`+join(1000, func(i int) string { return fmt.Sprintf(`{"read": {"slot": "large/%d"}}`, i%largeSlots) })+"]}", 0)
+	}},
+	"batches of a million calls": {40, func(a attacker) { a.post("/v2/batch", `{"calls": [`+strings.Repeat("{},", 1<<20)+"{}]}", 0) }},
+	"unfinished batches":         {400, func(a attacker) { a.post("/v2/batch", fourMiB, 1) }},
+	"imports": {100, func(a attacker) {
+		a.post("/v1/import", "["+join(60, func(int) string {
+			return fmt.Sprintf(`{"slot": %q, "key": "lab:k", "value": %q}`, rand.Text(), fourMiB[:64<<10])
+		})+"]", 0)
+	}},
+	"gRPC batches with large answers": {20, func(a attacker) {
+		var in verdictv1.BatchRequest
+		for i := range 500 {
+			in.Calls = append(in.Calls, &verdictv1.BatchCall{Call: &verdictv1.BatchCall_Read{Read: &verdictv1.ReadRequest{Slot: fmt.Sprint("large/", i%largeSlots)}}})
+		}
+		message, _ := proto.Marshal(&in)
+		body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+		a.openStreams(20, body, grpcCall(verdictv1.VerdictService_Batch_FullMethodName, a.token)...)
+	}},
+	"large replies on streams": {200, func(a attacker) {
+		a.call(2000, func(i int) stream.Call { return stream.Call{Kind: stream.Read, Slot: fmt.Sprint("large/", i%largeSlots)} })
+	}},
+	"small replies on streams": {600, func(a attacker) {
+		a.call(20000, func(int) stream.Call { return stream.Call{Kind: stream.Read} })
+	}},
+	"waits on streams": {20, func(a attacker) {
+		a.call(20000, func(int) stream.Call { return stream.Call{Kind: stream.Read, Slot: rand.Text(), Wait: stream.MaxWait} })
+	}},
+	"large proposals on streams": {20, func(a attacker) {
+		a.call(800, func(int) stream.Call { return stream.Call{Kind: stream.Propose, Slot: rand.Text(), Value: largest} })
+	}},
+}
+
+func TestNoClientTakesANodePastOneGiB(t *testing.T) {
+	socket.MakeRoom()
+	for name, attack := range attacks {
+		t.Run(name, func(t *testing.T) {
+			c := &cluster{Cluster: localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true}), t: t}
+			bystander := load.NewStock(c.Nodes[0].Addr, c.Client, true)
+			defer bystander.Close()
+			c.targets = []load.Target{bystander}
+			for i := range largeSlots {
+				c.expect(0, proposal(fmt.Sprint("large/", i), largest), http.StatusCreated, largest)
+			}
+
+			ctx, stop := context.WithTimeout(t.Context(), attackTime)
+			defer stop()
+			var attacking sync.WaitGroup
+			for range attack.attackers {
+				attacking.Go(func() { attack.attack(attacker{ctx, c.Nodes[0].Addr, c.Client.TLS, c.Client.Token()}) })
+			}
+			<-ctx.Done()
+			attacking.Wait()
+
+			afterwards := proposal("afterwards", "v")
+			for a, _ := c.ask(0, afterwards); a.Status == http.StatusTooManyRequests; a, _ = c.ask(0, afterwards) {
+				time.Sleep(100 * time.Millisecond)
+			}
+			c.expect(0, afterwards, http.StatusCreated, "v")
+			for _, n := range c.Nodes {
+				peak := peakMiB(t, n)
+				if t.Logf("node %s held %d MiB at most", n.Name, peak); peak > 1024 {
+					t.Fail()
+				}
+			}
+		})
+	}
+}
+
+func peakMiB(t *testing.T, n *local.Node) uint64 {
+	process, err := procfs.NewProc(n.PID())
+	if err != nil {
+		t.Fatalf("node %s has gone%s", n.Name, n.LogTail())
+	}
+	status, err := process.NewStatus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return status.VmHWM >> 20
+}
+
+// dial returns a writer that discards everything if the node will not have the connection.
+func (a attacker) dial(protocol string) io.Writer {
+	config := a.tls.Clone()
+	config.NextProtos = []string{protocol}
+	conn, err := (&tls.Dialer{Config: config}).DialContext(a.ctx, "tcp", a.addr)
+	if err != nil {
+		return io.Discard
+	}
+	conn.(*tls.Conn).NetConn().(*net.TCPConn).SetReadBuffer(4 << 10)
+	context.AfterFunc(a.ctx, func() { conn.(*tls.Conn).NetConn().Close() })
+	if protocol == "h2" {
+		go io.Copy(io.Discard, conn) // flow control holds the answers back
+	}
+	return conn
+}
+
+// openStreams sends one request many times, on a connection whose window lets no answer through.
+// A body that begins with a gRPC length longer than itself is left unfinished.
+func (a attacker) openStreams(count int, body []byte, fields ...string) {
+	conn := a.dial("h2")
+	io.WriteString(conn, http2.ClientPreface)
+	frames := http2.NewFramer(conn, nil)
+	frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})
+	frames.WriteSettingsAck()
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	fields = append([]string{":scheme", "https", ":authority", "verdict"}, fields...)
+	for i := range uint32(count) {
+		block.Reset()
+		for field := range slices.Chunk(fields, 2) {
+			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		if frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: body == nil}) != nil {
+			return
+		}
+		if body != nil {
+			frames.WriteData(2*i+1, int(binary.BigEndian.Uint32(body[1:])) < len(body), body)
+		}
+	}
+}
+
+func grpcCall(method, token string) []string {
+	return []string{":method", "POST", ":path", method, "content-type", "application/grpc", "authorization", "Bearer " + token}
+}
+
+var fourMiB = strings.Repeat(" ", 4<<20)
+
+// post sends a request in HTTP/1.1, but for so many bytes at its end.
+func (a attacker) post(path, body string, missing int) {
+	conn := a.dial("http/1.1")
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: verdict\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", path, a.token, len(body))
+	io.Copy(conn, io.LimitReader(strings.NewReader(body), int64(len(body)-missing)))
+}
+
+// call sends calls as the Go client does.
+func (a attacker) call(count int, next func(int) stream.Call) {
+	conn, _, err := stream.Dialer{TLS: a.tls, Token: func() string { return a.token }}.Dial(a.ctx, a.addr)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(a.ctx, conn.Close)
+	for i := range count {
+		conn.Send(next(i))
+	}
+}
+
+func join(count int, item func(int) string) string {
+	items := make([]string, count)
+	for i := range items {
+		items[i] = item(i)
+	}
+	return strings.Join(items, ",")
+}
+
+// hugeCertificate is as large as crypto/tls allows, and takes forty times as much once it is parsed.
+var hugeCertificate = sync.OnceValue(func() tls.Certificate {
+	public, private, _ := ed25519.GenerateKey(nil)
+	template := &x509.Certificate{URIs: slices.Repeat([]*url.URL{{Path: "a"}}, 80000)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+	if err != nil {
+		panic(err)
+	}
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
+})
