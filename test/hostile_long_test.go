@@ -65,10 +65,12 @@ var attacks = map[string]struct {
 		}
 		io.WriteString(a.dial("http/1.1"), "GET / HTTP/1.1\r\n"+head.String())
 	}},
-	"a stranger's certificates": {400, func(a attacker) {
-		a.tls = a.tls.Clone()
-		a.tls.Certificates = []tls.Certificate{hugeCertificate()}
-		a.dial("h2")
+	"a stranger's certificates": {1500, func(a attacker) {
+		for _, certificate := range hugeCertificates() {
+			a.tls = a.tls.Clone()
+			a.tls.Certificates = []tls.Certificate{certificate}
+			a.dial("h2")
+		}
 	}},
 	"a stranger's unfinished health checks": {20, func(a attacker) {
 		a.openStreams(16000, []byte("\x00\x00\x40\x00\x00x"), grpcCall("/grpc.health.v1.Health/Check", "")...)
@@ -237,13 +239,16 @@ func join(count int, item func(int) string) string {
 	return strings.Join(items, ",")
 }
 
-// hugeCertificate is as large as crypto/tls allows, and takes forty times as much once it is parsed.
-var hugeCertificate = sync.OnceValue(func() tls.Certificate {
+// hugeCertificates are as large as a node allows and as crypto/tls does. Parsed, each takes forty times as much.
+var hugeCertificates = sync.OnceValue(func() (all []tls.Certificate) {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{URIs: slices.Repeat([]*url.URL{{Path: "a"}}, 80000)}
-	der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
-	if err != nil {
-		panic(err)
+	for _, names := range []int{9000, 80000} {
+		template := &x509.Certificate{URIs: slices.Repeat([]*url.URL{{Path: "a"}}, names)}
+		der, err := x509.CreateCertificate(rand.Reader, template, template, public, private)
+		if err != nil {
+			panic(err)
+		}
+		all = append(all, tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private})
 	}
-	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: private}
+	return all
 })

@@ -25,6 +25,7 @@ type chaosOptions struct {
 	rate           float64
 	cluster        endpoints
 	out, faultLog  string
+	http           string
 	goClient, json bool
 	tls, pin       bool
 }
@@ -49,6 +50,7 @@ in --fault-log what you did when. The slots that it decides there stay for ever.
 Exit 0: no promise was broken. Exit 3: one was.`,
 		Example: `  verdict chaos --seed 7
   verdict chaos old-disk
+  verdict chaos frozen-majority --tls --pin --http 2
   verdict chaos --runs 200 --parallel 8
   verdict chaos --duration 30m --rate 3000
   verdict chaos --endpoints a:7400,b:7400,c:7400 --duration 10m`,
@@ -68,6 +70,7 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.DurationVar(&o.duration, "duration", 30*time.Second, "about how long a seed's faults last")
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
+	flags.StringVar(&o.http, "http", "1.1", "the `VERSION` of HTTP that the load speaks: 1.1 or 2")
 	flags.BoolVar(&o.tls, "tls", false, "give a local cluster TLS, and use a token")
 	flags.BoolVar(&o.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")
@@ -87,6 +90,9 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	if err != nil {
 		return nil, exit(exitUsage, err)
 	}
+	if o.http != "1.1" && o.http != "2" {
+		return nil, usagef("--http is 2 or 1.1, not %q", o.http)
+	}
 	if o.pin {
 		if o.parallel > 1 {
 			return nil, usagef("--pin gives the nodes cores of their own, so runs cannot be --parallel")
@@ -102,7 +108,7 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	var runs []chaos.Config
 	for _, w := range workloads {
 		cfg := target
-		cfg.Workload, cfg.Dir, cfg.GoClient = w, o.out, o.goClient
+		cfg.Workload, cfg.Dir, cfg.GoClient, cfg.HTTP2 = w, o.out, o.goClient, o.http == "2"
 		if len(args) == 0 {
 			cfg.Cutoff = o.duration + time.Minute
 			if !cmd.Flags().Changed("go-client") {

@@ -32,6 +32,7 @@ type clients struct {
 	requests atomic.Int64
 	unsent   atomic.Int64
 	nodes    []*load.HTTP
+	http2    []*load.Stock // the same nodes, for a load in HTTP/2
 	goClient *client.Client
 	inUse    atomic.Pointer[[]int]
 }
@@ -45,7 +46,7 @@ func newClients(endpoints []string, as access.Client, origin time.Time) (c *clie
 	for _, addr := range endpoints {
 		node := load.NewHTTP(addr)
 		node.Client = as
-		c.nodes = append(c.nodes, node)
+		c.nodes, c.http2 = append(c.nodes, node), append(c.http2, load.NewStock(addr, as, true))
 	}
 	c.goClient, err = client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
 	return c, err
@@ -77,18 +78,25 @@ func (c *clients) dropIdle() {
 
 func (c *clients) close() {
 	c.dropIdle()
+	for _, node := range c.http2 {
+		node.Close()
+	}
 	_ = c.goClient.Close()
 }
 
 // drive sends a workload's traffic, whose last phase goes on until ctx ends.
-func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, throughGoClient bool) error {
+func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, throughGoClient, inHTTP2 bool) error {
 	last := w.Phases[len(w.Phases)-1]
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
 	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2}}
 	budget := &connections{nodes: c.nodes, most: loadConnections}
 	for line := range c.asked() {
-		cfg.Targets = append(cfg.Targets, httpLine{c, line, budget})
+		if inHTTP2 {
+			cfg.Targets = append(cfg.Targets, http2Line{c, line})
+		} else {
+			cfg.Targets = append(cfg.Targets, httpLine{c, line, budget})
+		}
 	}
 	if throughGoClient {
 		cfg.Targets, cfg.Policy.Attempts = []load.Target{goLine{c}}, 1
@@ -105,8 +113,7 @@ type httpLine struct {
 }
 
 func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
-	nodes := l.asked()
-	node := nodes[len(nodes)-1-l.number%len(nodes)]
+	node := l.nodeOf(l.number)
 	if !l.budget.take(node) {
 		now := time.Now()
 		l.unsent.Add(1)
@@ -115,6 +122,24 @@ func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
 	}
 	defer l.budget.release()
 	return l.ask(ctx, node, *r)
+}
+
+func (c *clients) nodeOf(line int) int {
+	nodes := c.asked()
+	return nodes[len(nodes)-1-line%len(nodes)]
+}
+
+// http2Line is like httpLine, but its requests share a connection.
+type http2Line struct {
+	*clients
+	number int
+}
+
+func (l http2Line) Ask(ctx context.Context, r *workload.Request) load.Answer {
+	node := l.nodeOf(l.number)
+	a := attemptAt(ctx, l.http2[node], httpPatience+r.Wait, *r)
+	l.record(node, a)
+	return a.Answer
 }
 
 // goLine takes all of the load to the Go client.
@@ -132,10 +157,13 @@ func (c *clients) ask(ctx context.Context, node int, r workload.Request) load.An
 }
 
 func (c *clients) attempt(ctx context.Context, node int, r workload.Request) load.Attempt {
-	target, patience := load.Client(c.goClient), clientPatience
-	if node != history.AnyNode {
-		target, patience = c.nodes[node], httpPatience+r.Wait
+	if node == history.AnyNode {
+		return attemptAt(ctx, load.Client(c.goClient), clientPatience, r)
 	}
+	return attemptAt(ctx, c.nodes[node], httpPatience+r.Wait, r)
+}
+
+func attemptAt(ctx context.Context, target load.Target, patience time.Duration, r workload.Request) load.Attempt {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	a := load.Attempt{Request: &r, Sent: time.Now()}

@@ -51,6 +51,8 @@ type Config struct {
 	// GoClient sends the workload through the Go client rather than plain HTTP.
 	// The witnesses use both in any case.
 	GoClient bool
+	// HTTP2 sends it through Go's stock client in HTTP/2. The witnesses keep to HTTP/1.1.
+	HTTP2 bool
 	// Cutoff, unless zero, leaves out the faults that have not struck by then.
 	// The more is stored, the longer a schedule waits for nodes to catch up.
 	Cutoff time.Duration
@@ -183,7 +185,7 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	prefix := rand.Text()[:6] + "/"
 	r.witnesses = &witnesses{clients: r.clients, prefix: prefix}
 	beside.Go(func() {
-		if loadErr = r.drive(ctx, *r.Workload, prefix, r.GoClient); loadErr != nil {
+		if loadErr = r.drive(ctx, *r.Workload, prefix, r.GoClient, r.HTTP2); loadErr != nil {
 			stop()
 		}
 	})

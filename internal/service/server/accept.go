@@ -120,6 +120,12 @@ func (a *acceptor) prepare(c *conn) (net.Conn, error) {
 	return h, err
 }
 
+// maxHandshakeBytes has room for a long chain of certificates. crypto/tls would take 256 KiB of
+// them from anyone, and keep forty times as much once they are parsed.
+const maxHandshakeBytes = 32 << 10
+
+var errHandshakeTooLarge = errors.New("the client's handshake is too large")
+
 var errNeedsTLS = slotapi.BadRequest.Because("this node speaks only TLS; use https://, or give a command --ca and --credential")
 
 func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
@@ -127,7 +133,9 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 	c.SetDeadline(time.Now().Add(requestTimeout))
 	defer c.SetDeadline(time.Time{})
 	secure := tls.Server(c, a.tls)
+	c.handshaking = true
 	err := secure.Handshake()
+	c.handshaking = false
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		c.Write(errNeedsTLS.Last())
 		_ = linger(c)

@@ -25,10 +25,10 @@ type connSet struct {
 
 	memoryIsShort func() bool
 	unchecked     atomic.Int64 // bytes received since the last check of memory
-	checking      sync.Mutex
 
-	mu   sync.Mutex
-	open map[*conn]struct{}
+	mu       sync.Mutex
+	open     map[*conn]struct{}
+	roomMade chan struct{} // nil unless makeRoom runs, and closed at its end
 }
 
 func newConnSet(log *slog.Logger) *connSet {
@@ -36,8 +36,8 @@ func newConnSet(log *slog.Logger) *connSet {
 }
 
 func (s *connSet) add(socket net.Conn) *conn {
-	s.noteArrival(connWeight)
-	c := &conn{Conn: socket, set: s}
+	s.unchecked.Add(connWeight)
+	c := &conn{Conn: socket, set: s, closed: make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.open[c] = struct{}{}
@@ -65,15 +65,17 @@ func (s *connSet) closeAll() {
 // conn is a client's connection, beneath TLS if there is any.
 type conn struct {
 	net.Conn
-	set   *connSet
-	chain *access.Chain // nil if the client showed no certificate
-	http1 *http1Conn    // nil if TLS has agreed on HTTP/2
+	set    *connSet
+	closed chan struct{}
+	chain  *access.Chain // nil if the client showed no certificate
+	http1  *http1Conn    // nil if TLS has agreed on HTTP/2
 
 	identified     atomic.Bool  // a request has come with a valid credential
 	received       atomic.Int64 // bytes, since the connection was last idle
 	handshakeBytes atomic.Int64 // received; the certificates among them are kept
 	reserved       int          // bytes, under the budget's lock
 
+	handshaking      bool
 	endHandshakeWork func() // set while the connection holds a place in the handshake limit
 }
 
@@ -82,14 +84,21 @@ func (c *conn) Read(b []byte) (int, error) {
 		c.yieldHandshake()
 	}
 	n, err := c.Conn.Read(b)
-	c.received.Add(int64(n))
-	c.set.noteArrival(n)
+	if c.received.Add(int64(n)) > maxHandshakeBytes && c.handshaking {
+		return 0, errHandshakeTooLarge
+	}
+	if err := c.noteArrival(n); err != nil {
+		return 0, err
+	}
 	return n, err
 }
 
 func (c *conn) Close() error {
 	c.set.mu.Lock()
-	delete(c.set.open, c)
+	if _, open := c.set.open[c]; open {
+		delete(c.set.open, c)
+		close(c.closed)
+	}
 	c.set.mu.Unlock()
 	return c.Conn.Close()
 }

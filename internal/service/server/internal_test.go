@@ -121,7 +121,7 @@ func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
 	for _, next := range []*conn{stranger, heavy} {
 		open := set.count()
 		set.memoryIsShort = func() bool { return set.count() == open }
-		if set.noteArrival(checkBytes); set.count() != open-1 || slices.Contains(set.all(), next) {
+		if light.noteArrival(checkBytes); set.count() != open-1 || slices.Contains(set.all(), next) {
 			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
 		}
 	}

@@ -2,7 +2,7 @@ package server
 
 import (
 	"cmp"
-	"runtime"
+	"net"
 	"runtime/debug"
 	runtimemetrics "runtime/metrics"
 	"slices"
@@ -127,34 +127,62 @@ const (
 	unwindTime = 20 * time.Millisecond
 )
 
-// noteArrival checks the process's memory if enough has arrived since the last check. While memory is
-// short, all who read from a client wait here, so clients cannot outrun the collector.
-func (s *connSet) noteArrival(bytes int) {
+// noteArrival checks the process's memory if enough has arrived since the last check. While room is being
+// made, all who read from a client wait here, so clients cannot outrun the collector.
+func (c *conn) noteArrival(bytes int) error {
+	s := c.set
 	if s.unchecked.Add(int64(bytes)) < checkBytes {
-		return
+		return nil
 	}
-	s.checking.Lock()
-	defer s.checking.Unlock()
-	if s.unchecked.Load() < checkBytes {
-		return
+	roomMade := s.checkMemory()
+	if roomMade == nil {
+		return nil
 	}
+	select {
+	case <-roomMade:
+		return nil
+	case <-c.closed:
+		return net.ErrClosed
+	}
+}
+
+// checkMemory returns nil if there is room, and otherwise a channel that is closed once some has been made.
+func (s *connSet) checkMemory() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.roomMade == nil && s.memoryIsShort() {
+		s.roomMade = make(chan struct{})
+		go s.makeRoom() // not on a reader's goroutine, which holds some of the memory that may have to go
+	} else if s.roomMade == nil {
+		s.unchecked.Store(0)
+	}
+	return s.roomMade
+}
+
+func (s *connSet) makeRoom() {
+	debug.FreeOSMemory() // it may only be that the collector is behind
 	for round := 0; s.memoryIsShort() && s.count() > 0; round++ {
 		if closed := s.closeHeaviest(round < strangerRounds); closed > 0 {
 			s.log.Warn("memory is short: closed the clients' connections that hold most", "closed", closed, "open", s.count())
 			time.Sleep(unwindTime)
-			runtime.GC()
+			debug.FreeOSMemory()
 		}
 	}
-	s.unchecked.Store(0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.roomMade)
+	s.roomMade = nil
 }
 
-// processMemoryIsShort reports whether what the collector cannot free has reached three quarters of
-// the runtime's limit. A limit lower than a node's usual one only makes Go collect more often.
+// processMemoryIsShort reports whether the process has passed the runtime's limit, or holds three quarters of it
+// that the collector cannot free. A limit lower than a node's usual one only makes Go collect more often.
 func processMemoryIsShort() bool {
-	samples := [...]runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-	runtimemetrics.Read(samples[:])
-	used := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-	return used > process.MemoryLimit/4*3 && used > debug.SetMemoryLimit(-1)/4*3
+	samples := []runtimemetrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	runtimemetrics.Read(samples)
+	at := func(i int) uint64 { return samples[i].Value.Uint64() }
+	limit, live, mapped := max(at(0), process.MemoryLimit), at(1)+at(2), at(3)-at(4)
+	return mapped > limit || live > limit/4*3
 }
 
 // closeHeaviest closes connections until half of their weight is gone, and returns how many it closed.
