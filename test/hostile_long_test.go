@@ -104,7 +104,9 @@ var attacks = map[string]struct {
 		a.openStreams(20, body, grpcCall(verdictv1.VerdictService_Batch_FullMethodName, a.token)...)
 	}},
 	"large replies on streams": {200, func(a attacker) {
-		a.call(2000, func(i int) stream.Call { return stream.Call{Kind: stream.Read, Slot: fmt.Sprint("large/", i%largeSlots)} })
+		a.call(2000, func(i int) stream.Call {
+			return stream.Call{Kind: stream.Read, Slot: fmt.Sprint("large/", i%largeSlots)}
+		})
 	}},
 	"small replies on streams": {600, func(a attacker) {
 		a.call(20000, func(int) stream.Call { return stream.Call{Kind: stream.Read} })

@@ -26,9 +26,11 @@ type connSet struct {
 	memoryIsShort func() bool
 	unchecked     atomic.Int64 // bytes received since the last check of memory
 
-	mu       sync.Mutex
-	open     map[*conn]struct{}
+	checking sync.Mutex
 	roomMade chan struct{} // nil unless makeRoom runs, and closed at its end
+
+	mu   sync.Mutex
+	open map[*conn]struct{}
 }
 
 func newConnSet(log *slog.Logger) *connSet {

@@ -148,8 +148,8 @@ func (c *conn) noteArrival(bytes int) error {
 
 // checkMemory returns nil if there is room, and otherwise a channel that is closed once some has been made.
 func (s *connSet) checkMemory() <-chan struct{} {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.checking.Lock()
+	defer s.checking.Unlock()
 	if s.roomMade == nil && s.memoryIsShort() {
 		s.roomMade = make(chan struct{})
 		go s.makeRoom() // not on a reader's goroutine, which holds some of the memory that may have to go
@@ -168,8 +168,8 @@ func (s *connSet) makeRoom() {
 			debug.FreeOSMemory()
 		}
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.checking.Lock()
+	defer s.checking.Unlock()
 	close(s.roomMade)
 	s.roomMade = nil
 }
