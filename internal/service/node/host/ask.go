@@ -80,6 +80,7 @@ func (g *group) canRunRound() bool {
 			reached++
 		}
 	}
+	g.replica.Reaches(reached)
 	return reached >= paxos.Majority(size)
 }
 
