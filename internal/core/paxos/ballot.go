@@ -66,13 +66,6 @@ func (b Ballot) IsZero() bool { return b == Ballot{} }
 // IsHome reports whether b is a home ballot.
 func (b Ballot) IsHome() bool { return b.Round == 0 && !b.IsZero() }
 
-// IsFast reports whether b is of the fast round, which any seat may use without phase
-// one. An acceptor votes once in that round, and it takes a FastQuorum to choose.
-func (b Ballot) IsFast() bool { return b.IsHome() && b.Homes == 0 }
-
-// FastQuorum is large enough to be more than half of any majority.
-func FastQuorum(size int) int { return (3*size + 3) / 4 }
-
 func (b Ballot) String() string {
 	if b.IsZero() {
 		return "none"

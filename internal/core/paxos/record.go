@@ -45,7 +45,7 @@ func (r Record) Prepare(b Ballot) (Record, bool) {
 
 // Accept is phase two at the undecided record r, with results as for Prepare.
 func (r Record) Accept(b Ballot, p Proposal) (Record, bool) {
-	if b.Less(r.Promised) || b.IsFast() && !r.Promised.IsZero() && r.Promised != b {
+	if b.Less(r.Promised) {
 		return r, false
 	}
 	return Record{Promised: b, Voted: b, Proposal: p}, true

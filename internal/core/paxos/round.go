@@ -10,8 +10,6 @@ type Round struct {
 	// While accepting, Proposal is the one sent out.
 	Voted    Ballot
 	Proposal Proposal
-	// Lead is how far Voted, if it is fast, is ahead of the other fast votes reported.
-	Lead uint8
 	// Rival is the highest round that an acceptor preferred to this ballot, or 0.
 	Rival uint64
 }
@@ -36,23 +34,11 @@ func Skip(b Ballot, p Proposal) Round { return Round{Ballot: b, Phase: Accepting
 // Promised counts a promise for ballot b, which reported the given vote. It
 // returns true once a majority has promised.
 func (r *Round) Promised(from Seat, b, voted Ballot, p Proposal, size int) bool {
-	if r.Phase != Preparing || r.Ballot != b || r.Acks.Has(from) {
+	if r.Phase != Preparing || r.Ballot != b {
 		return false
 	}
-	switch {
-	case !voted.IsFast():
-		if r.Voted.Less(voted) {
-			r.Voted, r.Proposal, r.Lead = voted, p, 0
-		}
-	case !r.Voted.IsZero() && !r.Voted.IsFast():
-	// A fast ballot that was chosen has most of a majority's votes, and this is
-	// Boyer and Moore's way to find it.
-	case r.Lead == 0:
-		r.Voted, r.Proposal, r.Lead = voted, p, 1
-	case r.Voted == voted:
-		r.Lead++
-	default:
-		r.Lead--
+	if r.Voted.Less(voted) {
+		r.Voted, r.Proposal = voted, p
 	}
 	r.Acks = r.Acks.With(from)
 	return r.Acks.Len() >= Majority(size)
@@ -77,9 +63,6 @@ func (r *Round) Accepted(from Seat, b Ballot, size int) bool {
 		return false
 	}
 	r.Acks = r.Acks.With(from)
-	if b.IsFast() {
-		return r.Acks.Len() >= FastQuorum(size)
-	}
 	return r.Acks.Len() >= Majority(size)
 }
 
@@ -92,4 +75,4 @@ func (r *Round) Rejected(b, promised Ballot) {
 }
 
 // Preempted reports whether any acceptor has refused the ballot.
-func (r *Round) Preempted() bool { return r.Rival != 0 || r.Ballot.IsFast() }
+func (r *Round) Preempted() bool { return r.Rival != 0 }

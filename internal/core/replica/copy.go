@@ -61,11 +61,6 @@ func (r *Replica) takePage(m *Message) {
 		return
 	}
 	for _, entry := range m.Page.Entries {
-		if entry.Record.Voted.IsFast() {
-			// A copy would be counted twice in phase one. Leaving it out is WRONG for a
-			// replica that has forgotten its own vote: this trial is for its speed only.
-			continue
-		}
 		if !r.merge(entry.Slot, entry.Record) {
 			return
 		}

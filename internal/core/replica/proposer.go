@@ -32,31 +32,10 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	q.proposers = append(q.proposers, request)
 	switch {
 	case q.round.Phase != paxos.Idle:
-	case r.header.Homes == 0 && record == paxos.Record{} && !r.shortHanded:
-		b := paxos.Ballot{Seat: r.header.Seat, Boot: r.boot}
-		r.write(slot, record, paxos.Record{Promised: b, Voted: b, Proposal: p})
-		q.round = paxos.Skip(b, p)
-		r.effects.Ballots++
-		r.solicit(slot, q)
-	case r.header.Homes != 0 && r.maySkipPrepare(slot, record):
+	case r.maySkipPrepare(slot, record):
 		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
 	default:
 		r.prepare(slot, q, record)
-	}
-}
-
-// Reaches tells the replica how many seats, its own included, seem to be up.
-func (r *Replica) Reaches(seats int) { r.shortHanded = seats < paxos.FastQuorum(r.size()) }
-
-// collide starts a classic round as soon as a rival's fast ballot is seen. Only the
-// rival with the higher ballot does, so that they do not duel.
-func (r *Replica) collide(m *Message) {
-	q := r.questions[m.Slot]
-	if q == nil || !m.Ballot.IsFast() || !q.round.Ballot.IsFast() || !m.Ballot.Less(q.round.Ballot) {
-		return
-	}
-	if record, ok := r.record(m.Slot); ok {
-		r.prepare(m.Slot, q, record)
 	}
 }
 

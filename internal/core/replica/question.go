@@ -77,7 +77,7 @@ func (r *Replica) Cancel(id RequestID, slot string) {
 // NeedsBallot reports whether Timeout would begin a new ballot for the slot.
 func (r *Replica) NeedsBallot(slot string) bool {
 	q := r.questions[slot]
-	return q != nil && (q.round.Phase == paxos.Idle || q.round.Preempted() && !q.round.Ballot.IsFast()) && (len(q.proposers) > 0 || q.voteSeen)
+	return q != nil && (q.round.Phase == paxos.Idle || q.round.Preempted()) && (len(q.proposers) > 0 || q.voteSeen)
 }
 
 // Timeout tells the replica that a slot has stayed open for too long. It asks

@@ -58,8 +58,6 @@ type Replica struct {
 	// fresh is set while the present life began in this boot, and has caught up behind
 	// the present header.Homes. Only then may the replica use its home ballot.
 	fresh bool
-	// shortHanded is set while too few seats are up for a fast round.
-	shortHanded bool
 	// renewed is set while the present life is a renewal made in this boot.
 	renewed bool
 	// vouched is set while an operator's word for the disk waits to take effect.
@@ -146,7 +144,6 @@ func (r *Replica) Receive(m *Message) {
 	switch m.Kind {
 	case Prepare, Accept, Query:
 		r.serve(m)
-		r.collide(m)
 	case Promise, Accepted, Reject, NoVote, HasVote:
 		r.count(m)
 	case Decided:

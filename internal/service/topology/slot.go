@@ -63,7 +63,7 @@ const OtherRegion = 10 * time.Millisecond
 
 // Nearest returns the route for a caller with the given round trips to the seats, of
 // which 0 means unknown. Seats in its own region come first, and then the others by
-// distance. A proposal goes to the zone of its rule before all those, if it has one.
+// distance. A proposal goes to the home before all those, or to the zone of its rule.
 func (r Route) Nearest(propose bool, roundTrip func(paxos.Seat) time.Duration) Route {
 	var distance [paxos.MaxSeats]time.Duration
 	for seat := range paxos.Seat(r.Size) {
@@ -80,7 +80,7 @@ func (r Route) Nearest(propose bool, roundTrip func(paxos.Seat) time.Duration) R
 	}
 	fixed := 0
 	if propose {
-		fixed = r.Zoned
+		fixed = max(r.Zoned, 1)
 	}
 	slices.SortStableFunc(r.Order[fixed:r.Size], func(a, b paxos.Seat) int { return cmp.Compare(distance[a], distance[b]) })
 	return r

@@ -80,7 +80,6 @@ func (g *group) canRunRound() bool {
 			reached++
 		}
 	}
-	g.replica.Reaches(reached)
 	return reached >= paxos.Majority(size)
 }
 

@@ -194,9 +194,7 @@ func (rs *rivals) hear(m *replica.Message, now time.Time) {
 func (g *group) noteRival(m *replica.Message) {
 	switch m.Kind {
 	case replica.Prepare, replica.Accept:
-		if s := g.open[m.Slot]; s == nil || !m.Ballot.IsFast() || len(s.asks) == 0 {
-			g.rivals.hear(m, time.Now())
-		}
+		g.rivals.hear(m, time.Now())
 	case replica.Decided:
 		delete(g.rivals.rounds, m.Slot)
 	case replica.Reject:
