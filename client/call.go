@@ -10,233 +10,165 @@ import (
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// maxInFlight attempts of one call are enough to get past two failed replicas.
-const maxInFlight = 3
+// There is one way to retry. A call whose attempt fails goes to the next of its slot's replicas at
+// once. When none is left it backs off, together with all such calls of its group.
 
-// call is the course of one request over the nodes. It belongs to the caller's
-// goroutine, and links reach it only through events.
+const (
+	// maxAttempts of one call in flight are enough to get past two failed replicas.
+	maxAttempts = 3
+
+	// retryInterval is how soon anything that has failed is tried again: a group, a dial or a
+	// probe. It is therefore about how late the end of an outage is noticed.
+	retryInterval = 200 * time.Millisecond
+)
+
+// call is the course of one request over the nodes.
 type call struct {
 	client   *Client
 	request  stream.Call
-	began    time.Duration // since the client was born
+	rank     uint64 // calls are numbered as they begin, and the lowest goes first in a queue
 	deadline time.Time
-	// events has room for all that the attempts in flight can send, which is
-	// two each, so a link never waits for a caller.
-	events chan event
 
-	attempts []*attempt // of this pass over the nodes, and older ones still in flight
-	inFlight int
-	wanted   bool  // another attempt is called for
-	movedTo  *link // where that should go, if a line has said so
-
-	pilotOf *outage // whose calls wait to hear how this one fares
+	attempts  []*attempt // since it last backed off, and older ones still in flight
+	backedOff bool
+	trialFor  *backoff // whose calls wait to hear how this one fares
 
 	sent  bool  // some node may have received the request
 	cause error // the latest failure
+
+	ended bool
+	reply stream.Reply
+	err   error
+	done  chan struct{} // closed when those three are set
 }
+
+// attempt is one sending of a request to one node.
+type attempt struct {
+	call   *call // nil once nobody waits for the reply
+	link   *link
+	direct bool   // see [stream.Call]
+	rank   uint64 // in the link's queue
+	hedge  bool   // another attempt of the call was in flight when this one began
+
+	since   time.Time // when it was queued, and then when it was sent
+	id      uint64    // zero until it is sent
+	prompt  bool      // it is no read that waits, so it can be late and counts in the window
+	late    bool
+	refused bool
+
+	handle func(reply stream.Reply, took time.Duration) // in place of a call, for the client's own requests
+}
+
+func (a *attempt) withdrawn() bool { return a.call == nil }
 
 // ask sends the request to one node after another, until one answers or ctx
 // ends. The reply's outcome is Won, Decided or Undecided.
 func (c *Client) ask(ctx context.Context, request stream.Call) (stream.Reply, error) {
-	call := call{client: c, request: request, began: time.Since(c.born), events: make(chan event, 2*maxInFlight), wanted: true}
+	if err := ctx.Err(); err != nil {
+		return stream.Reply{}, because(ErrUnavailable, err)
+	}
+	call := &call{client: c, request: request, done: make(chan struct{})}
 	call.deadline, _ = ctx.Deadline()
-	c.calls.Add(1)
-	defer c.calls.Add(-1)
-	for {
-		news := c.links.news()
-		if c.open.Err() != nil {
-			return stream.Reply{}, call.giveUp(ErrClosed)
-		}
-		if err := ctx.Err(); err != nil {
-			return stream.Reply{}, call.giveUp(err)
-		}
-		var e event
-		if call.advance() {
-			e = call.await(ctx)
-		} else if err := call.lockedOut(); err != nil {
-			call.leadOut(stream.Denied)
-			return stream.Reply{}, call.denied(err)
-		} else {
-			e = call.sitOut(ctx, news)
-		}
-		if e.attempt != nil && call.handle(e) {
-			call.leadOut(e.reply.Outcome)
-			return call.finish(e.attempt)
-		}
-	}
-}
-
-// await returns the next event, or none if ctx ends first.
-func (call *call) await(ctx context.Context) (e event) {
+	c.mu.Lock()
+	c.calls++
+	call.rank = c.calls
+	call.advance()
+	c.mu.Unlock()
 	select {
-	case e = <-call.events:
+	case <-call.done:
 	case <-ctx.Done():
+		c.mu.Lock()
+		call.giveUp(ctx.Err())
+		c.mu.Unlock()
 	}
-	return e
+	return call.reply, call.err
 }
 
-// advance makes another attempt if one is due. It returns false if no node is left to take it.
-func (call *call) advance() bool {
-	for call.wanted && call.inFlight < maxInFlight {
-		a := &attempt{request: call.request, events: call.events, prompt: call.request.Wait == 0, scout: call.inFlight > 0}
-		if call.pilotOf == nil { // a pilot goes first, for others wait on it
-			a.rank, a.deadline = call.began, call.deadline
-		}
-		if !call.direct(a) {
-			return false
-		}
-		a.prompt = a.prompt && !a.link.longShot(a.request.Slot)
-		if a.link.send(a) {
-			call.attempts = append(call.attempts, a)
-			call.inFlight++
-			call.wanted = false
+// advance makes the call's next attempt, or backs off if no node is left to take it.
+func (call *call) advance() {
+	if call.client.open.Err() != nil {
+		call.giveUp(ErrClosed)
+	}
+	if call.ended || call.backedOff || call.inFlight() == maxAttempts {
+		return
+	}
+	l, direct := call.choose(nil)
+	if l == nil || !l.connected() {
+		if denial := call.denial(); denial != nil {
+			call.end(stream.Reply{}, call.unlessSent(denial, denial))
+			return
 		}
 	}
-	return true
-}
-
-// direct gives the attempt a link, and reports whether there is one.
-func (call *call) direct(a *attempt) bool {
-	if call.movedTo != nil {
-		a.link, a.request.Direct, call.movedTo = call.movedTo, true, nil
+	if l == nil {
+		call.backOff()
 	} else {
-		a.link, a.request.Direct, a.passedOver = call.choose()
+		call.try(l, direct)
 	}
-	return a.link != nil
 }
 
-// choose returns the first link in the slot's order that is open, untried and
-// not suspect; failing that a suspect; failing that nil. All clients rank a
-// slot's replicas alike, so rivals meet at one replica, which merges them.
-//
-// No call waits for a connection while another will do. It makes a detour by the
-// next node, and lets that one forward it unless a node passed over is sick.
-func (call *call) choose() (_ *link, direct bool, passedOver *link) {
-	var lastResort *link
-	var dialling, detour, sick bool
-	for l, isEndpoint := range call.client.links.candidates(call.request.Slot) {
-		if slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.link == l }) {
-			sick = true
-			continue
-		}
-		open, suspect := l.open.Load(), l.health.suspect.Load()
-		switch {
-		case open && !suspect:
-			return l, sick || !detour && !isEndpoint, passedOver
-		case open:
-			l.probeIfDue(call.request.Slot)
-			if lastResort == nil {
-				lastResort = l
-			}
-		case !dialling:
-			dialling = l.dial(isEndpoint)
-		}
-		if !detour && !sick && !isEndpoint {
-			passedOver = l
-		}
-		detour, sick = true, sick || suspect
-		if fault := l.fault.Load(); fault != nil && !call.sent {
-			call.cause = *fault
-		}
-	}
-	if lastResort == passedOver {
-		passedOver = nil
-	}
-	return lastResort, true, passedOver
+func (call *call) try(l *link, direct bool) {
+	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, prompt: call.request.Wait == 0}
+	call.attempts = append(call.attempts, a)
+	l.enqueue(a)
 }
 
-// lockedOut returns a node's reason if most of the first nodes that the call
-// could use refuse the credential. A few may only be late to learn of a new one.
-func (call *call) lockedOut() (denial error) {
-	const enough = 5
-	var nodes, denials int
-	for l := range call.client.links.candidates(call.request.Slot) {
-		if err := l.denial.Load(); err != nil {
-			denial, denials = *err, denials+1
-		}
-		if nodes++; nodes == enough {
-			break
-		}
-	}
-	if call.inFlight > 0 || denials <= nodes/2 {
-		return nil
-	}
-	return denial
-}
-
-// denied returns the error of a call that may not go on.
-func (call *call) denied(reason error) error { return call.unlessSent(reason, reason) }
-
-// handle reports whether the event answers the call.
-func (call *call) handle(e event) bool {
-	if e.late {
-		call.wanted, call.sent = true, true
-		return false
-	}
-	e.ended = true
-	call.inFlight--
-	call.sent = call.sent || !e.sentAt.IsZero() && e.reply.Outcome != stream.Denied
-	if e.err == nil {
-		return true
-	}
-	call.cause, call.movedTo = fmt.Errorf("%s: %w", e.link.address, e.err), e.movedTo
-	call.request.Wait = 0 // from now on it needs an answer soon, and the caller of a wait asks again
-	call.wanted = call.wanted || call.inFlight == 0 || e.attempt == call.attempts[len(call.attempts)-1]
-	return false
-}
-
-// finish returns the answer that an attempt brought, and learns from the race.
-//
-// Being late is no proof of sickness: the whole cluster may be slow. But a node
-// is sick if it refused at once what another could do, or if another did it in less
-// than half the time that the first has had.
-func (call *call) finish(winner *attempt) (stream.Reply, error) {
-	call.withdraw()
-	if winner.reply.Outcome == stream.Invalid {
-		return stream.Reply{}, because(ErrInvalid, errors.New(winner.reply.Value))
-	}
-	if winner.reply.Outcome == stream.Conflict {
-		return stream.Reply{}, ErrConflict
-	}
-	if winner.reply.Outcome == stream.Denied {
-		return stream.Reply{}, call.denied(because(ErrDenied, errors.New(winner.reply.Value)))
-	}
-	if !winner.prompt {
-		return winner.reply, nil // its time says nothing about the nodes
-	}
-	took := time.Since(winner.sentAt)
-	call.client.observe(call.request.Slot, winner.reply.Outcome, took)
-	for _, a := range call.attempts[:slices.Index(call.attempts, winner)] {
-		refused := a.ended && errors.Is(a.err, errRefused) && winner.sentAt.Sub(a.sentAt) < quietLimit
-		overtaken := !a.ended && winner.sentAt.Sub(a.sentAt) > took
-		if refused || overtaken {
-			a.link.convict(a)
-		}
-	}
-	return winner.reply, nil
-}
-
-// withdraw tells the links that nobody waits for the attempts still in flight.
-func (call *call) withdraw() {
+func (call *call) inFlight() (n int) {
 	for _, a := range call.attempts {
-		if a.ended {
-			continue
+		if !a.withdrawn() {
+			n++
 		}
-		sent, queued := a.withdraw()
-		if call.sent = call.sent || sent; queued {
-			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
-		}
+	}
+	return n
+}
+
+// forget takes back an attempt as if it had not been made.
+func (call *call) forget(a *attempt) {
+	a.call = nil
+	call.attempts = slices.DeleteFunc(call.attempts, func(b *attempt) bool { return a == b })
+}
+
+// fail ends an attempt without an answer. The call moves on, unless another attempt is still on time.
+func (call *call) fail(a *attempt, cause error) {
+	a.call = nil
+	call.cause = fmt.Errorf("%s: %w", a.link.address, cause)
+	call.sent = call.sent || a.id != 0
+	call.request.Wait = 0 // from now on it needs an answer soon, and the caller of a wait asks again
+	if !slices.ContainsFunc(call.attempts, func(b *attempt) bool { return !b.withdrawn() && !b.late }) {
+		call.advance()
 	}
 }
 
-// giveUp returns the error of a call that was ended, for the given reason,
-// before it had an answer.
-func (call *call) giveUp(reason error) error {
-	call.withdraw()
-	if call.cause != nil {
+// answer ends the call with the reply to one of its attempts.
+func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
+	a.call = nil
+	switch reply.Outcome {
+	case stream.Invalid:
+		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))
+	case stream.Conflict:
+		call.end(stream.Reply{}, ErrConflict)
+	case stream.Denied:
+		call.withdraw()
+		denial := because(ErrDenied, errors.New(reply.Value))
+		call.end(stream.Reply{}, call.unlessSent(denial, denial))
+	default:
+		beaten := call.beatenBy(a, now)
+		call.end(reply, nil)
+		if a.prompt {
+			a.link.observe(reply.Outcome, now.Sub(a.since))
+		}
+		for _, l := range beaten {
+			l.markSuspect(errOvertaken)
+		}
+	}
+	call.endBackoff(reply.Outcome)
+}
+
+// giveUp ends a call that has no answer, for the given reason.
+func (call *call) giveUp(reason error) {
+	if call.withdraw(); call.cause != nil {
 		reason = fmt.Errorf("%w, after %w", reason, call.cause)
 	}
-	return call.unlessSent(because(ErrUnavailable, reason), reason)
+	call.end(stream.Reply{}, call.unlessSent(because(ErrUnavailable, reason), reason))
 }
 
 // unlessSent returns err, but for a proposal that may have reached a node.
@@ -245,4 +177,85 @@ func (call *call) unlessSent(err, reason error) error {
 		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}
 	}
 	return err
+}
+
+func (call *call) end(reply stream.Reply, err error) {
+	if !call.ended {
+		call.withdraw()
+		call.ended, call.reply, call.err = true, reply, err
+		close(call.done)
+	}
+}
+
+// withdraw takes back the attempts in flight. One that is still queued is never sent.
+func (call *call) withdraw() {
+	for _, a := range call.attempts {
+		switch {
+		case a.withdrawn():
+		case a.id != 0:
+			call.sent = true
+			a.link.cancel(a)
+		case a.link.connected():
+			call.cause = fmt.Errorf("queueing for %s: %w", a.link.address, ErrOverloaded)
+		}
+		a.call = nil
+	}
+}
+
+// backoff is a circuit breaker for one group: it holds the calls that no replica would take.
+//
+// If each retried by itself, the retries would grow with the backlog. So one call in each
+// retryInterval makes a trial, and all go on once an answer shows that the group is back.
+type backoff struct {
+	group int
+	calls []*call
+}
+
+func (call *call) backOff() {
+	c, group := call.client, call.client.groupOf(call.request.Slot)
+	b := c.backoffs[group]
+	if b == nil {
+		b = &backoff{group: group}
+		c.backoffs[group] = b
+		c.after(retryInterval, func() { c.makeTrial(b) })
+	}
+	call.backedOff, b.calls = true, append(b.calls, call)
+}
+
+func (c *Client) makeTrial(b *backoff) {
+	b.calls = slices.DeleteFunc(b.calls, func(call *call) bool { return call.ended })
+	if len(b.calls) == 0 {
+		delete(c.backoffs, b.group)
+		return
+	}
+	c.after(retryInterval, func() { c.makeTrial(b) })
+	first := b.calls[0]
+	b.calls = slices.Delete(b.calls, 0, 1)
+	first.resume(b)
+}
+
+func (call *call) resume(trialFor *backoff) {
+	call.backedOff, call.trialFor = false, trialFor
+	call.attempts = slices.DeleteFunc(call.attempts, (*attempt).withdrawn)
+	call.advance()
+}
+
+// endBackoff lets the calls of the group go on, if this call's outcome gives reason to. A trial's always
+// does. Any other must have taken a majority, since a minority also tells the decisions that it knows.
+func (call *call) endBackoff(outcome stream.Outcome) {
+	c, b := call.client, call.trialFor
+	if b == nil && len(c.backoffs) > 0 && (outcome == stream.Won || outcome == stream.Undecided) {
+		b = c.backoffs[c.groupOf(call.request.Slot)]
+	}
+	if b != nil {
+		b.release()
+	}
+}
+
+func (b *backoff) release() {
+	calls := b.calls
+	b.calls = nil
+	for _, call := range calls {
+		call.resume(nil)
+	}
 }

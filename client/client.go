@@ -5,19 +5,21 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// For those who change this package: a call (call.go) makes attempts (attempt.go) on
-// links (link.go, connection.go), which the map puts in order for its slot (links.go). Each link notices
-// what is late (watch.go, pace.go), judges its node (health.go), and keeps in a line (line.go)
-// what the node has no room for (window.go, sounding.go). A call that no node will take
-// waits for its group to return (outage.go).
+// For those who change this package: a call (call.go) makes attempts on links (link.go), which the map
+// puts in order for its slot (route.go). A link keeps a stream open (connection.go) and judges its
+// node (health.go). docs/flow-control.md explains the rules.
+//
+// All of that state is under the client's one lock. Whichever goroutine has an event, be it a new
+// call, a reply or a timer, takes the lock and moves the calls on. Nothing blocks meanwhile.
 
 const defaultMaxConnections = 1000
 
@@ -25,16 +27,22 @@ const defaultMaxConnections = 1000
 // program needs only one.
 type Client struct {
 	options
-	dial  func(ctx context.Context, address string) (_ connection, cluster string, _ error)
-	links *links
-	pace  pace
+	dial func(ctx context.Context, address string) (_ stream.Caller, cluster string, _ error)
 
-	open  context.Context // ends with Close
-	close context.CancelFunc
+	open    context.Context // ends with Close
+	close   context.CancelFunc
+	running sync.WaitGroup // the streams
 
-	born    time.Time     // the zero of times that are kept as durations
-	calls   atomic.Int64  // in progress
-	answers atomic.Uint64 // from all nodes so far
+	mu          sync.Mutex
+	links       map[string]*link // by address
+	endpoints   []*link          // shuffled, so that clients with one list spread over it
+	connections int              // links that are open or opening
+	cluster     string           // that of the first node reached
+	layout      *layout          // nil until fetched
+	mapAskedAt  time.Time
+	latency     latency // of all nodes
+	backoffs    map[int]*backoff
+	calls       uint64 // begun so far
 }
 
 // Option configures a Client.
@@ -82,7 +90,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 			return nil, because(ErrInvalid, fmt.Errorf("bad endpoint %q; write HOST:PORT", endpoint))
 		}
 	}
-	c := &Client{options: options{maxConnections: defaultMaxConnections}, born: time.Now()}
+	c := &Client{options: options{maxConnections: defaultMaxConnections}, links: map[string]*link{}, backoffs: map[int]*backoff{}}
 	for _, opt := range opts {
 		opt(&c.options)
 	}
@@ -91,7 +99,9 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
 	c.dial = c.dialer.Dial
-	c.links = newLinks(c, endpoints)
+	for _, i := range rand.Perm(len(endpoints)) {
+		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
+	}
 	c.open, c.close = context.WithCancel(context.Background())
 	return c, nil
 }
@@ -111,7 +121,23 @@ func FromEnvironment(opts ...Option) (*Client, error) {
 // Close ends the calls in progress and closes the connections.
 func (c *Client) Close() error {
 	defer c.lister.Close()
-	c.close()
-	c.links.wait()
+	c.mu.Lock()
+	c.close() // which fails the streams and dials, and so their calls
+	for _, b := range c.backoffs {
+		b.release()
+	}
+	c.mu.Unlock()
+	c.running.Wait()
 	return nil
+}
+
+// after runs f under the lock after the delay, unless the client is closed by then.
+func (c *Client) after(delay time.Duration, f func()) {
+	time.AfterFunc(delay, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.open.Err() == nil {
+			f()
+		}
+	})
 }

@@ -4,171 +4,187 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"math/rand/v2"
-	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
 const (
-	dialTimeout = 2 * time.Second
-	// redialGap is the mean time from a failed dial to the next.
-	redialGap = 200 * time.Millisecond
-	// deniedGap is that time for a node that has refused the credential.
-	deniedGap = time.Second
+	// A link in use is pinged in every pingInterval, which shows its distance and that it is alive.
+	pingInterval = time.Second
+	// deadTimeout is how long a dial may take, and a ping while nothing else is heard. Another connection
+	// is then sought, because after a long cut TCP's own backoff would take minutes to mend this one.
+	deadTimeout = 2 * time.Second
+	idleTimeout = time.Minute
 
-	// A node that has just started hangs up on most of the crowd that dials it. A client then
-	// dials as often as if it were one for every callsPerDialler calls, but at most maxDiallers.
-	callsPerDialler = 100
-	maxDiallers     = 10
+	// spareConnections beyond the limit may go to endpoints, so that every slot
+	// stays in reach when the limit has been spent on replicas of others.
+	spareConnections = 2
 )
 
-// connection is an open stream. Tests that run on a simulated clock have their own.
-type connection = stream.Caller
+var errSilent = errors.New("the node has fallen silent")
 
-// dial starts to open the link, and reports whether it did.
-func (l *link) dial(isEndpoint bool) bool {
-	if l.taken.Load() || l.taken.Swap(true) {
-		return false
-	}
-	started := l.client.links.start(isEndpoint, l.run)
-	if !started {
-		l.taken.Store(false)
-	}
-	return started
+// connection is the state of a link's stream.
+type connection struct {
+	conn stream.Caller // nil unless open
+	// A silent stream is not used, but stays open until another has taken its place. If the node was only frozen
+	// it works the moment that the node wakes, whereas a new one waits among all who have gathered at its port.
+	silent bool
+
+	dialling bool
+	fault    error // why the last dial or stream failed, until another works
+	failedAt time.Time
+
+	wanted    bool // by some call, since the last ping was due
+	wantedAt  time.Time
+	pinging   bool
+	heardAt   time.Time // when a reply last came, or else the ping left
+	pings     samples
+	roundTrip time.Duration // the least of those, so that load does not look like distance
 }
 
-// run is the life of one connection.
-func (l *link) run() {
-	conn, err := l.connect()
-	if err != nil {
-		l.failed(err)
-		l.client.links.wakeOne()
-		return
-	}
-	if !l.opened(conn) {
-		conn.Close()
-		return
-	}
-	defer context.AfterFunc(l.client.open, func() { l.hangUp(conn, ErrClosed) })()
-	for {
-		replies, err := conn.Receive()
-		if err != nil {
-			l.hangUp(conn, err)
-			return
+func (l *link) connected() bool { return l.conn != nil && !l.silent }
+
+// want is called for each node that a call might use, so an idle client dials and probes nothing.
+// It reports whether it has begun a dial.
+func (l *link) want(slot string, isEndpoint bool) bool {
+	c := l.client
+	if l.wanted = true; l.connected() {
+		if l.suspect {
+			l.probeIfDue(slot)
 		}
-		l.deliver(conn, replies)
-		l.client.links.refreshMap(l, replies[0].MapVersion)
-	}
-}
-
-func (l *link) connect() (connection, error) {
-	ctx, cancel := context.WithTimeout(l.client.open, dialTimeout)
-	defer cancel()
-	conn, cluster, err := l.client.dial(ctx, l.address)
-	if err != nil {
-		return nil, err
-	}
-	if err := l.client.links.admit(cluster); err != nil {
-		conn.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-// opened puts a new connection to use, unless the shelved one has spoken meanwhile.
-func (l *link) opened(conn connection) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn != nil {
 		return false
 	}
-	l.discardShelved()
-	l.use(conn)
+	limit := c.maxConnections
+	if isEndpoint {
+		limit += spareConnections
+	}
+	if l.dialling || l.conn == nil && c.connections >= limit || time.Since(l.failedAt) < retryInterval || c.open.Err() != nil {
+		return false
+	}
+	if errors.Is(l.fault, ErrDenied) {
+		l.fault = nil // the credential may have been renewed
+	}
+	l.setState(l.conn, true)
+	c.running.Go(l.run)
 	return true
 }
 
-func (l *link) use(conn connection) {
-	l.conn, l.pending, l.window = conn, map[uint64]*attempt{}, newWindow()
-	l.health.probeAt = time.Time{}
-	l.noteRoom()
-	l.startWatch()
-	isBack := l.fault.Swap(nil) != nil
-	if l.open.Store(true); isBack {
-		l.client.links.wakeOne() // the node may not vote yet, and a pilot will find out
-	} else {
-		l.client.links.wakeAll()
+// setState keeps the count of links that have a stream or are dialling.
+func (l *link) setState(conn stream.Caller, dialling bool) {
+	if l.conn != nil || l.dialling {
+		l.client.connections--
+	}
+	if l.conn, l.dialling = conn, dialling; conn != nil || dialling {
+		l.client.connections++
 	}
 }
 
-// failed keeps the cause only as text, lest a dial's deadline pass for the caller's.
-func (l *link) failed(cause error) {
-	l.fault.Store(new(fmt.Errorf("%s: %v", l.address, cause)))
-	gap := redialGap
+// run is the life of one stream.
+func (l *link) run() {
+	c := l.client
+	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
+	conn, cluster, err := c.dial(ctx, l.address)
+	cancel()
+	if err == nil {
+		defer conn.Close()
+		defer context.AfterFunc(c.open, conn.Close)()
+	}
+	for going := l.dialled(conn, cluster, err); going; {
+		replies, err := conn.Receive()
+		going = l.received(conn, replies, err)
+	}
+}
+
+// dialled takes the result of a dial, and reports whether its stream is now in use.
+func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
+	c := l.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// An address may lead to another cluster from where the client stands, and that one's decisions are no answer.
+	if err == nil && c.cluster != "" && c.cluster != cluster {
+		err = fmt.Errorf("it belongs to cluster %s, and this client to %s; check the endpoints", cluster, c.cluster)
+	}
+	if l.setState(l.conn, false); l.connected() {
+		return false // the silent stream has spoken meanwhile
+	}
+	if err != nil {
+		l.abandon(l.noteFault(err))
+		return false
+	}
+	c.cluster = cluster
+	l.replace(conn)
+	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
+	l.keepAlive(conn)
+	l.drain(time.Now())
+	return true
+}
+
+// received takes what a stream has brought, and reports whether the stream is still in use.
+func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) bool {
+	l.client.mu.Lock()
+	defer l.client.mu.Unlock()
+	if conn != l.conn {
+		return false
+	}
+	if err != nil {
+		l.silent = true // so that no call is sent again on this stream
+		l.markSuspect(l.noteFault(err))
+		l.replace(nil)
+		return false
+	}
+	now := time.Now()
+	l.silent, l.fault, l.heardAt = false, nil, now
+	for _, reply := range replies {
+		l.deliver(reply, now)
+	}
+	l.drain(now)
+	l.refreshMap(replies[0].MapVersion, now)
+	return true
+}
+
+// replace closes the link's stream, for which no call waits, and puts another or nil in its place.
+func (l *link) replace(conn stream.Caller) {
+	if l.conn != nil {
+		go l.conn.Close() // TLS may block as it says goodbye
+	}
+	l.setState(conn, l.dialling)
+	l.pending, l.inFlight = map[uint64]*attempt{}, 0
+	l.silent, l.pinging, l.probing = false, false, false
+}
+
+// noteFault keeps a cause only as text, lest a dial's deadline pass for the caller's. A denial keeps its type.
+func (l *link) noteFault(cause error) error {
+	if !errors.Is(cause, ErrDenied) {
+		cause = errors.New(cause.Error())
+	}
+	l.fault, l.failedAt = fmt.Errorf("%s: %w", l.address, cause), time.Now()
+	return cause
+}
+
+// keepAlive runs in every pingInterval for as long as conn is the link's stream.
+func (l *link) keepAlive(conn stream.Caller) {
+	if conn != l.conn {
+		return
+	}
+	now, inUse := time.Now(), l.wanted || len(l.pending) > 0
+	if l.wanted {
+		l.wanted, l.wantedAt = false, now
+	}
 	switch {
-	case errors.Is(cause, io.EOF), errors.Is(cause, syscall.ECONNRESET):
-		gap /= time.Duration(min(1+l.client.calls.Load()/callsPerDialler, maxDiallers))
-	case errors.Is(cause, ErrDenied):
-		gap = deniedGap
-		l.denial.Store(new(fmt.Errorf("%s: %w", l.address, cause)))
+	case l.pinging && !l.silent && now.Sub(l.heardAt) >= deadTimeout:
+		l.silent = true
+		l.markSuspect(l.noteFault(errSilent))
+	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
+		l.replace(nil)
+		return
+	case inUse && !l.pinging:
+		l.pinging, l.heardAt = true, now
+		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
+			l.pings.add(took)
+			l.pinging = false
+			l.roundTrip, _ = l.pings.summary()
+		})
 	}
-	time.AfterFunc(gap/2+rand.N(gap), func() {
-		l.denial.Store(nil)
-		l.taken.Store(false)
-	})
-}
-
-// hangUp ends conn for the given cause, unless it has ended already.
-func (l *link) hangUp(conn connection, cause error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch conn {
-	case l.conn:
-		l.close(cause)
-	case l.shelved:
-		l.discardShelved()
-	}
-}
-
-// close ends the open connection: for a cause, or if that is nil for idleness.
-func (l *link) close(cause error) {
-	go l.conn.Close() // TLS may block as it says goodbye
-	l.disuse(cause)
-}
-
-// shelve gives up a silent connection as close does, but leaves it open until another has taken its
-// place. If the node was only frozen, this one works the moment that it wakes, whereas a new
-// one would have to wait among all the clients that have gathered at its port.
-func (l *link) shelve() {
-	l.shelved = l.conn
-	l.client.links.shelved.Add(1)
-	l.disuse(errSilent)
-}
-
-func (l *link) unshelve() connection {
-	conn := l.shelved
-	l.shelved = nil
-	l.client.links.shelved.Add(-1)
-	return conn
-}
-
-func (l *link) discardShelved() {
-	if l.shelved != nil {
-		go l.unshelve().Close()
-	}
-}
-
-func (l *link) disuse(cause error) {
-	l.conn = nil
-	l.open.Store(false)
-	l.watch.timer.Stop()
-	if cause != nil {
-		l.failed(cause)
-		l.suspect(cause)
-	} else {
-		l.taken.Store(false)
-	}
-	l.pending, l.window = nil, window{}
+	l.client.after(pingInterval, func() { l.keepAlive(conn) })
 }

@@ -38,19 +38,19 @@ func TestNodesThatWakeAreUsedAtOnceThoughTheyHaveNoTimeForANewConnection(t *test
 func TestAConnectionThatStaysSilentIsReplacedAndClosedEvenAtTheLimitOnConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := simulate(t, 5)
-		s.links.mu.Lock()
+		s.Client.mu.Lock()
 		s.maxConnections = len(s.nodes) - spareConnections
-		s.links.mu.Unlock()
+		s.Client.mu.Unlock()
 		var old []*simulatedConn
 		for _, n := range s.nodes {
 			old = append(old, n.conn)
 		}
 		s.freeze()
 		calls := s.offer(100, time.Second, time.Minute)
-		time.Sleep(2 * silenceLimit)
+		time.Sleep(6 * time.Second)
 
 		s.set(usual) // what was sent before is never answered
-		if took := calls.drain(); calls.answered != 100 || took > dialTimeout+time.Second {
+		if took := calls.drain(); calls.answered != 100 || took > deadTimeout+time.Second {
 			t.Errorf("%d of 100 calls were answered in %v", calls.answered, took)
 		}
 		synctest.Wait()

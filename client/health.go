@@ -2,107 +2,192 @@ package client
 
 import (
 	"errors"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// The gap between the probes of a suspect starts at a few hedge delays, so that
-// a hiccup is soon forgiven, and doubles while it stays sick or relapses.
+// There is one way to detect a slow or failed node: another replica does what it did not.
+//
+// Being late is no proof, since the whole cluster may be slow. So a link hedges only one late
+// attempt in each hedge delay. If the hedge overtakes it, the node is a suspect, and all its calls
+// move at once. Calls pass over a suspect until a probe clears it, so no caller pays to find out.
 const (
-	firstProbeDelays = 4
-	maxProbeGap      = time.Second
-	// maxSickGap bounds it once a probe has failed, so that the end of a long sickness is soon noticed.
-	maxSickGap = 200 * time.Millisecond
+	// An attempt is late after hedgeFactor times the median. Two sick nodes of five would drag a higher quantile along.
+	hedgeFactor = 3
+	// minHedgeDelay keeps a pause of the scheduler from passing for a failure.
+	minHedgeDelay = 5 * time.Millisecond
+	// keptSamples is how many of the latest times a median or a minimum is taken of.
+	keptSamples = 16
 )
 
-var errOutpaced = errors.New("other replicas answer sooner")
+var errOvertaken = errors.New("other replicas answer sooner")
 
-// health is what the client thinks of a node. Calls pass over a suspect, and
-// only a probe clears it, so no caller pays for finding out.
+// health is what the client thinks of a node.
 type health struct {
-	suspect   atomic.Bool // changed only under the link's lock
-	clearedAt time.Time
-	lastWon   uint64 // the greatest id of an attempt that has won
+	latency    latency
+	fastestWin time.Duration // which took distance and disks, but no queue
+	queueing   time.Duration // how much longer than that a win usually takes
+	hedgeDelay time.Duration
 
-	probing  bool
-	probeGap time.Duration
-	probeAt  time.Time
+	watched  []*attempt // the prompt attempts that were sent, in order; some may be withdrawn
+	watching bool       // a timer will look at them
+	lastWon  uint64     // the greatest id of an attempt that has won
+
+	suspect     bool
+	suspectedAt time.Time
+	probedAt    time.Time // when the last probe ended, or else suspicion began
+	probing     bool
 }
 
-func (l *link) well() bool { return l.open.Load() && !l.health.suspect.Load() }
+func (l *link) healthy() bool { return l.connected() && !l.suspect }
 
-// convict makes the node a suspect, on the evidence of one attempt. If it has won
-// a later one meanwhile, the trouble was the slot's, as in a duel, and not the node's.
-func (l *link) convict(a *attempt) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.health.suspect.Load() && l.health.lastWon < a.request.ID {
-		l.suspect(errOutpaced)
+// samples holds the latest durations of some kind.
+type samples struct {
+	ring  [keptSamples]time.Duration
+	count int
+}
+
+func (s *samples) add(d time.Duration) {
+	s.ring[s.count%keptSamples] = d
+	s.count++
+}
+
+// summary returns zeros if there are no samples.
+func (s samples) summary() (least, median time.Duration) {
+	n := min(s.count, keptSamples)
+	slices.Sort(s.ring[:n])
+	return s.ring[0], s.ring[n/2]
+}
+
+// latency holds the times of answers by their outcome. A win takes a round and a flush, and most
+// other answers take neither. Kept together, many reads would make every proposal look late.
+type latency [stream.Undecided + 1]samples
+
+func (t *latency) usual() (longest time.Duration) {
+	for i := range t {
+		_, median := t[i].summary()
+		longest = max(longest, median)
+	}
+	return longest
+}
+
+// observe counts an answer that came before any other of its call.
+func (l *link) observe(outcome stream.Outcome, took time.Duration) {
+	l.latency[outcome].add(took)
+	l.client.latency[outcome].add(took)
+	if outcome == stream.Won && (l.fastestWin == 0 || took < l.fastestWin) {
+		l.fastestWin = took
 	}
 }
 
-// suspect makes calls pass the node over, those in flight included.
-func (l *link) suspect(cause error) {
-	h := &l.health
-	if !h.suspect.Load() && time.Since(h.clearedAt) > 2*h.probeGap {
-		h.probeGap = 0
+// updateDelay judges by the slowest of the cluster, the node and the way to it. So a node
+// is not late for being far away, or for having groups that are slower than the rest.
+func (l *link) updateDelay() {
+	_, win := l.latency[stream.Won].summary()
+	l.queueing = win - l.fastestWin
+	usual, least := max(l.client.latency.usual(), l.latency.usual()), minHedgeDelay
+	if usual == 0 {
+		least = retryInterval // nothing has been answered yet
 	}
-	h.suspect.Store(true)
-	l.deferProbe(maxProbeGap)
+	l.hedgeDelay = max(hedgeFactor*max(usual, l.roundTrip), least)
+}
+
+func (l *link) watchFor(delay time.Duration) {
+	if !l.watching {
+		l.watching = true
+		l.client.after(delay, l.hedgeOldest)
+	}
+}
+
+// hedgeOldest hedges the oldest attempt that is late, and sets the timer for the next. It comes to
+// the queue only if nothing that was sent is on time: the link is not open, or its window is stuck.
+func (l *link) hedgeOldest() {
+	l.watching = false
+	l.updateDelay()
+	l.watched = slices.DeleteFunc(l.watched, (*attempt).withdrawn)
+	for _, attempts := range [...][]*attempt{l.watched, l.queue} {
+		for _, a := range attempts {
+			if a.withdrawn() || a.late {
+				continue
+			}
+			if age := time.Since(a.since); age < l.hedgeDelay {
+				l.watchFor(l.hedgeDelay - age)
+			} else {
+				l.watchFor(l.hedgeDelay)
+				a.call.hedge(a, age)
+			}
+			return
+		}
+	}
+}
+
+// hedge asks another replica as well, but none that has itself been stalled for half as long. When
+// all are, as when every disk has suddenly grown slow, a hedge would only undo the round that is on its way.
+func (call *call) hedge(late *attempt, age time.Duration) {
+	if call.inFlight() == maxAttempts {
+		late.late = true
+		return
+	}
+	avoided := false
+	l, direct := call.choose(func(l *link) bool {
+		stalled := l.stalledFor() > age/2
+		avoided = avoided || stalled
+		return stalled
+	})
+	if late.late = l != nil || !avoided; l != nil {
+		call.try(l, direct)
+	} else if late.late {
+		call.advance()
+	}
+}
+
+// stalledFor returns the age of the oldest attempt that is waited for, of those sent since the last one that won.
+func (l *link) stalledFor() time.Duration {
+	for _, a := range l.watched {
+		if !a.withdrawn() && a.id > l.lastWon {
+			return time.Since(a.since)
+		}
+	}
+	return 0
+}
+
+// beatenBy returns the nodes that refused what the winner could do, or that have had the call for over twice
+// as long. One that has won a later call meanwhile is spared: the trouble was the slot's, as in a duel.
+func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
+	for _, a := range call.attempts {
+		overtaken := !a.withdrawn() && a.prompt && now.Sub(a.since) > 2*now.Sub(winner.since)
+		if (a.refused || overtaken) && (a.id == 0 || a.id > a.link.lastWon) {
+			beaten = append(beaten, a.link)
+		}
+	}
+	return beaten
+}
+
+// markSuspect makes calls pass the node over, those in flight included.
+func (l *link) markSuspect(cause error) {
+	if now := time.Now(); !l.suspect {
+		if now.Sub(l.probedAt) > retryInterval { // else it is a relapse, and the probes stay as far apart
+			l.suspectedAt = now
+		}
+		l.suspect, l.probedAt = true, now
+	}
 	l.abandon(cause)
 }
 
-func (l *link) deferProbe(longest time.Duration) {
-	h := &l.health
-	h.probeGap = min(max(2*h.probeGap, firstProbeDelays*l.hedgeDelay()), maxProbeGap)
-	h.probeAt = time.Now().Add(min(h.probeGap, longest))
-}
-
-// probeIfDue is called by each call that passes over the suspect, so an idle
-// client probes nothing.
+// probeIfDue has a suspect read an undecided slot of the given slot's group. A node that is cut off
+// from its peers would answer a ping; this takes a majority, and writes nothing. The gap
+// between probes doubles, so a short stall is soon forgiven.
 func (l *link) probeIfDue(slot string) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if time.Now().After(l.health.probeAt) {
-		l.probe(slot)
-	}
-}
-
-// probe has the node itself read an undecided slot of the given slot's group. A
-// ping would be answered by a node that is cut off from its peers; this takes a
-// majority, and writes nothing.
-func (l *link) probe(slot string) {
-	if l.health.probing {
+	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
+	if l.probing || time.Since(l.probedAt) < gap {
 		return
 	}
-	l.health.probing = true
-	go func() {
-		request := stream.Call{Kind: stream.Probe, Slot: l.client.links.unusedSlot(l, slot)}
-		began := time.Now()
-		reply, err := l.exchange(request)
-		l.judge(reply, time.Since(began), err)
-	}()
-}
-
-// judge takes the result of a probe.
-func (l *link) judge(reply stream.Reply, took time.Duration, err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	h := &l.health
-	h.probing = false
-	switch {
-	case !h.suspect.Load() && errors.Is(err, errRefused):
-		l.suspect(err)
-	case !h.suspect.Load() && err == nil && l.ticking:
-		sync, _ := time.ParseDuration(reply.Value) // zero if the node does not say
-		l.sounding.record(took, sync)
-	case !h.suspect.Load():
-	case err == nil && took < l.hedgeDelay():
-		h.suspect.Store(false)
-		h.clearedAt = time.Now()
-	default:
-		l.deferProbe(maxSickGap)
-	}
+	l.probing = true
+	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
+		l.updateDelay()
+		l.probing, l.probedAt = false, time.Now()
+		l.suspect = reply.Outcome != stream.Undecided || took >= l.hedgeDelay
+	})
 }

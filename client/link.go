@@ -1,125 +1,190 @@
 package client
 
 import (
-	"sync"
-	"sync/atomic"
+	"cmp"
+	"errors"
+	"maps"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// link is the client's tie to one address: a stream while one is open, the
-// attempts in flight on it, and an opinion of the node's health.
+// There is one bound on what is in flight: each link has a congestion window, which shrinks when
+// its node sheds a call and grows with every answer. The node is the only judge of overload, since
+// from here a queue for its processors looks the same as slow disks or distance.
+//
+// Calls beyond the window queue in the client, where they cost the node nothing, and where one
+// whose caller gives up is never sent.
+const (
+	minWindow     = 16
+	initialWindow = 1024
+	maxWindow     = 8192
+	// answersPerShed is how many answers make up for one call that was shed, while a node sheds.
+	answersPerShed = 32
+
+	// queueingPerGap is the time that calls spend queueing at a node, over the gap between writes to it.
+	queueingPerGap = 4
+)
+
+// errRefused is a node's word that it cannot reach a majority.
+var errRefused = errors.New("refused")
+
+// link is all that the client has for one address.
 type link struct {
 	client  *Client
 	address string
 
-	// In an outage, tens of thousands of calls look at every link again and
-	// again, so what they look at takes no lock.
-	open   atomic.Bool
-	room   atomic.Int64          // in its window, less its line
-	oldest atomic.Int64          // when the oldest attempt that is waited for was sent; 0 for none
-	taken  atomic.Bool           // it is opening, open, or resting after a failure
-	fault  atomic.Pointer[error] // why it is not open, if it has failed
-	denial atomic.Pointer[error] // set while it rests because the credential was refused
+	connection
+	health
 
-	mu      sync.Mutex
-	conn    connection          // nil unless open
-	shelved connection          // the one that fell silent, until it speaks or another opens
-	pending map[uint64]*attempt // written and not answered, wanted or not
-	lastID  uint64
-
-	pace     pace // of the node's groups, whichever replica answers
-	window   window
-	line     line
-	ticking  bool   // the line's timer is set
-	lineSlot string // of a call that has lately stood in it
-	sounding sounding
-	watch    watch
-	health   health
+	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
+	lastID   uint64
+	inFlight int // how many of those are prompt
+	window   float64
+	shedAt   time.Time
+	queue    []*attempt // by rank
 }
 
-// send starts an attempt, unless the link has closed.
-func (l *link) send(a *attempt) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.conn != nil {
-		l.enqueue(a)
+func (l *link) hasRoom() bool { return l.connected() && l.inFlight < int(l.window) }
+
+// enqueue sends the attempt, or keeps it until there is room. A hedge does not
+// wait for room, or a node that froze during an overload would never be overtaken.
+func (l *link) enqueue(a *attempt) {
+	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge || !a.prompt) {
+		l.send(a)
+		return
 	}
-	return l.conn != nil
+	a.since = time.Now()
+	i, _ := slices.BinarySearchFunc(l.queue, a.rank, func(b *attempt, rank uint64) int { return cmp.Compare(b.rank, rank) })
+	l.queue = slices.Insert(l.queue, i, a)
+	l.watchFor(l.hedgeDelay)
 }
 
-func (l *link) write(a *attempt) {
-	l.lastID++
-	a.request.ID, a.sentAt = l.lastID, time.Now()
-	l.pending[l.lastID] = a
+// drain sends from the queue while there is room.
+func (l *link) drain(now time.Time) {
+	for len(l.queue) > 0 && l.hasRoom() {
+		a, call := l.queue[0], l.queue[0].call
+		if l.queue[0], l.queue = nil, l.queue[1:]; a.withdrawn() {
+			continue
+		}
+		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.hedgeDelay {
+			// In a lasting overload the oldest calls have too little time left. They go last, the newest first.
+			a.rank = math.MaxUint64 - a.rank
+			l.enqueue(a)
+			continue
+		}
+		// A better replica may have come back while the call queued.
+		call.forget(a)
+		if better, direct := call.choose(nil); better != nil && better != l && better.healthy() {
+			call.try(better, direct)
+			continue
+		}
+		a.call, call.attempts = call, append(call.attempts, a)
+		l.send(a)
+	}
+}
+
+func (l *link) send(a *attempt) {
+	request, now := a.call.request, time.Now()
+	if request.Direct = a.direct; !a.call.deadline.IsZero() {
+		request.Timeout = max(a.call.deadline.Sub(now), 1)
+	}
 	if a.prompt {
-		l.window.used++
+		l.inFlight++
+		l.watched = append(l.watched, a)
+		l.watchFor(l.hedgeDelay)
 	}
-	l.watchAttempt(a)
+	l.write(a, request, now)
+}
+
+// request sends a request of the client's own. If the connection ends first, handle is not called.
+func (l *link) request(request stream.Call, handle func(reply stream.Reply, took time.Duration)) {
+	l.write(&attempt{handle: handle}, request, time.Now())
+}
+
+func (l *link) write(a *attempt, request stream.Call, now time.Time) {
+	l.lastID++
+	request.ID, a.id, a.since = l.lastID, l.lastID, now
+	l.pending[a.id] = a
 	l.conn.Space(l.writeGap())
-	l.conn.Send(a.request)
+	l.conn.Send(request)
 }
 
-// exchange makes one attempt on the client's own behalf, and waits for its end.
-func (l *link) exchange(request stream.Call) (stream.Reply, error) {
-	events := make(chan event, 1)
-	a := &attempt{request: request, events: events}
-	if !l.send(a) {
-		return stream.Reply{}, ErrUnavailable
+// writeGap returns the time to leave between writes. In a large cluster calls reach
+// each link in a trickle, and a packet costs a node more than the call in it. Where
+// many will queue anyway, they lose little by leaving together.
+func (l *link) writeGap() time.Duration {
+	if l.inFlight < minWindow {
+		return 0
 	}
-	<-events
-	return a.reply, a.err
+	return min(l.queueing/queueingPerGap, minHedgeDelay).Truncate(time.Millisecond)
 }
 
-func (l *link) deliver(conn connection, replies []stream.Reply) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if conn == l.shelved {
-		l.use(l.unshelve())
+// cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout.
+func (l *link) cancel(a *attempt) {
+	if !a.prompt && l.pending[a.id] == a {
+		l.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
 	}
-	now, inFlight, answers := time.Now(), l.window.used, 0
-	for _, reply := range replies {
-		a := l.pending[reply.ID]
-		if a == nil {
-			continue // the link has just closed
-		}
-		delete(l.pending, reply.ID)
-		if reply.Outcome == stream.Won {
-			l.health.lastWon = max(l.health.lastWon, reply.ID)
-		}
-		if reply.Outcome == stream.Unavailable {
-			l.client.links.noteRefusal(a.request.Slot, now)
-		}
-		err := refusal(reply)
-		if a.prompt {
-			l.window.used--
-			if err == nil {
-				answers++
-			} else if reply.Outcome == stream.Overloaded {
-				l.window.shed(inFlight, now)
-				if l.takeBack(a, now) {
-					continue
-				}
-			}
-		}
-		a.end(reply, err)
-	}
-	l.window.answered(answers, now)
-	l.watch.heard = true
-	l.noteOldest()
-	l.refill(now)
 }
 
-// abandon fails every attempt, so that its call moves on.
+// deliver takes one reply.
+func (l *link) deliver(reply stream.Reply, now time.Time) {
+	a := l.pending[reply.ID]
+	if a == nil {
+		return
+	}
+	delete(l.pending, a.id)
+	if a.prompt {
+		l.inFlight--
+		l.adjustWindow(reply.Outcome, now)
+	}
+	if reply.Outcome == stream.Won {
+		l.lastWon = max(l.lastWon, a.id)
+	}
+	switch call := a.call; {
+	case a.handle != nil:
+		a.handle(reply, now.Sub(a.since))
+	case a.withdrawn():
+	case reply.Outcome == stream.Unavailable:
+		a.refused = true
+		call.fail(a, because(errRefused, errors.New(reply.Value)))
+	case reply.Outcome != stream.Overloaded:
+		call.answer(a, reply, now)
+	case l.inFlight >= minWindow && a.prompt && call.inFlight() == 1:
+		// The node is only full. The call queues again, since any other replica would need a round more.
+		call.sent = true
+		call.forget(a)
+		call.try(l, a.direct)
+	default:
+		a.refused = true
+		if call.fail(a, ErrOverloaded); l.inFlight < minWindow && a.prompt {
+			l.markSuspect(ErrOverloaded) // it sheds even the least window
+		}
+	}
+}
+
+// adjustWindow doubles the window in each round trip, unless the node has shed lately.
+func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
+	switch {
+	case outcome == stream.Overloaded:
+		l.window, l.shedAt = max(min(l.window-1, float64(l.inFlight)), minWindow), now
+	case now.Sub(l.shedAt) < pingInterval:
+		l.window += 1.0 / answersPerShed
+	default:
+		l.window++
+	}
+	l.window = min(l.window, maxWindow)
+}
+
+// abandon fails every attempt, the oldest first, so that its call moves on.
 func (l *link) abandon(cause error) {
-	for _, a := range l.pending {
-		a.end(stream.Reply{}, cause)
+	attempts := slices.SortedFunc(maps.Values(l.pending), func(a, b *attempt) int { return cmp.Compare(a.id, b.id) })
+	attempts, l.queue, l.watched = append(attempts, l.queue...), nil, nil
+	for _, a := range attempts {
+		if !a.withdrawn() {
+			a.call.fail(a, cause)
+		}
 	}
-	for _, a := range l.line {
-		a.end(stream.Reply{}, cause)
-	}
-	l.line = nil
-	l.noteRoom()
-	l.noteOldest()
 }

@@ -28,12 +28,8 @@ type (
 	Listed = stream.Listed
 )
 
-const (
-	// pageTimeout is how long one node has for a page. A running node answers sooner.
-	pageTimeout = 3 * time.Second
-	// pageRetryGap is the pause after a node has failed to give a page.
-	pageRetryGap = 100 * time.Millisecond
-)
+// pageTimeout is how long one node has for a page. A running node answers sooner.
+const pageTimeout = 3 * time.Second
 
 // lister keeps to one endpoint for as long as that gives pages.
 type lister struct {
@@ -106,7 +102,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		}
 		l.current.CompareAndSwap(turn, turn+1) // also if the caller has run out of time, so that its next call is spared this node
 		select {
-		case <-time.After(pageRetryGap):
+		case <-time.After(retryInterval):
 		case <-ctx.Done():
 			return page, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
 		}

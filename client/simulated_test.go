@@ -85,7 +85,7 @@ func (s *simulation) balanceTo(t *testing.T, node int) {
 	if s.Client, err = New([]string{"balancer:1"}); err != nil {
 		t.Fatal(err)
 	}
-	s.dial = func(ctx context.Context, address string) (connection, string, error) {
+	s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
 		if address != "balancer:1" {
 			return nil, "", errors.New("no route to host")
 		}
@@ -198,7 +198,7 @@ func (s *simulation) awake(ctx context.Context, n *simulatedNode) bool {
 	}
 }
 
-func (s *simulation) accept(ctx context.Context, address string) (connection, string, error) {
+func (s *simulation) accept(ctx context.Context, address string) (stream.Caller, string, error) {
 	n := s.nodes[address[0]-'0']
 	if !s.awake(ctx, n) {
 		return nil, "", ctx.Err()

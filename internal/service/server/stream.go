@@ -2,10 +2,12 @@ package server
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -23,6 +25,7 @@ type clientStream struct {
 	from    Caller
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
 	calls, replies *reservation
+	waits          sync.Map // the function that cancels each read that waits, by its id
 }
 
 // serveStream takes r's connection over, and serves it until the client hangs up or the node
@@ -93,9 +96,18 @@ func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
 
 func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream.Call) {
 	id := call.ID
-	if call.Kind == stream.GetMap {
+	switch {
+	case call.Kind == stream.GetMap:
 		m := s.Node.Map()
 		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
+		return
+	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
+		s.send(stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.Node.Map().Version})
+		return
+	case call.Kind == stream.Cancel:
+		if cancel, waiting := s.waits.Load(id); waiting {
+			cancel.(context.CancelFunc)()
+		}
 		return
 	}
 	req := node.Request{
@@ -122,7 +134,13 @@ func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream
 	case call.Kind == stream.Probe:
 		burst.Probe(call.Slot, answer)
 	case req.Wait > 0:
-		go func(req node.Request) { answer(s.Gate.ask(open, s.from, req)) }(req)
+		ctx, cancel := context.WithTimeout(open, cmp.Or(call.Timeout, 2*stream.MaxWait))
+		s.waits.Store(id, cancel)
+		go func(req node.Request) {
+			defer cancel()
+			defer s.waits.Delete(id)
+			answer(s.Gate.ask(ctx, s.from, req))
+		}(req)
 	default:
 		burst.Submit(s.from, req, answer)
 	}

@@ -8,13 +8,13 @@
 package stream
 
 import (
+	"math"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// MaxWait is the longest that a read may wait. Calls cannot be withdrawn, so it
-// bounds what a client that has gone leaves behind.
+// MaxWait is the longest that a read may wait. It bounds what a client that has gone leaves behind.
 const MaxWait = 10 * time.Second
 
 // Kind says what a call asks for.
@@ -26,10 +26,13 @@ const (
 	Read
 	GetMap // the reply's Value is the cluster file
 	Probe  // a Direct Read that needs no right, and says Undecided whatever it finds
+	Cancel // ends the wait of the Read with this ID, and has no reply of its own
 )
 
-// ProbePrefix begins the slot of every Probe. The Value of its reply says how long
-// the node's disk now takes for a sync, as a [time.Duration] prints.
+// Ping is a Probe of no slot, which a node answers at once. Its outcome means nothing.
+var Ping = Call{Kind: Probe}
+
+// ProbePrefix begins the slot of every Probe.
 const ProbePrefix = "probe/"
 
 // Call is a client's request.
@@ -41,6 +44,8 @@ type Call struct {
 	Direct           bool
 	Slot, Key, Value string
 	Wait             time.Duration
+	// Timeout is how much longer the caller waits, if it is not zero.
+	Timeout time.Duration
 }
 
 // Outcome says how a call ended.
@@ -74,19 +79,26 @@ func (c Call) append(b []byte) []byte {
 	b = wire.AppendString(b, c.Slot)
 	b = wire.AppendString(b, c.Key)
 	b = wire.AppendString(b, c.Value)
-	return wire.AppendUint(b, uint64(c.Wait))
+	b = wire.AppendUint(b, uint64(c.Wait))
+	if c.Timeout > 0 { // a client of the first revision sends none
+		b = wire.AppendUint(b, uint64(c.Timeout))
+	}
+	return b
 }
 
 func decodeCall(b []byte) (Call, error) {
 	r := wire.NewReader(b)
 	c := Call{
 		ID:     r.Uint(),
-		Kind:   Kind(r.UpTo(uint64(Probe))),
+		Kind:   Kind(r.UpTo(uint64(Cancel))),
 		Direct: r.Bool(),
 		Slot:   r.Text(),
 		Key:    r.Text(),
 		Value:  r.Text(),
 		Wait:   time.Duration(r.UpTo(uint64(MaxWait))),
+	}
+	if r.Len() > 0 {
+		c.Timeout = time.Duration(r.UpTo(math.MaxInt64))
 	}
 	return c, r.Finish()
 }

@@ -51,6 +51,9 @@ func noRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastRe
 
 // Send is like [Conn.Send].
 func (p *Poster) Send(call Call) {
+	if call.Kind == Cancel {
+		return // the wait ends by its timeout
+	}
 	go func() {
 		reply, _, err := p.post(p.open, call)
 		if err != nil {

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/socket"
@@ -23,12 +22,10 @@ const (
 	// Protocol names the frames' format, and its version.
 	Protocol = "verdict/1"
 
+	// revisionHeader says that the node knows timeouts and Cancel. One of the first revision does not send it.
+	revisionHeader  = "Verdict-Revision"
 	clusterHeader   = "Verdict-Cluster"
 	maxProblemBytes = 4 << 10
-
-	// knockGap is how soon a machine that was without power or network is found to be back. TCP
-	// would ask it again only after a second or more.
-	knockGap = 250 * time.Millisecond
 )
 
 // ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
@@ -70,14 +67,14 @@ func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster str
 }
 
 func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
-	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
+	tcp, err := d.Connect(ctx, "tcp", address)
 	if err != nil {
 		return nil, "", err
 	}
 	link := secure(socket.Wrap(tcp), address, d.TLS)
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(link)
-	cluster, err = d.upgrade(link, reader, address)
+	header, err := d.upgrade(link, reader, address)
 	if !keep() {
 		err = fmt.Errorf("it took the connection, but did not answer: %w", ctx.Err())
 	}
@@ -85,33 +82,19 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 		tcp.Close()
 		return nil, "", err
 	}
-	return newConn[Call](link, reader, decodeReply, maxReplyBytes), cluster, nil
+	var conn Caller = newConn[Call](link, reader, decodeReply, maxReplyBytes)
+	if header.Get(revisionHeader) == "" {
+		conn = firstRevision{conn}
+	}
+	return conn, header.Get(clusterHeader), nil
 }
 
-// knock returns what comes first of the dials that it begins, one in every knockGap.
-func knock(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	type result struct {
-		conn net.Conn
-		err  error
-	}
-	first := make(chan result, 1)
-	var once sync.Once
-	for {
-		go func() {
-			conn, err := dial(ctx)
-			spare := err == nil
-			once.Do(func() { first <- result{conn, err}; spare = false })
-			if spare {
-				conn.Close()
-			}
-		}()
-		select {
-		case r := <-first:
-			return r.conn, r.err
-		case <-time.After(knockGap):
-		}
+// firstRevision keeps from an older node what would make it close the stream.
+type firstRevision struct{ Caller }
+
+func (c firstRevision) Send(call Call) {
+	if call.Timeout = 0; call.Kind != Cancel {
+		c.Caller.Send(call)
 	}
 }
 
@@ -129,27 +112,27 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	return tls.Client(link, config)
 }
 
-func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (cluster string, err error) {
+func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (http.Header, error) {
 	request, err := http.NewRequest(http.MethodGet, "http://"+address+Path, nil)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	request.Header = http.Header{"Connection": {"Upgrade"}, "Upgrade": {Protocol}}
 	authorize(request, d.token())
 	if err := request.Write(link); err != nil {
-		return "", err
+		return nil, err
 	}
 	response, err := http.ReadResponse(reader, request)
 	if err != nil {
-		return "", fmt.Errorf("%w; is this the port on which a node serves HTTP?", err)
+		return nil, fmt.Errorf("%w; is this the port on which a node serves HTTP?", err)
 	}
 	switch {
 	case response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == Protocol:
-		return response.Header.Get(clusterHeader), nil
+		return response.Header, nil
 	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusTooManyRequests, response.StatusCode >= http.StatusBadGateway:
-		return "", refusal(response) // which says nothing about Upgrade
+		return nil, refusal(response) // which says nothing about Upgrade
 	}
-	return "", fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
+	return nil, fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
 }
 
 func (d Dialer) token() string {
@@ -185,7 +168,8 @@ func Accept(w http.ResponseWriter, cluster string) (*NodeEnd, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n\r\n", Protocol, clusterHeader, cluster)
+	_, err = fmt.Fprintf(link, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: 2\r\n\r\n",
+		Protocol, clusterHeader, cluster, revisionHeader)
 	if err != nil {
 		link.Close()
 		return nil, err

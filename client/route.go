@@ -1,0 +1,163 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// layout is the cluster's map, and the link to the holder of each seat of each group.
+type layout struct {
+	*topology.Map
+	holders [][]*link
+}
+
+// replicas appends the links to the slot's replicas, the best first. All clients in a
+// region rank them alike, so rivals meet at one replica, which merges them.
+func (call *call) replicas(links []*link) []*link {
+	m := call.client.layout
+	if m == nil {
+		return links
+	}
+	route := m.Locate(call.request.Slot)
+	holders := m.holders[route.Group]
+	route = route.Nearest(call.request.Kind == stream.Propose, func(seat paxos.Seat) time.Duration { return holders[seat].roundTrip })
+	for _, seat := range route.Order[:route.Size] {
+		links = append(links, holders[seat])
+	}
+	return links
+}
+
+// choose returns the first of the slot's replicas, and then of the endpoints, that is healthy and
+// has not had the call. Failing that it returns a suspect, then a link that is being opened for
+// the first time, and then nil. It also starts the dials and probes that are due on the way.
+//
+// A node that is chosen only because a better one is not connected may forward the call to that.
+func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
+	slot, replicas := call.request.Slot, call.replicas(make([]*link, 0, paxos.MaxSeats))
+	for _, l := range replicas {
+		l.want(slot, false)
+	}
+	var suspect, opening *link
+	var detour, sick, dialled bool
+	for part, links := range [...][]*link{replicas, call.client.endpoints} {
+		isEndpoint := part > 0
+		for _, l := range links {
+			if isEndpoint && !dialled {
+				dialled = l.want(slot, true)
+			}
+			tried, spent := call.history(l)
+			switch {
+			case spent, avoid != nil && avoid(l):
+			case l.healthy():
+				return l, sick || !detour && !isEndpoint
+			case tried:
+			case l.connected():
+				suspect = cmp.Or(suspect, l)
+			case l.dialling && l.fault == nil:
+				opening = cmp.Or(opening, l)
+			case l.fault != nil && !call.sent:
+				call.cause = l.fault
+			}
+			detour, sick = true, sick || tried || l.suspect
+		}
+	}
+	return cmp.Or(suspect, opening), suspect != nil
+}
+
+// history reports whether the call has tried l, and whether l still has it or has refused it.
+func (call *call) history(l *link) (tried, spent bool) {
+	for _, a := range call.attempts {
+		if a.link == l {
+			tried, spent = true, spent || a.refused || !a.withdrawn()
+		}
+	}
+	return tried, spent
+}
+
+// denial returns a node's reason if most of the first nodes that the call could
+// use refuse the credential. A few may only be late to learn of a new one.
+func (call *call) denial() (reason error) {
+	links := call.replicas(nil)
+	endpoints := call.client.endpoints
+	links = append(links, endpoints[:min(len(endpoints), paxos.MaxSeats-len(links))]...)
+	denials := 0
+	for _, l := range links {
+		if errors.Is(l.fault, ErrDenied) {
+			reason, denials = l.fault, denials+1
+		}
+	}
+	if denials <= len(links)/2 {
+		return nil
+	}
+	return reason
+}
+
+// groupOf returns the slot's group. Until there is a map, all slots share one.
+func (c *Client) groupOf(slot string) int {
+	if c.layout == nil {
+		return -1
+	}
+	return int(c.layout.Locate(slot).Group)
+}
+
+// unusedSlot returns a name that nobody has proposed for, in a group in which l
+// holds a seat if there is one, and for choice in the group of the given slot.
+func (l *link) unusedSlot(like string) string {
+	c, prefix := l.client, stream.ProbePrefix+rand.Text()
+	group, seated := c.groupOf(like), func(holders []*link) bool { return slices.Contains(holders, l) }
+	if group >= 0 && !seated(c.layout.holders[group]) {
+		group = slices.IndexFunc(c.layout.holders, seated)
+	}
+	for i := 0; ; i++ {
+		if slot := prefix + strconv.Itoa(i); group < 0 || c.groupOf(slot) == group {
+			return slot
+		}
+	}
+}
+
+// refreshMap fetches the map of a node that has the given version, if that is newer. An old
+// map is fetched again too, because addresses may be edited within a version. No call waits for it.
+func (l *link) refreshMap(version uint32, now time.Time) {
+	c, age := l.client, now.Sub(l.client.mapAskedAt)
+	if m := c.layout; age < pingInterval || m != nil && (version < m.Version || version == m.Version && age < idleTimeout) {
+		return
+	}
+	c.mapAskedAt = now
+	l.request(stream.Call{Kind: stream.GetMap}, func(reply stream.Reply, _ time.Duration) {
+		go func() { // a large map takes too long to parse under the lock
+			if m, err := topology.Parse([]byte(reply.Value)); err == nil {
+				c.adopt(m)
+			}
+		}()
+	})
+}
+
+func (c *Client) adopt(m *topology.Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.layout != nil && m.Version < c.layout.Version {
+		return
+	}
+	c.layout = &layout{Map: m, holders: make([][]*link, len(m.Groups))}
+	for group, seats := range m.Groups {
+		for _, seat := range seats {
+			node, _ := m.Node(seat.Node)
+			c.layout.holders[group] = append(c.layout.holders[group], c.linkTo(node.Address))
+		}
+	}
+}
+
+func (c *Client) linkTo(address string) *link {
+	if c.links[address] == nil {
+		c.links[address] = &link{client: c, address: address, window: initialWindow, health: health{hedgeDelay: retryInterval}}
+	}
+	return c.links[address]
+}
