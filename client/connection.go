@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/stream"
@@ -16,6 +18,8 @@ const (
 	// is then sought, because after a long cut TCP's own backoff would take minutes to mend this one.
 	deadTimeout = 2 * time.Second
 	idleTimeout = time.Minute
+	// maxRoundTrip is more than any distance on earth explains.
+	maxRoundTrip = 400 * time.Millisecond
 
 	// spareConnections beyond the limit may go to endpoints, so that every slot
 	// stays in reach when the limit has been spent on replicas of others.
@@ -38,7 +42,9 @@ type connection struct {
 	wanted    bool // by some call, since the last ping was due
 	wantedAt  time.Time
 	pinging   bool
-	heardAt   time.Time // when a reply last came, or else the ping left
+	pingedAt  time.Time
+	pingTook  time.Duration // the last one
+	heardAt   time.Time     // when a reply last came, or else the ping left
 	pings     samples
 	roundTrip time.Duration // the least of those, so that load does not look like distance
 }
@@ -62,12 +68,18 @@ func (l *link) want(slot string, isEndpoint bool) bool {
 	if l.dialling || l.conn == nil && c.connections >= limit || time.Since(l.failedAt) < retryInterval || c.open.Err() != nil {
 		return false
 	}
+	l.open()
+	return true
+}
+
+func (l *link) open() {
 	if errors.Is(l.fault, ErrDenied) {
 		l.fault = nil // the credential may have been renewed
 	}
-	l.setState(l.conn, true)
-	c.running.Go(l.run)
-	return true
+	if !l.dialling && !l.connected() {
+		l.setState(l.conn, true)
+		l.client.running.Go(l.run)
+	}
 }
 
 // setState keeps the count of links that have a stream or are dialling.
@@ -110,6 +122,10 @@ func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
 	}
 	if err != nil {
 		l.abandon(l.noteFault(err))
+		if hungUp := errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET); hungUp && len(c.backoffs) > 0 {
+			// The node is up but crowded, and HTTP clients dial far more often than once in a retryInterval.
+			c.after(retryInterval/4, l.open)
+		}
 		return false
 	}
 	c.cluster = cluster
@@ -179,10 +195,10 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.replace(nil)
 		return
 	case inUse && !l.pinging:
-		l.pinging, l.heardAt = true, now
+		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
 			l.pings.add(took)
-			l.pinging = false
+			l.pinging, l.pingTook = false, took
 			l.roundTrip, _ = l.pings.summary()
 		})
 	}

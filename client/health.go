@@ -27,13 +27,11 @@ var errOvertaken = errors.New("other replicas answer sooner")
 // health is what the client thinks of a node.
 type health struct {
 	latency    latency
-	fastestWin time.Duration // which took distance and disks, but no queue
-	queueing   time.Duration // how much longer than that a win usually takes
+	queueing   time.Duration // how much longer a win usually takes than one that meets no queue
 	hedgeDelay time.Duration
 
 	watched  []*attempt // the prompt attempts that were sent, in order; some may be withdrawn
 	watching bool       // a timer will look at them
-	lastWon  uint64     // the greatest id of an attempt that has won
 
 	suspect     bool
 	suspectedAt time.Time
@@ -77,16 +75,13 @@ func (t *latency) usual() (longest time.Duration) {
 func (l *link) observe(outcome stream.Outcome, took time.Duration) {
 	l.latency[outcome].add(took)
 	l.client.latency[outcome].add(took)
-	if outcome == stream.Won && (l.fastestWin == 0 || took < l.fastestWin) {
-		l.fastestWin = took
-	}
 }
 
 // updateDelay judges by the slowest of the cluster, the node and the way to it. So a node
 // is not late for being far away, or for having groups that are slower than the rest.
 func (l *link) updateDelay() {
 	_, win := l.latency[stream.Won].summary()
-	l.queueing = win - l.fastestWin
+	l.queueing = win - l.unloaded
 	usual, least := max(l.client.latency.usual(), l.latency.usual()), minHedgeDelay
 	if usual == 0 {
 		least = retryInterval // nothing has been answered yet
@@ -107,6 +102,8 @@ func (l *link) hedgeOldest() {
 	l.watching = false
 	l.updateDelay()
 	l.watched = slices.DeleteFunc(l.watched, (*attempt).withdrawn)
+	l.noteWait(l.stalledFor(), time.Now())
+	defer l.drain(time.Now())
 	for _, attempts := range [...][]*attempt{l.watched, l.queue} {
 		for _, a := range attempts {
 			if a.withdrawn() || a.late {
@@ -132,7 +129,7 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := l.stalledFor() > age/2
+		stalled := l.shut() || l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled
 	})

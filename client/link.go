@@ -11,16 +11,16 @@ import (
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// There is one bound on what is in flight: each link has a congestion window, which shrinks when
-// its node sheds a call and grows with every answer. The node is the only judge of overload, since
-// from here a queue for its processors looks the same as slow disks or distance.
+// There is one bound on what is in flight: each link's window. Calls beyond it queue in the client,
+// where they delay none of the node's other callers, and where one that is given up is never sent.
 //
-// Calls beyond the window queue in the client, where they cost the node nothing, and where one
-// whose caller gives up is never sent.
+// The window is baseWindow, or by Little's law what nodeRate needs where distance or disks make calls slow.
+// A node that sheds calls narrows it further, as loss does in TCP.
 const (
-	minWindow     = 16
-	initialWindow = 1024
-	maxWindow     = 8192
+	baseWindow = 256
+	nodeRate   = 3200 // calls a second, which a node on one core can serve
+	minWindow  = 16   // for a node that answers any
+	maxWindow  = 2048 // all that a node works on at once
 	// answersPerShed is how many answers make up for one call that was shed, while a node sheds.
 	answersPerShed = 32
 
@@ -41,18 +41,36 @@ type link struct {
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
-	inFlight int // how many of those are prompt
-	window   float64
-	shedAt   time.Time
+	inFlight int        // how many of those are prompt
 	queue    []*attempt // by rank
+
+	allowed float64 // in flight, by the node's shedding
+	shedAt  time.Time
+
+	lastWon  uint64 // the greatest id of an attempt that has won
+	wonAt    time.Time
+	unloaded time.Duration // how long a win takes that meets no queue
 }
 
-func (l *link) hasRoom() bool { return l.connected() && l.inFlight < int(l.window) }
+func (l *link) hasRoom() bool {
+	return l.connected() && l.inFlight < int(min(max(baseWindow, nodeRate*l.unloaded.Seconds()), l.allowed))
+}
+
+// shut reports whether the node has shed everything. It then gets one attempt in each retryInterval.
+func (l *link) shut() bool { return l.allowed < 1 }
+
+// noteWait takes the time for which an attempt has waited. A node that is short of processor time
+// wins other calls meanwhile, or is late even with a ping. Only other waits are put down to distance or disks.
+func (l *link) noteWait(waited time.Duration, now time.Time) {
+	if l.pingTook < maxRoundTrip && (!l.pinging || now.Sub(l.pingedAt) < maxRoundTrip) {
+		l.unloaded = max(l.unloaded, min(waited, now.Sub(l.wonAt)))
+	}
+}
 
 // enqueue sends the attempt, or keeps it until there is room. A hedge does not
 // wait for room, or a node that froze during an overload would never be overtaken.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge || !a.prompt) {
+	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shut() || !a.prompt) {
 		l.send(a)
 		return
 	}
@@ -124,7 +142,7 @@ func (l *link) writeGap() time.Duration {
 
 // cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout.
 func (l *link) cancel(a *attempt) {
-	if !a.prompt && l.pending[a.id] == a {
+	if a.call.request.Wait > 0 && l.pending[a.id] == a {
 		l.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
 	}
 }
@@ -141,7 +159,8 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		l.adjustWindow(reply.Outcome, now)
 	}
 	if reply.Outcome == stream.Won {
-		l.lastWon = max(l.lastWon, a.id)
+		l.noteWait(now.Sub(a.since), now)
+		l.lastWon, l.wonAt, l.unloaded = max(l.lastWon, a.id), now, min(l.unloaded, now.Sub(a.since))
 	}
 	switch call := a.call; {
 	case a.handle != nil:
@@ -152,30 +171,34 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case l.inFlight >= minWindow && a.prompt && call.inFlight() == 1:
-		// The node is only full. The call queues again, since any other replica would need a round more.
-		call.sent = true
+	case a.prompt && call.inFlight() == 1:
+		// The call takes its old place in the queue, since any other replica would need a round more.
+		call.sent, call.cause = true, ErrOverloaded
 		call.forget(a)
 		call.try(l, a.direct)
 	default:
 		a.refused = true
-		if call.fail(a, ErrOverloaded); l.inFlight < minWindow && a.prompt {
-			l.markSuspect(ErrOverloaded) // it sheds even the least window
-		}
+		call.fail(a, ErrOverloaded)
 	}
 }
 
 // adjustWindow doubles the window in each round trip, unless the node has shed lately.
 func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 	switch {
-	case outcome == stream.Overloaded:
-		l.window, l.shedAt = max(min(l.window-1, float64(l.inFlight)), minWindow), now
-	case now.Sub(l.shedAt) < pingInterval:
-		l.window += 1.0 / answersPerShed
-	default:
-		l.window++
+	case outcome != stream.Overloaded:
+		growth := 1.0
+		if now.Sub(l.shedAt) < pingInterval {
+			growth /= answersPerShed
+		}
+		l.allowed = min(max(l.allowed+growth, minWindow), maxWindow)
+	case !l.shut():
+		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shut() {
+			l.client.after(retryInterval, func() {
+				l.allowed = max(l.allowed, 1)
+				l.drain(time.Now())
+			})
+		}
 	}
-	l.window = min(l.window, maxWindow)
 }
 
 // abandon fails every attempt, the oldest first, so that its call moves on.

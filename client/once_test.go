@@ -151,8 +151,17 @@ func TestAnAbandonedOrInterruptedRunRecordsNothingButAFinishedOneOutlivesItsCall
 	if !errors.Is(abandoned, client.ErrAbandoned) || !errors.Is(interrupted, client.ErrAbandoned) {
 		t.Errorf("the runs ended with %v and %v", abandoned, interrupted)
 	}
+	// A caller in a hurry may give up before it has followed the claims to the last.
+	if err := eventually(func() error {
+		if running := inProgress(t, c, name); running.Fence != 2 {
+			return running
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
 	ctx, leave = context.WithCancel(within(t, patience))
-	expectRun(t, 3, true)(c.TakeOver(ctx, name, request, inProgress(t, c, name).Fence, func(ctx context.Context, fence int) ([]byte, error) {
+	expectRun(t, 3, true)(c.TakeOver(ctx, name, request, 2, func(ctx context.Context, fence int) ([]byte, error) {
 		leave()
 		return numbered(ctx, fence)
 	}))

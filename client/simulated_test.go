@@ -267,7 +267,7 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 			return reply, 1500 * time.Millisecond
 		}
 	case call.Kind == stream.Probe:
-		reply.Outcome, reply.Value = stream.Undecided, n.sync.String()
+		reply.Outcome = stream.Undecided
 	default:
 		queue := max(time.Until(n.busyUntil), 0) + n.cost
 		n.busyUntil, n.longestQueue = time.Now().Add(queue), max(n.longestQueue, queue)

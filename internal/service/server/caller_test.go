@@ -11,7 +11,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -152,8 +151,8 @@ func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	conn.Send(stream.Call{Kind: stream.Probe, Slot: "probe/1"})
 	got, err := conn.Receive()
 	must(t, err)
-	if _, err := time.ParseDuration(got[0].Value); err != nil || got[0].Outcome != stream.Undecided {
-		t.Errorf("got %+v, want only the time of a sync", got)
+	if got[0].Value != "" || got[0].Outcome != stream.Undecided {
+		t.Errorf("got %+v, want undecided and no value", got)
 	}
 }
 

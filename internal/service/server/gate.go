@@ -163,7 +163,7 @@ func (b Burst) Probe(slot string, done func(node.Result, *slotapi.Problem)) {
 		return
 	}
 	b.burst.Submit(req, func(result node.Result) {
-		answer := node.Result{Outcome: node.Undecided, Value: g.node.Replicas().SyncTime().String(), Reason: result.Reason}
+		answer := node.Result{Outcome: node.Undecided, Reason: result.Reason}
 		done(answer, g.refusal(req, result))
 	})
 }

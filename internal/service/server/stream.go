@@ -116,6 +116,9 @@ func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream
 		Proposal: paxos.Proposal{Key: call.Key, Value: call.Value},
 		Direct:   call.Direct,
 	}
+	if call.Timeout > 0 {
+		req.Deadline = time.Now().Add(call.Timeout)
+	}
 	size := callBytes + bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value))
 	if call.Kind == stream.Read && call.Wait > 0 {
 		req.Wait, size = call.Wait, size+waitBytes

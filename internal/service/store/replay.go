@@ -33,8 +33,6 @@ func (s *Store) persist(batch *pebble.Batch) error {
 
 // appendToLog is the part of a commit that waits for the disk.
 func (s *Store) appendToLog(batch *pebble.Batch) error {
-	s.syncs.begin()
-	defer s.syncs.end()
 	if s.tablesGrew.Swap(false) {
 		if err := s.releaseLog(); err != nil {
 			return err

@@ -63,7 +63,6 @@ type Store struct {
 	tablesGrew atomic.Bool // since the log was last told
 	scrubbed   atomic.Bool // a scrub has begun since Open
 	hurry      atomic.Bool // the last commit was large
-	syncs      syncTimes
 	limits     limits
 	filter     *slotFilter
 

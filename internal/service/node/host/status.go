@@ -91,14 +91,6 @@ func (rs *Replicas) Troubled(group uint32) bool {
 	return len(g.census()[Voting]) < paxos.Majority(header.Epoch.Size())
 }
 
-// SyncTime returns how much of the last flush was spent waiting for the disk.
-func (rs *Replicas) SyncTime() time.Duration {
-	if h := rs.host.Load(); h != nil {
-		return h.store.SyncTime()
-	}
-	return 0
-}
-
 func (g *group) status() (ReplicaStatus, bool) {
 	if !g.enter() {
 		return ReplicaStatus{}, false

@@ -1,0 +1,123 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/service/stream"
+)
+
+func TestTwoFrozenNodesCostCallersAFewHedgeDelays(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.freeze(0, 1)
+		calls := s.offer(3000, 5*time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 30*time.Millisecond)
+	})
+}
+
+// A suspect gets calls when all the others are suspects too.
+func TestAllCallsLeaveAFrozenNodeThatIsASuspectAlready(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.Client.mu.Lock()
+		for _, l := range s.links {
+			l.suspect, l.probing = true, true // and so never cleared
+		}
+		s.Client.mu.Unlock()
+		s.freeze(0)
+		calls := s.offer(3000, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 30*time.Millisecond)
+	})
+}
+
+// On slow disks every call that is moved needs two phases.
+func TestANodeThatHasWonALaterCallIsNotSuspectedForOneSlowSlot(t *testing.T) {
+	now, c := time.Now(), new(call)
+	slow := &attempt{call: c, link: &link{lastWon: 2}, prompt: true, since: now.Add(-time.Second)}
+	c.attempts = []*attempt{slow}
+	for id, want := range map[uint64]int{1: 0, 3: 1} {
+		if slow.id = id; len(c.beatenBy(&attempt{since: now}, now)) != want {
+			t.Errorf("with attempt %d late and attempt 2 won, there should be %d suspects", id, want)
+		}
+	}
+}
+
+func TestWritesAreSpacedOnlyWhileManyCallsQueue(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		node            string
+		unloaded, usual time.Duration
+		inFlight        int
+		least, most     time.Duration
+	}{
+		{"prompt", 2 * ms, 3 * ms, 500, 0, 0},
+		{"distant", 100 * ms, 100 * ms, 500, 0, 0},
+		{"slow, with few calls", 2 * ms, 50 * ms, 5, 0, 0},
+		{"crowded", 2 * ms, 18 * ms, 500, 3 * ms, 5 * ms},
+		{"swamped", 2 * ms, 500 * ms, 500, minHedgeDelay, minHedgeDelay},
+	} {
+		l := &link{client: new(Client), inFlight: c.inFlight, unloaded: c.unloaded}
+		l.observe(stream.Won, c.usual)
+		if l.updateDelay(); l.writeGap() < c.least || l.writeGap() > c.most {
+			t.Errorf("writes to a node that is %s are %v apart, want %v to %v", c.node, l.writeGap(), c.least, c.most)
+		}
+	}
+}
+
+// spanRegions replaces the client with one in the region of nodes 0 and 1. Nodes 2 and 3
+// are 30 ms away, and node 4 is 80. A decision takes a round trip to the nearest majority.
+func (s *simulation) spanRegions(t *testing.T) {
+	const ms = time.Millisecond
+	s.set(behaviour{distance: ms, sync: 30 * ms}, 0, 1)
+	s.set(behaviour{distance: 30 * ms, sync: 30 * ms}, 2, 3)
+	s.set(behaviour{distance: 80 * ms, sync: 60 * ms}, 4)
+	s.balanceTo(t, 0)
+	balancer := s.dial
+	s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+		if address == "balancer:1" {
+			return balancer(ctx, address)
+		}
+		return s.accept(ctx, address)
+	}
+	s.offer(100, time.Second, forever).Wait()
+	s.tallies()
+}
+
+func TestDistanceIsNotTakenForFailure(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.spanRegions(t)
+		s.offer(3000, 3*time.Second, forever).Wait()
+		atMost(t, "proposals that went to another replica than their home", s.strays(s.tallies()), 0)
+	})
+}
+
+func TestReadsStayInTheCallersRegionAndSpreadOverIt(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.spanRegions(t)
+		for i := range 100 {
+			s.Read(t.Context(), strconv.Itoa(i))
+		}
+		tallies := s.tallies()
+		if a, b := len(tallies[0].served), len(tallies[1].served); a+b != 100 || min(a, b) < 25 {
+			t.Errorf("the two near nodes served %d and %d of 100 reads", a, b)
+		}
+	})
+}
+
+func TestWhenAFarRegionIsLostCallsSoonGoStraightToANearReplica(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.spanRegions(t)
+		s.freeze(2, 3)
+		first := s.offer(3000, time.Second, forever)
+		s.tallies()
+		later := s.offer(3000, 5*time.Second, forever)
+		first.Wait()
+		later.Wait()
+		atMost(t, "the longest wait at first", first.longest, 500*time.Millisecond)
+		atMost(t, "the longest wait later", later.longest, 140*time.Millisecond)
+		atMost(t, "the proposals of the farthest node, which is home to a fifth", len(s.tallies()[4].served), 3200)
+	})
+}
