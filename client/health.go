@@ -35,6 +35,7 @@ type health struct {
 
 	suspect     bool
 	suspectedAt time.Time
+	clearedAt   time.Time
 	probedAt    time.Time // when the last probe ended, or else suspicion began
 	probing     bool
 }
@@ -82,6 +83,9 @@ func (l *link) observe(outcome stream.Outcome, took time.Duration) {
 func (l *link) updateDelay() {
 	_, win := l.latency[stream.Won].summary()
 	l.queueing = win - l.unloaded
+	if least, _ := l.latency[stream.Undecided].summary(); least < maxRoundTrip {
+		l.toMajority = least
+	}
 	usual, least := max(l.client.latency.usual(), l.latency.usual()), minHedgeDelay
 	if usual == 0 {
 		least = retryInterval // nothing has been answered yet
@@ -102,7 +106,9 @@ func (l *link) hedgeOldest() {
 	l.watching = false
 	l.updateDelay()
 	l.watched = slices.DeleteFunc(l.watched, (*attempt).withdrawn)
-	l.noteWait(l.stalledFor(), time.Now())
+	if len(l.watched) > 0 {
+		l.noteWait(time.Since(l.watched[0].since), time.Now())
+	}
 	defer l.drain(time.Now())
 	for _, attempts := range [...][]*attempt{l.watched, l.queue} {
 		for _, a := range attempts {
@@ -165,7 +171,7 @@ func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 // markSuspect makes calls pass the node over, those in flight included.
 func (l *link) markSuspect(cause error) {
 	if now := time.Now(); !l.suspect {
-		if now.Sub(l.probedAt) > retryInterval { // else it is a relapse, and the probes stay as far apart
+		if now.Sub(l.clearedAt) > retryInterval { // else it is a relapse, and the probes stay as far apart
 			l.suspectedAt = now
 		}
 		l.suspect, l.probedAt = true, now
@@ -173,18 +179,23 @@ func (l *link) markSuspect(cause error) {
 	l.abandon(cause)
 }
 
-// probeIfDue has a suspect read an undecided slot of the given slot's group. A node that is cut off
+// probeIfDue has the node read an undecided slot of the given slot's group. A node that is cut off
 // from its peers would answer a ping; this takes a majority, and writes nothing. The gap
 // between probes doubles, so a short stall is soon forgiven.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
-	if l.probing || time.Since(l.probedAt) < gap {
+	if l.probing || l.suspect && time.Since(l.probedAt) < gap {
 		return
 	}
 	l.probing = true
 	l.request(stream.Call{Kind: stream.Probe, Slot: l.unusedSlot(slot)}, func(reply stream.Reply, took time.Duration) {
+		if reply.Outcome == stream.Undecided && !l.suspect {
+			l.latency[stream.Undecided].add(took)
+		}
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		l.suspect = reply.Outcome != stream.Undecided || took >= l.hedgeDelay
+		if l.suspect && reply.Outcome == stream.Undecided && took < l.hedgeDelay {
+			l.suspect, l.clearedAt = false, l.probedAt
+		}
 	})
 }

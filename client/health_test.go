@@ -121,3 +121,31 @@ func TestWhenAFarRegionIsLostCallsSoonGoStraightToANearReplica(t *testing.T) {
 		atMost(t, "the proposals of the farthest node, which is home to a fifth", len(s.tallies()[4].served), 3200)
 	})
 }
+
+// A winner's retry is answered from memory, and says nothing of how long the next decision will take.
+func TestQuickRetriesDoNotKeepTheWindowNarrowWhereDecisionsAreSlow(t *testing.T) {
+	for name, c := range map[string]struct {
+		behaviour
+		rate    int
+		longest time.Duration
+	}{
+		"far from a majority": {behaviour{majority: 60 * time.Millisecond}, 20000, 300 * time.Millisecond},
+		"slow disks":          {behaviour{sync: 700 * time.Millisecond}, 5000, time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, func(t *testing.T, s *simulation) {
+				s.set(c.behaviour)
+				ctx, stop := context.WithCancel(t.Context())
+				defer stop()
+				go func() {
+					for ctx.Err() == nil {
+						s.Propose(ctx, "won before", nil)
+					}
+				}()
+				calls := s.offer(c.rate, 2*time.Second, forever)
+				calls.Wait()
+				atMost(t, "the longest wait", calls.longest, c.longest)
+			})
+		})
+	}
+}

@@ -50,10 +50,14 @@ type link struct {
 	lastWon  uint64 // the greatest id of an attempt that has won
 	wonAt    time.Time
 	unloaded time.Duration // how long a win takes that meets no queue
+	// toMajority is the least time of an "undecided", which takes a round trip to a majority and no flush.
+	toMajority time.Duration
 }
 
 func (l *link) hasRoom() bool {
-	return l.connected() && l.inFlight < int(min(max(baseWindow, nodeRate*l.unloaded.Seconds()), l.allowed))
+	// A stand-in for the home needs two round trips to a majority, and as much again clears a backlog.
+	slowness := max(l.unloaded, 4*l.toMajority)
+	return l.connected() && l.inFlight < int(min(max(baseWindow, nodeRate*slowness.Seconds()), l.allowed))
 }
 
 // shut reports whether the node has shed everything. It then gets one attempt in each retryInterval.
@@ -67,6 +71,18 @@ func (l *link) noteWait(waited time.Duration, now time.Time) {
 	}
 }
 
+// noteWin ignores a win that has overtaken much older calls: it was a retry, and answered from memory.
+func (l *link) noteWin(a *attempt, now time.Time) {
+	for len(l.watched) > 0 && l.watched[0].withdrawn() {
+		l.watched[0], l.watched = nil, l.watched[1:]
+	}
+	if took := now.Sub(a.since); len(l.watched) == 0 || 2*took >= now.Sub(l.watched[0].since) {
+		l.noteWait(took, now)
+		l.wonAt, l.unloaded = now, min(l.unloaded, took)
+	}
+	l.lastWon = max(l.lastWon, a.id)
+}
+
 // enqueue sends the attempt, or keeps it until there is room. A hedge does not
 // wait for room, or a node that froze during an overload would never be overtaken.
 func (l *link) enqueue(a *attempt) {
@@ -77,6 +93,9 @@ func (l *link) enqueue(a *attempt) {
 	a.since = time.Now()
 	i, _ := slices.BinarySearchFunc(l.queue, a.rank, func(b *attempt, rank uint64) int { return cmp.Compare(b.rank, rank) })
 	l.queue = slices.Insert(l.queue, i, a)
+	if l.connected() && !l.shut() {
+		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
+	}
 	l.watchFor(l.hedgeDelay)
 }
 
@@ -159,8 +178,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		l.adjustWindow(reply.Outcome, now)
 	}
 	if reply.Outcome == stream.Won {
-		l.noteWait(now.Sub(a.since), now)
-		l.lastWon, l.wonAt, l.unloaded = max(l.lastWon, a.id), now, min(l.unloaded, now.Sub(a.since))
+		l.noteWin(a, now)
 	}
 	switch call := a.call; {
 	case a.handle != nil:

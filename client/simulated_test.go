@@ -37,6 +37,7 @@ type behaviour struct {
 	cost     time.Duration  // of processor time, for each call
 	distance time.Duration  // which each call takes besides
 	sync     time.Duration  // which each proposal takes besides
+	majority time.Duration  // the round trip to one, which a probe takes once, and a proposal twice
 }
 
 // usual nodes answer 2,000 calls a second each.
@@ -267,12 +268,15 @@ func (s *simulation) serve(n *simulatedNode, call stream.Call) (stream.Reply, ti
 			return reply, 1500 * time.Millisecond
 		}
 	case call.Kind == stream.Probe:
-		reply.Outcome = stream.Undecided
+		if reply.Outcome = stream.Undecided; call.Slot != "" && n.majority > 0 {
+			return reply, n.distance + n.majority
+		}
+	case call.Slot == "won before":
 	default:
 		queue := max(time.Until(n.busyUntil), 0) + n.cost
 		n.busyUntil, n.longestQueue = time.Now().Add(queue), max(n.longestQueue, queue)
 		n.served = append(n.served, call.Slot)
-		return reply, queue + n.distance + n.sync
+		return reply, queue + n.distance + n.sync + 2*n.majority
 	}
 	return reply, max(n.distance, time.Millisecond)
 }
