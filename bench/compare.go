@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -10,7 +11,6 @@ import (
 	"slices"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -28,8 +28,8 @@ type comparison struct {
 	only      []string
 	binaries  map[string]string
 	rounds    int
-	duration  time.Duration
 	cpus, dir string
+	plain     bool
 }
 
 func newCompareCommand() *cobra.Command {
@@ -39,7 +39,10 @@ func newCompareCommand() *cobra.Command {
 		Short: "Run etcd and Verdict in turn on this machine, and report",
 		Long: `Run each workload on etcd and on Verdict in turn, each time on a fresh cluster,
 and then print the table of ratios and draw the plots. Runs add to those that are
-already in the directory. With the defaults it takes about twenty minutes.`,
+already in the directory. With the defaults it takes under ten minutes.
+
+Both systems run as they are deployed: mutual TLS, one core for each node, and
+callers that retry. That needs Linux and at least six cores; twelve are better.`,
 		Example: `  go run . compare --cpus 0-11
   go run . compare --workloads peak --binary baseline=/tmp/verdict-baseline`,
 		Args: cobra.NoArgs,
@@ -51,11 +54,11 @@ already in the directory. With the defaults it takes about twenty minutes.`,
 		},
 	}
 	flags := cmd.Flags()
-	flags.StringSliceVar(&c.workloads, "workloads", []string{"peak", "peak-kill", "peak-pause", "flat-out"}, "built-in workloads, or files")
+	flags.StringSliceVar(&c.workloads, "workloads", []string{"peak:12s", "peak-kill:15s", "flat-out:6s"}, "built-in workloads or files, each with a length after a colon or else its own")
 	flags.StringToStringVar(&c.binaries, "binary", nil, "also run another Verdict, as `NAME=PATH`; the name verdict replaces the build of this tree")
 	flags.StringSliceVar(&c.only, "only", nil, "run only these of etcd, verdict-http, verdict-go, NAME-http and NAME-go")
 	flags.IntVar(&c.rounds, "rounds", 3, "how many times to run each")
-	flags.DurationVar(&c.duration, "duration", 0, "stretch each workload to this length")
+	flags.BoolVar(&c.plain, "plain", false, "run without TLS on shared cores, and use a lean HTTP/1.1 client")
 	flags.StringVar(&c.cpus, "cpus", "", "pin the nodes and the load generator together to these cores, as taskset's `LIST`")
 	flags.StringVar(&c.dir, "dir", "out", "where the results go, and the clusters' data meanwhile")
 	return cmd
@@ -134,7 +137,11 @@ func buildVerdict(ctx context.Context, dir string) (string, error) {
 
 // measure makes one run in a process of its own, and returns its report.
 func (c *comparison) measure(ctx context.Context, who contender, workload string) ([]byte, error) {
-	args := slices.Concat(who.command, []string{workload, "--json", "--data", c.dir, "--duration", c.duration.String()})
+	workload, length, _ := strings.Cut(workload, ":")
+	args := slices.Concat(who.command, []string{workload, "--json", "--data", c.dir, "--duration", cmp.Or(length, "0")})
+	if !c.plain {
+		args = append(args, "--deployed")
+	}
 	if c.cpus != "" {
 		args = slices.Concat([]string{"taskset", "--cpu-list", c.cpus}, args)
 	}

@@ -14,13 +14,15 @@ import (
 
 	"github.com/verdict-project/verdict/bench/etcd"
 	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // TestMain lets the test binary be a member.
 func TestMain(m *testing.M) {
-	if args := os.Args; len(args) == 7 && args[1] == "--endpoints" {
-		panic(etcd.Serve(strings.Split(args[2], ","), args[4], args[6]))
+	if args := os.Args; len(args) == 9 && args[1] == "--endpoints" {
+		panic(etcd.Serve(strings.Split(args[2], ","), args[4], args[6], args[8]))
 	}
 	m.Run()
 }
@@ -32,7 +34,7 @@ func TestEtcdDoesVerdictsJobWhileItsLeaderDies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := etcd.RunLocal(t.Context(), os.Args[:1], t.TempDir(),
+	report, err := etcd.RunLocal(t.Context(), os.Args[:1], local.Config{Dir: t.TempDir(), TLS: true, Mutual: true},
 		load.Config{Workload: w, ReadBack: true, Policy: load.Policy{Timeout: time.Minute}})
 	if err != nil {
 		t.Fatal(err)
@@ -60,7 +62,7 @@ func TestARunGoesOnThoughSomeoneElseHasStruckTheLeader(t *testing.T) {
 	go member.Serve(listener)
 	defer member.Stop()
 
-	report, err := etcd.Run(t.Context(), []string{listener.Addr().String()}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})
+	report, err := etcd.Run(t.Context(), []string{listener.Addr().String()}, access.Client{}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})
 	if err != nil || len(report.Faults) != 1 {
 		t.Fatal(report, err)
 	}

@@ -12,9 +12,11 @@ const credentialLife = 365 * 24 * time.Hour
 
 // secure makes the cluster's authority, and a credential that may do anything.
 func (c *Cluster) secure() error {
-	m, err := topology.Load(c.File)
-	if err != nil {
-		return err
+	m, err := new(topology.Map), error(nil)
+	if c.cfg.Binary != "" { // another system has no cluster file
+		if m, err = topology.Load(c.File); err != nil {
+			return err
+		}
 	}
 	if c.authority, err = access.OpenAuthority(c.certs(), m.Cluster); err != nil {
 		return err
