@@ -45,9 +45,6 @@ func (s *Store) Commit(updates []Update) error {
 	return nil
 }
 
-// hurryBytes is the size of commit from which compactions have no time to pause.
-const hurryBytes = 32 << 10
-
 // write is the only way to the disk: it syncs what fill adds, together with the
 // next position, and then moves the mark. The caller holds s.writing.
 func (s *Store) write(fill func(*stager)) error {
@@ -63,7 +60,7 @@ func (s *Store) write(fill func(*stager)) error {
 		st.stageInventory()
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
 		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
-		s.hurry.Store(st.batch.Len() > hurryBytes)
+		s.committed.Add(int64(st.batch.Len()))
 		if err := s.persist(st.batch); err != nil {
 			return err
 		}

@@ -37,7 +37,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(),
 	}
-	s.fuse = files.NewFuse(files.ZeroedLogs{FS: files.YieldingTables{FS: s.kept, Hurry: &s.hurry}}, path, s.noteDamage)
+	s.fuse = files.NewFuse(files.ZeroedLogs{FS: files.PacedTables{FS: s.kept, Committed: &s.committed}}, path, s.noteDamage)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()

@@ -60,9 +60,9 @@ type Store struct {
 	journal  journal
 	stager   stager
 
-	tablesGrew atomic.Bool // since the log was last told
-	scrubbed   atomic.Bool // a scrub has begun since Open
-	hurry      atomic.Bool // the last commit was large
+	tablesGrew atomic.Bool  // since the log was last told
+	scrubbed   atomic.Bool  // a scrub has begun since Open
+	committed  atomic.Int64 // bytes, since Open
 	limits     limits
 	filter     *slotFilter
 

@@ -3,7 +3,7 @@
 //
 //	Fuse            stops all writing at the first failure
 //	ZeroedLogs      makes the sync of a log cheap
-//	YieldingTables  keeps compactions from hogging a single core
+//	PacedTables     keeps compactions from hogging a core
 //	Kept            deletes nothing until the database is known to be whole
 //
 // It also has what Open needs to make a copied database durable: [Identify] and [Holders].
