@@ -46,6 +46,8 @@ func (n *Node) receive(t *turn.Turn, from uint32, message []byte) error {
 			return nil
 		}
 		return err
+	case turn.TagAbandoned:
+		return n.replicas.ReceiveAbandoned(from, &r)
 	case turn.TagForward:
 		return n.receiveForward(t, from, &r)
 	case turn.TagReply:

@@ -223,4 +223,8 @@ func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
 
 func (n *Node) up(id uint32) bool { return n.peers.Up(id) }
 
-func (n *Node) suspects(id uint32) bool { return id != n.id && n.peers.Suspects(id) }
+// suspects reports whether a node's rounds are better left to another replica. That replica must
+// first ask for promises, which costs a flush, so on slow disks a node may be that much later.
+func (n *Node) suspects(id uint32) bool {
+	return id != n.id && n.peers.Suspects(id, n.replicas.FlushTime())
+}

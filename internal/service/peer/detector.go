@@ -30,7 +30,7 @@ const (
 type detector struct {
 	awaited atomic.Int64 // the instant since which an echo has been awaited, or 0
 	probed  atomic.Int64 // the instant of the probe that is unanswered, or 0
-	late    atomic.Bool  // the last probe was answered late, and nothing in time since
+	late    atomic.Int64 // by how much the last probe was answered late, unless an echo has been in time since
 
 	smoothed, least  atomic.Int64 // round trips; 0 until one is measured
 	sampled, lowered instant      // when each last changed
@@ -55,10 +55,10 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	}
 	roundTrip, timeout := max(time.Duration(now-s.Echo)-s.Held, 1), d.timeout()
 	if probe := instant(d.probed.Load()); probe != 0 && probe <= s.Echo {
-		d.late.Store(roundTrip > timeout)
+		d.late.Store(int64(max(roundTrip-timeout, 0)))
 		d.probed.Store(0)
 	} else if roundTrip <= timeout {
-		d.late.Store(false)
+		d.late.Store(0)
 	}
 	if least := time.Duration(d.least.Load()); least == 0 || roundTrip < least || time.Duration(now-d.lowered) > leastLasts {
 		d.least.Store(int64(roundTrip))
@@ -73,19 +73,19 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	}
 }
 
-// judge reports whether the node is suspected, and whether it should be sent a probe.
-func (d *detector) judge(now instant) (suspected, probe bool) {
-	late := d.late.Load()
+// judge returns by how much the node is late, if at all, and whether it should be sent a probe.
+func (d *detector) judge(now instant) (late time.Duration, probe bool) {
+	late = time.Duration(d.late.Load())
 	if probed := instant(d.probed.Load()); probed != 0 {
-		return late || time.Duration(now-probed) > d.timeout(), false
+		return max(late, time.Duration(now-probed)-d.timeout()), false
 	}
 	awaited := instant(d.awaited.Load())
-	return late, late || awaited != 0 && time.Duration(now-awaited) > d.timeout()/2
+	return late, late > 0 || awaited != 0 && time.Duration(now-awaited) > d.timeout()/2
 }
 
-// Suspects reports whether work is better given to another node. Whoever waits for a node
-// should ask again every Timeout, since asking is also what sends it a probe.
-func (n *Network) Suspects(node uint32) bool {
+// Suspects reports whether the node is late by more than it costs to give its work to another.
+// Whoever waits for a node should ask again every Timeout, since asking is also what sends it a probe.
+func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 	r := n.find(node)
 	if r == nil {
 		return false
@@ -93,11 +93,11 @@ func (n *Network) Suspects(node uint32) bool {
 	if !r.up() {
 		return true
 	}
-	suspected, probe := r.detector.judge(n.now())
+	late, probe := r.detector.judge(n.now())
 	if probe {
 		r.links[Urgent].probe()
 	}
-	return suspected
+	return late > cost
 }
 
 // Timeout returns how long the node may take to answer a probe.

@@ -25,11 +25,11 @@ func (w *watched) silence(lasts time.Duration) (after time.Duration, suspected b
 	w.await(w.now)
 	for ; after < lasts; after += time.Millisecond {
 		w.now += instant(time.Millisecond)
-		suspected, probe := w.judge(w.now)
+		late, probe := w.judge(w.now)
 		if probe {
 			w.probed.Store(int64(w.now))
 		}
-		if suspected {
+		if late > 0 {
 			return after, true
 		}
 	}
@@ -73,11 +73,11 @@ func TestANodeThatWakesIsTrustedOnlyOnceItIsPromptAndItsPauseHidesNoLaterOne(t *
 	for range 1000 {
 		w.echoed(stale, w.now, true)
 	}
-	if suspected, probe := w.judge(w.now); !suspected || !probe {
-		t.Errorf("while its echoes are a second late, suspected is %t and probe %t", suspected, probe)
+	if late, probe := w.judge(w.now); late < time.Second/2 || !probe {
+		t.Errorf("while its echoes are a second late, it counts as %v late and probe is %t", late, probe)
 	}
 	w.exchange(time.Millisecond, 0)
-	if suspected, _ := w.judge(w.now); suspected {
+	if late, _ := w.judge(w.now); late > 0 {
 		t.Error("it is still suspected after a prompt echo")
 	}
 	if after, _ := w.silence(time.Second); after > 3*schedulingSlack {
@@ -88,7 +88,7 @@ func TestANodeThatWakesIsTrustedOnlyOnceItIsPromptAndItsPauseHidesNoLaterOne(t *
 func TestALinkThatHasGrownLongerIsSoonTrustedAgain(t *testing.T) {
 	const longer = 100 * time.Millisecond
 	w, probes := settledAt(time.Millisecond), 0
-	for suspected := true; suspected; suspected, _ = w.judge(w.now) {
+	for late := longer; late > 0; late, _ = w.judge(w.now) {
 		if probes++; probes > 10 {
 			t.Fatalf("still suspected, with a timeout of %v", w.timeout())
 		}

@@ -113,5 +113,5 @@ func (g *group) answer(t *turn.Turn, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
 	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
-	g.closeIfDone(a.slot)
+	g.closeIfDone(t, a.slot)
 }

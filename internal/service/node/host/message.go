@@ -17,6 +17,9 @@ const groupBytes = 2
 var ErrNoReplica = errors.New("it runs no replica of the group")
 
 func (g *group) send(t *turn.Turn, m *replica.Message) {
+	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
+		g.open[m.Slot].prepared = true
+	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m})
 	} else {

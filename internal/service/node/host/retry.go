@@ -8,7 +8,9 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
+	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
 // A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
@@ -21,7 +23,8 @@ import (
 //   - It begins no ballot while another replica's round is at work on the slot.
 //
 // A proposer asks every seat, so a round that has not asked this replica is not at work. That is
-// how the rounds that an outage has left half done are told from slow ones, and finished.
+// how the rounds that an outage has left half done are told from slow ones, and finished. A
+// replica that drops its round undecided, as a read does that finds no vote, tells the others.
 
 const (
 	// Deadline is when a call is given up. Clients are promised 2 s, and a request
@@ -50,6 +53,7 @@ type openSlot struct {
 	parked      []parked
 	pin         *pin         // so that no reply and no timeout has to wait for the disk
 	rejectedFor paxos.Ballot // the highest that a rejection has named
+	prepared    bool         // the replica has asked for promises
 }
 
 type parked struct {
@@ -76,12 +80,44 @@ func (g *group) nextLook(waited time.Duration) time.Duration {
 }
 
 // closeIfDone drops the slot's entry if nobody waits for the slot any more.
-func (g *group) closeIfDone(slot string) {
-	if s := g.open[slot]; s != nil && len(s.parked) == 0 && !g.replica.Open(slot) {
+func (g *group) closeIfDone(t *turn.Turn, slot string) {
+	s := g.open[slot]
+	if s == nil || g.replica.Open(slot) {
+		return
+	}
+	if s.prepared && !g.replica.Knows(slot) {
+		g.sendAbandoned(t, slot)
+	}
+	if s.prepared = false; len(s.parked) == 0 {
 		s.timer.Stop()
 		g.unpin(s.pin)
 		delete(g.open, slot)
 	}
+}
+
+// sendAbandoned tells the other seats to wait no longer for this replica's round.
+func (g *group) sendAbandoned(t *turn.Turn, slot string) {
+	epoch := g.replica.Header().Epoch
+	for _, life := range epoch[:epoch.Size()] {
+		if life.Holder != g.node.ID {
+			t.Send(life.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(t.Message(turn.TagAbandoned), uint64(g.id)), slot))
+		}
+	}
+}
+
+// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
+func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
+	group, slot := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if g := rs.group(group); g.enter() {
+		defer g.mu.Unlock()
+		if g.rivals.rounds[slot].node == from {
+			delete(g.rivals.rounds, slot)
+		}
+	}
+	return nil
 }
 
 func (g *group) look(slot string, s *openSlot) {
@@ -108,7 +144,7 @@ func (g *group) look(slot string, s *openSlot) {
 		g.replica.Timeout(slot)
 	}
 	s.timer.Reset(g.nextLook(now.Sub(s.asked)))
-	g.closeIfDone(slot)
+	g.closeIfDone(t, slot)
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {

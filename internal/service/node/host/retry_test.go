@@ -3,6 +3,7 @@ package host
 import (
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
@@ -297,6 +299,44 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 		r.event(func(*turn.Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
 		if !askedAgainIn(aLook * 5 / 4) {
 			t.Error("it does not repeat what was lost with a connection")
+		}
+	})
+}
+
+// outgoing is a network that keeps what is sent.
+type outgoing [][]byte
+
+func (o *outgoing) Send(_ uint32, _ peer.Lane, m []byte) { *o = append(*o, slices.Clone(m)) }
+func (*outgoing) Flush(uint32)                           {}
+func (*outgoing) Nearest() time.Duration                 { return 0 }
+
+func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
+	var sent outgoing
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.node.Outbox.Connect(&sent)
+		r.read()
+		r.hear(replica.Message{Kind: replica.HasVote})
+		if r.roundAfter(aLook) != 1 {
+			t.Fatal("the read has begun no round")
+		}
+		r.hear(replica.Message{Kind: replica.NoVote})
+	})
+	i := slices.IndexFunc(sent, func(m []byte) bool { return m[0] == turn.TagAbandoned })
+	if i < 0 {
+		t.Fatal("the read has ended, and the other seats are not told")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
+		r.event(func(t *turn.Turn) { r.take(t, &Request{Slot: "slot", Propose: true}, nobody{}) })
+		var rs Replicas
+		rs.host.Store(r.host)
+		r.host.groups = make([]atomic.Pointer[group], r.id+1)
+		r.host.groups[r.id].Store(r.group)
+		notice := wire.NewReader(sent[i][1:])
+		if err := rs.ReceiveAbandoned(r.rivals.rounds["slot"].node, &notice); err != nil || r.roundAfter(aLook) != 2 {
+			t.Errorf("a proposal goes on waiting for the round; error %v", err)
 		}
 	})
 }
