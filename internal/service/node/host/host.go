@@ -42,12 +42,12 @@ type host struct {
 
 func openHost(n *Node, m *metrics) (*host, error) {
 	began := time.Now()
-	s, err := store.Open(n.Store)
+	s, err := n.openStore()
+	if errors.Is(err, store.ErrDamaged) {
+		s, err = n.openStore() // which sets the damaged files aside
+	}
 	if err != nil {
 		return nil, err
-	}
-	if err := n.recallMap(s); err != nil {
-		return nil, errors.Join(err, s.Close())
 	}
 	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
@@ -57,6 +57,17 @@ func openHost(n *Node, m *metrics) (*host, error) {
 		h.startReplica(layout, id, true)
 	}
 	return h, nil
+}
+
+func (n *Node) openStore() (*store.Store, error) {
+	s, err := store.Open(n.Store)
+	if err != nil {
+		return nil, err
+	}
+	if err := n.recallMap(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
 }
 
 // startReplica starts the node's replica of a group. Resuming says that the store
