@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
@@ -35,6 +36,9 @@ func (r *Record) Ask(ctx context.Context, node int, request workload.Request) lo
 
 // History returns the requests so far.
 func (r *Record) History() *history.History { return r.history }
+
+// GoClient returns the one that Ask uses.
+func (r *Record) GoClient() *client.Client { return r.goClient }
 
 // HangUp closes the idle connections to a node.
 func (r *Record) HangUp(node int) { r.nodes[node].Close() }

@@ -33,10 +33,12 @@ type situation struct {
 	memory []memory
 	// tolerance is how many of its replicas a group can do without.
 	tolerance int
+	// leaving has a bit for each node whose process is ending. It owes nothing more, and may yet send something.
+	leaving uint64
 }
 
 func firstSituation(healthy fault.State) situation {
-	s := situation{healthy, make([]memory, len(healthy)), 2}
+	s := situation{healthy, make([]memory, len(healthy)), 2, 0}
 	if len(healthy.Members()) < 5 {
 		s.tolerance = 1
 	}
@@ -44,8 +46,17 @@ func firstSituation(healthy fault.State) situation {
 }
 
 func (s situation) after(f workload.Fault) situation {
-	next := situation{s.faults.After(f), slices.Clone(s.memory), s.tolerance}
+	leaves := f.Do == "leave"
+	if leaves {
+		f.Do = "pause"
+	}
+	next := situation{s.faults.After(f), slices.Clone(s.memory), s.tolerance, s.leaving}
 	for _, i := range f.Nodes.Numbers {
+		if leaves {
+			next.leaving |= 1 << i
+		} else if next.faults[i].Process == fault.Down {
+			next.leaving &^= 1 << i
+		}
 		switch f.Do {
 		case "wipe":
 			next.memory[i] = doubted
@@ -133,9 +144,10 @@ func (s situation) unheard(few []int) bool {
 }
 
 func (s situation) apart(few []int, cut func(inside, outside int) bool) bool {
+	talks := func(node int) bool { return s.awake(node) || s.leaving>>node&1 == 1 }
 	for _, a := range few {
 		for b := range s.faults {
-			if !cut(a, b) && s.awake(a) && s.awake(b) && !slices.Contains(few, b) {
+			if !cut(a, b) && talks(a) && talks(b) && !slices.Contains(few, b) {
 				return false
 			}
 		}

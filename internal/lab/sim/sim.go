@@ -30,7 +30,10 @@ import (
 )
 
 // Simulator runs seeds on one build of the product.
-type Simulator struct{ *overlay.Program }
+type Simulator struct {
+	*overlay.Program
+	GOGC string // changes nothing in a run. By default, only large runs collect garbage.
+}
 
 // Run is the outcome of one seed.
 type Run struct {
@@ -52,7 +55,7 @@ func (s Simulator) Run(ctx context.Context, order hook.Order) (*Run, error) {
 	text, _ := json.Marshal(order) // numbers and strings always encode
 	var stdout, stderr bytes.Buffer
 	cmd := exec.CommandContext(limited, s.Path)
-	cmd.Env = []string{hook.OrderVariable + "=" + string(text), "GOMAXPROCS=1", "GOGC=400", "TZ=UTC"}
+	cmd.Env = []string{hook.OrderVariable + "=" + string(text), "GOMAXPROCS=1", "GOGC=" + cmp.Or(s.GOGC, "off"), "GOMEMLIMIT=1GiB", "TZ=UTC"}
 	cmd.Stdout, cmd.Stderr = &stdout, &stderr
 	cmd.Cancel = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }
 	err := cmd.Run()

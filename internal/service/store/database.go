@@ -31,7 +31,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 		kept:    &files.Kept{FS: dir.fs},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
-		filter:  new(slotFilter),
+		filter:  make(slotFilter, filterWords),
 		journal: journal{began: map[uint32][]*Group{}},
 		groups:  map[uint32]*Group{},
 

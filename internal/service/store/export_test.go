@@ -61,7 +61,7 @@ func (g *Group) LoseRoll(i int) error {
 }
 
 // ForgetFilter empties the filter, and goes on trusting it.
-func (s *Store) ForgetFilter() { s.filter = new(slotFilter) }
+func (s *Store) ForgetFilter() { s.filter = make(slotFilter, filterWords) }
 
 // Level0 returns how many tables deep level 0 is.
 func (s *Store) Level0() int { return int(s.db.Metrics().Levels[0].Sublevels) }

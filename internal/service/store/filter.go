@@ -14,7 +14,9 @@ import (
 // up without Pebble. Writes add to it, and FillFilter adds the slots that were
 // there before Open. Its size is fixed at 8 MiB; beyond ten million slots or so
 // it fills up, and more and more look-ups go to Pebble again.
-type slotFilter [1 << 20]atomic.Uint64
+type slotFilter []atomic.Uint64
+
+const filterWords = 1 << 20 // a power of two
 
 // A fingerprint is all that the filter needs of a slot's name. It is stored, so it must never change.
 type fingerprint uint32
@@ -24,22 +26,22 @@ const fingerprintBytes = 4
 func fingerprintOf(slot string) fingerprint { return fingerprint(xxhash.Sum64String(slot)) }
 
 // place returns a slot's word, and its four bits in that word.
-func (f *slotFilter) place(group uint32, slot fingerprint) (word *atomic.Uint64, bits uint64) {
+func (f slotFilter) place(group uint32, slot fingerprint) (word *atomic.Uint64, bits uint64) {
 	h := maphash.Comparable(slotSeed, uint64(group)<<32|uint64(slot))
 	for range 4 {
 		bits, h = bits|1<<(h%64), h/64
 	}
-	return &f[h%uint64(len(f))], bits
+	return &f[h&uint64(len(f)-1)], bits
 }
 
 // add must come before the slot is written.
-func (f *slotFilter) add(group uint32, slot fingerprint) {
+func (f slotFilter) add(group uint32, slot fingerprint) {
 	word, bits := f.place(group, slot)
 	word.Or(bits)
 }
 
 // lacks reports that the slot was never added.
-func (f *slotFilter) lacks(group uint32, slot fingerprint) bool {
+func (f slotFilter) lacks(group uint32, slot fingerprint) bool {
 	word, bits := f.place(group, slot)
 	return word.Load()&bits != bits
 }

@@ -64,7 +64,7 @@ type Store struct {
 	scrubbed   atomic.Bool  // a scrub has begun since Open
 	committed  atomic.Int64 // bytes, since Open
 	limits     limits
-	filter     *slotFilter
+	filter     slotFilter
 
 	compactions *compactions
 	inventory   inventory

@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 )
 
 // ChangedRuntime is what the overlay adds to Go's runtime and standard library.
@@ -82,16 +83,25 @@ type Result struct {
 // Constants lists those that differ from the shipped ones.
 var Constants []Ingredient
 
+// Starved says that some of them are so small that a node may rightly refuse a call.
+var Starved bool
+
 // Integer is the type of any constant that can be drawn.
 type Integer interface {
 	~int | ~int32 | ~int64 | ~uint8 | ~uint16 | ~uint32 | ~uint64
 }
 
-// Constant draws a constant. One seed in eight keeps all as shipped, and the others keep a quarter.
+// Constant draws a constant. One seed in 16 keeps all as shipped, and the others keep one in five.
 func Constant[T Integer](name string, shipped T, others ...int64) T {
 	r := Random(name)
-	if Random("constants").IntN(8) == 0 || r.IntN(4) == 0 || slices.Contains(Ordered.Without, name) {
+	if Random("constants").IntN(16) == 0 || r.IntN(5) == 0 || slices.Contains(Ordered.Without, strings.TrimSuffix(name, "!")) {
 		return shipped
+	}
+	if strings.HasSuffix(name, "!") {
+		if Random("starved").IntN(12) > 0 {
+			return shipped
+		}
+		Starved, name = true, name[:len(name)-1]
 	}
 	drawn := T(others[r.IntN(len(others))])
 	Constants = append(Constants, Ingredient{name, fmt.Sprintf("%v in place of %v", drawn, shipped)})

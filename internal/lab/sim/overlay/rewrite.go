@@ -45,7 +45,7 @@ type Branch struct {
 }
 
 // constant is a line of constants.txt.
-type constant struct{ kind, values string }
+type constant struct{ name, kind, values string }
 
 // rewriter rewrites one package.
 type rewriter struct {
@@ -164,7 +164,7 @@ func parseConstants(table string) (map[string]constant, error) {
 				values[i] = strconv.FormatInt(int64(d), 10)
 			}
 		}
-		constants[words[0]] = constant{strings.TrimPrefix(words[1], "-"), strings.Join(values, ", ")}
+		constants[strings.TrimSuffix(words[0], "!")] = constant{words[0], strings.TrimPrefix(words[1], "-"), strings.Join(values, ", ")}
 	}
 	return constants, nil
 }
@@ -209,7 +209,7 @@ func (r *rewriter) drawConstants(listed map[string]constant) {
 			c := listed[form]
 			initial := fmt.Sprintf("%s(%s)", cmp.Or(c.kind, f.source(kind)), f.source(value))
 			if drawn {
-				initial = fmt.Sprintf("simConstant(%q, %s, %s)", form, initial, c.values)
+				initial = fmt.Sprintf("simConstant(%q, %s, %s)", c.name, initial, c.values)
 			}
 			f.edits = append(f.edits, edit{name.Pos(), len(name.Name), "_"}, edit{value.Pos(), len(f.source(value)), "0"})
 			f.appended += fmt.Sprintf("var %s = %s\n", name.Name, initial)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -36,21 +37,46 @@ func (w *world) excuseAllBut(survivors []*machine) {
 	}
 }
 
-// loseMajority empties a majority of disks, perhaps while another node is away, and accepts the loss.
+// loseMajority takes a majority of disks, perhaps while another node is away, and accepts the loss.
+// Only disks that are emptied lose anything: damaged files are salvaged, and a mistyped directory is put right.
 func (a action) loseMajority() {
 	if !a.goBeyond() {
 		return
 	}
-	lost := a.some(a.tolerance() + 1)
+	lost, how := a.some(a.tolerance()+1), pick(a.r, "emptied", "emptied", "damaged", "mistyped")
 	away := a.allBut(lost)[:a.r.IntN(a.tolerance())]
-	a.say(lost, "lose-majority", "away:", names(away))
+	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
-	a.excuseAllBut(a.allBut(slices.Concat(lost, away)))
+	if how == "emptied" {
+		a.excuseAllBut(a.allBut(slices.Concat(lost, away)))
+	} else if len(away) > 0 {
+		a.excuseAllBut(a.allBut(away))
+	}
+	real := map[*machine]*inode{}
 	for _, m := range lost {
-		m.harm, m.data.root = harm{lossy: true}, newDirectory()
+		if m.harm, real[m] = (harm{lossy: true}), m.data.root; how != "damaged" {
+			m.data.root = newDirectory()
+			continue
+		}
+		for _, path := range m.data.root.files("") {
+			if n := m.data.find(path); strings.Contains(path, "MANIFEST") {
+				n.write(bytes.Repeat([]byte{0xff}, len(n.data)), 0)
+			}
+		}
 	}
 	a.strike("wipe", lost...)
 	a.restoreService(a.allBut(away))
+	if how != "emptied" {
+		a.awaitOpen(lost)
+		time.Sleep(10 * time.Second) // the operator waits for the salvage, or comes to see the mistake
+	}
+	if how == "mistyped" {
+		a.killAll(lost)
+		for _, m := range lost {
+			m.data.root = real[m]
+		}
+		a.startAll(lost)
+	}
 	a.goOnWithout(away, func(m *machine) {
 		verb := "accept-loss"
 		if !m.harm.lossy {

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/service/topology"
 )
@@ -20,6 +22,9 @@ type slot struct {
 	name  string
 	group uint32
 	first workload.Request
+
+	ballots map[paxos.Ballot]paxos.Proposal // what each has been voted for with
+	voters  map[string]paxos.Seats          // that have voted for each value
 
 	told   bool // to some caller
 	toldAt time.Time
@@ -43,7 +48,7 @@ func (w *world) call(do func()) {
 
 // trickle keeps a few callers coming until ctx ends.
 func (w *world) trickle(ctx context.Context) {
-	for gap := 300 * time.Millisecond; sleep(ctx, time.Duration(w.random.ExpFloat64()*float64(gap))); {
+	for gap := 700 * time.Millisecond; sleep(ctx, time.Duration(w.random.ExpFloat64()*float64(gap))); {
 		if time.Since(w.origin) > time.Minute {
 			gap = 2 * time.Second // a long wait for a copy is not to make more and more to copy
 			for _, m := range w.machines {
@@ -87,17 +92,20 @@ func (w *world) newSlot() *slot {
 	name := fmt.Sprintf("%s/%d;", pick(w.random, prefixes...), number)
 	value := fmt.Sprint("v", number, ";", strings.Repeat("x", w.random.IntN(w.setup.ValueBytes)))
 	key := fmt.Sprint("k", number)
-	switch w.random.IntN(200) {
+	switch w.random.IntN(50) {
 	case 0, 1:
 		value = ""
 	case 2:
-		value += strings.Repeat("\x00\xff", (topology.MaxValue-len(value))/2)
+		if w.setup.ValueBytes > 1000 {
+			value += strings.Repeat("\x00\xff", (topology.MaxValue-len(value))/2)
+		}
 	case 3, 4:
 		name += "//../a b?%2F#é"
 	case 5, 6, 7, 8:
 		key = ""
 	}
 	s := &slot{name: name, group: w.layout.Locate(name).Group, first: workload.Request{Kind: workload.First, Slot: name, Key: key, Value: []byte(value)}}
+	s.ballots, s.voters = map[paxos.Ballot]paxos.Proposal{}, map[string]paxos.Seats{}
 	w.slots, w.slotNamed[name] = append(w.slots, s), s
 	return s
 }
@@ -159,6 +167,7 @@ func (w *world) ask(node int, s *slot, r workload.Request) load.Answer {
 	a := w.record.Ask(context.Background(), node, r)
 	if (a.Outcome == load.Won || a.Outcome == load.Decided) && !s.told {
 		s.told, s.toldAt, s.value = true, time.Now(), string(a.Value)
+		w.decisionIsTold(s)
 	}
 	return a
 }
@@ -187,5 +196,8 @@ func (w *world) readBackFrom(m *machine, s *slot) bool {
 		return true
 	}
 	a := w.ask(m.number, s, s.read())
+	if hook.Starved && a.Err != nil {
+		return true
+	}
 	return w.judge(history.Durable, a.Outcome == load.Decided && string(a.Value) == s.value, s.name, "node %s says %.40q, with the error %v", m.name, a.Value, a.Err)
 }

@@ -26,7 +26,7 @@ var verbs = []verb{
 	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
 	{2, action.slowDisk}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
-	{2, action.burst}, {2, action.export}, {1, action.vouch}, {3, action.changeMembers}, {3, action.changeHome},
+	{2, action.burst}, {2, action.export}, {1, action.list}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {3, action.changeMembers}, {3, action.changeHome},
 	{2, action.loseMajority}, {1, action.rollBackBlind},
 }
 
@@ -96,9 +96,15 @@ func (w *world) startAll(machines []*machine) {
 	machines = those(machines, func(m *machine) bool { return !running(m) && m.file != nil })
 	for _, m := range machines {
 		w.start(m)
-		w.record.HangUp(m.number)
+		w.hangUp(m)
 	}
 	w.strike("start", machines...)
+}
+
+// hangUp has callers drop their idle connections to a node, and then those whose last answer was still under way.
+func (w *world) hangUp(m *machine) {
+	w.record.HangUp(m.number)
+	w.kernel(func() { time.Sleep(time.Second); w.record.HangUp(m.number) })
 }
 
 // perhapsStart brings machines back at once, half of the time.
@@ -152,7 +158,7 @@ func (a action) stop() {
 		return
 	}
 	a.say(a.nodes[:1], "stop")
-	a.strike("pause", m) // it owes nothing more, and may yet send something
+	a.strike("leave", m)
 	p.stopping, p.leaving = true, true
 	p.stop()
 	select {
@@ -460,7 +466,7 @@ func (a action) reset() {
 				c.send(segment{end: syscall.ECONNRESET})
 			}
 		}
-		a.record.HangUp(m.number)
+		a.hangUp(m)
 	}
 	a.strike("reset", nodes...)
 }

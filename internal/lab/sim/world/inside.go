@@ -20,6 +20,7 @@ import (
 type shadow struct {
 	machine *machine
 	group   uint32
+	seat    paxos.Seat
 	disk    *store.Group
 	header  replica.Header
 	records map[string]paxos.Record
@@ -52,6 +53,7 @@ func (w *world) watch(function string, args ...any) {
 	case "Replica.BeginFlush returns":
 		s, d := w.shadows[*args[0].(**replica.Replica)], p.machine.data
 		s.flushing, s.savedAtFlush = *args[1].(*replica.Batch), d.savedBefore+len(d.saved)
+		w.flushBegins(s)
 	case "Replica.EndFlush":
 		w.flushEnds(w.shadows[*args[0].(**replica.Replica)])
 	case "Message.Append":
@@ -74,7 +76,7 @@ func covers(now, was paxos.Record) bool {
 func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Header, evidence replica.Standing) {
 	m := s.machine
 	old, standing := m.replicas[s.group], max(saved.Standing, evidence)
-	m.replicas[s.group] = s
+	m.replicas[s.group], s.seat = s, cfg.Seat
 	sameSeat := old != nil && old.header.Joined && old.header.Term == cfg.Term && old.header.Seat == cfg.Seat
 	remembers := sameSeat && (!m.harm.lossy || saved.Joined && standing == replica.Current)
 	if remembers {
@@ -129,6 +131,27 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 		}
 	}
 	return record, err
+}
+
+// flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
+func (w *world) flushBegins(s *shadow) {
+	for _, write := range s.flushing.Writes {
+		slot, vote := w.slotNamed[write.Slot], write.Now
+		if slot == nil || vote.Decided || !vote.HasVote() {
+			continue
+		}
+		if other, used := slot.ballots[vote.Voted]; used {
+			w.judge(history.Chosen, other.Same(vote.Proposal) || slot.excused, slot.name, "ballot %v has votes for %+v and for %+v", vote.Voted, other, vote.Proposal)
+		}
+		slot.ballots[vote.Voted] = vote.Proposal
+		slot.voters[vote.Proposal.Value] = slot.voters[vote.Proposal.Value].With(s.seat)
+	}
+}
+
+func (w *world) decisionIsTold(s *slot) {
+	defer w.caller().uninterrupted()()
+	voters := s.voters[s.value].Len()
+	w.judge(history.Chosen, voters > w.tolerance(), s.name, "a caller is told %.40q, for which only %d seats have written a vote", s.value, voters)
 }
 
 // flushEnds requires that each slot's name has reached the device since the flush began.

@@ -36,6 +36,7 @@ import (
 // setup is what a seed draws for the whole run.
 type setup struct {
 	Nodes, Groups int
+	Rounds        int
 	Latency       time.Duration // of a link, one way
 	Far           time.Duration // added between zones
 	Homes         []topology.HomeRule
@@ -62,8 +63,9 @@ func drawSetup() setup {
 	r := hook.Random("setup")
 	const us, ms = time.Microsecond, time.Millisecond
 	s := setup{
-		Nodes:      pick(r, 3, 4, 5, 5, 5, 5, 5, 5, 6, 7),
-		Groups:     pick(r, 1, 1, 1, 2, 2, 3, 3, 5, 8, 8, 20, 20, 60),
+		Nodes:      pick(r, 3, 3, 3, 4, 5, 5, 5, 5, 5, 6),
+		Groups:     pick(r, 1, 1, 1, 2, 2, 3, 6),
+		Rounds:     1,
 		Latency:    pick(r, 50*us, 250*us, 250*us, 2*ms, 10*ms, 25*ms),
 		Window:     pick(r, 1<<10, 64<<10, 4<<20),
 		Sync:       pick(r, 100*us, ms, ms, 5*ms, 20*ms),
@@ -71,15 +73,19 @@ func drawSetup() setup {
 		Mark:       pick(r, markInMemory, markInMemory, markOnDisk, syncedMark),
 		TrustDisk:  r.IntN(16) == 0,
 		Interrupts: pick(r, 100, 1000, 1000, 10_000, 1_000_000),
-		Slots:      pick(r, 10, 20, 20, 40, 40, 100),
-		ValueBytes: pick(r, 8, 8, 40, 400, 1500),
+		Slots:      pick(r, 2, 4, 4, 8, 16),
+		ValueBytes: pick(r, 8, 8, 8, 40, 400, 1500),
 	}
 	s.Far = min(pick(r, 0, 0, 0, 10*ms, 25*ms), 25*ms-s.Latency)
 	for _, prefix := range prefixes[:pick(r, 0, 0, 1, 2)] {
 		s.Homes = append(s.Homes, topology.HomeRule{Prefix: prefix, Zone: zoneOf(r.IntN(zones))})
 	}
-	if r.IntN(100) == 0 {
-		s.Groups, s.Slots = pick(r, 3, topology.DefaultGroups), 600
+	// Most bugs show in a small run, and many small runs meet more cases than a few large ones.
+	switch size := r.IntN(500); {
+	case size == 0:
+		s.Rounds, s.Groups, s.Slots = 1+r.IntN(6), pick(r, 3, 60, topology.DefaultGroups), pick(r, 100, 600)
+	case size < 50:
+		s.Rounds, s.Groups, s.Slots, s.Nodes = 2+r.IntN(2), pick(r, 1, 2, 3, 8, 20), pick(r, 10, 20, 40, 100), pick(r, 3, 5, 5, 5, 6, 7)
 	}
 	return s
 }
@@ -211,11 +217,14 @@ func (w *world) finish() hook.Result {
 	if w.reseated {
 		layout = nil
 	}
-	history := *hook.Runtime.History
+	hash := *hook.Runtime.History
 	w.record.Findings().Add(w.findings)
 	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout, w.excused)
+	if hook.Starved {
+		delete(report.Findings, history.Progress)
+	}
 	r := w.result
-	r.History, r.Report, r.Seconds, r.Requests = history, report.String(), report.Seconds, report.Requests
+	r.History, r.Report, r.Seconds, r.Requests = hash, report.String(), report.Seconds, report.Requests
 	r.Setup, r.Reached = fmt.Sprintf("%+v", w.setup), hook.Reached
 	for _, promise := range report.Findings.Broken() {
 		r.Broken = append(r.Broken, string(promise))

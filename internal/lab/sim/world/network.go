@@ -284,7 +284,7 @@ func (l *listener) Accept() (net.Conn, error) {
 func (l *listener) Close() error {
 	if p := l.process; p.machine.harm.mayExit && !p.leaving {
 		p.leaving = true
-		l.world.strike("pause", p.machine) // it owes nothing more, and may yet send something
+		l.world.strike("leave", p.machine)
 	}
 	for _, c := range l.backlog {
 		c.Close()

@@ -9,8 +9,11 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
@@ -86,7 +89,7 @@ func (w *world) awaitReady() bool {
 			if why == "" && !wasReady[m] && w.record != nil {
 				// A replica that has only just begun to vote is the likeliest to lack something.
 				wasReady[m] = true
-				w.crowd(w.setup.Slots/4, 100*time.Millisecond, func() { w.revisit(m.number) })
+				w.crowd((w.setup.Slots+3)/4, 100*time.Millisecond, func() { w.revisit(m.number) })
 			}
 			if why != "" && (w.change == nil || m != w.change.leaving) {
 				trouble = "node " + m.name + " is not ready: " + why
@@ -142,22 +145,15 @@ func (w *world) vouchFor(m *machine) {
 	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", nil) // the node may be down
 }
 
-// exporter stands for the caller of an export, in the record of requests. No deadline is owed to it.
-const exporter = history.AnyNode - 1
+// operator stands for the caller of an export or import, in the record of requests. No deadline is owed to it.
+const operator = history.AnyNode - 1
 
-// export runs beside the faults. One that ends counts as a read of every slot that has its prefix.
+// export and list run beside the faults. One that ends counts as a read of every slot that has its prefix.
 func (a action) export() {
-	prefix := pick(a.r, append(prefixes, "", "", "")...)
-	a.say(a.nodes[:1], "export", prefix)
-	a.call(func() {
+	a.readMany("export", func(prefix string, found func(slot, value string)) error {
 		var out bytes.Buffer
-		began, slots := time.Now(), a.slots
 		e := archive.Exporter{Map: a.layout, Prefix: prefix, Fetch: a.admin().Export, Progress: func(archive.Position) {}}
 		_, err := e.Export(context.Background(), archive.Position{}, &out)
-		read := func(slot string, outcome history.Outcome, value string) {
-			a.record.History().Add(history.Request{Node: exporter, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
-		}
-		listed := map[string]bool{}
 		for line := range bytes.Lines(out.Bytes()) {
 			var d archive.Decision
 			if err := json.Unmarshal(line, &d); err != nil {
@@ -166,14 +162,76 @@ func (a action) export() {
 				a.judge(history.OneDecision, a.excused(split.Slot), split.Slot, "an export cannot be read: %v", err)
 				continue
 			}
-			listed[d.Slot] = true
-			read(d.Slot, history.Decided, d.Value)
+			found(d.Slot, d.Value)
 		}
+		return err
+	})
+}
+
+func (a action) list() {
+	limit := pick(a.r, 0, 1, 3)
+	a.readMany("list", func(prefix string, found func(slot, value string)) error {
+		for d, err := range a.record.GoClient().List(context.Background(), client.ListQuery{Prefix: prefix, Limit: limit}) {
+			if err != nil {
+				return err
+			}
+			found(d.Slot, string(d.Value))
+		}
+		return nil
+	})
+}
+
+func (a action) readMany(kind string, scan func(prefix string, found func(slot, value string)) error) {
+	prefix := pick(a.r, append(prefixes, "", "", "")...)
+	a.say(a.nodes[:1], kind, prefix)
+	a.call(func() {
+		began, slots, listed := time.Now(), a.slots, map[string]bool{}
+		read := func(slot string, outcome history.Outcome, value string) {
+			a.record.History().Add(history.Request{Node: operator, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
+		}
+		err := scan(prefix, func(slot, value string) {
+			listed[slot] = true
+			read(slot, history.Decided, value)
+		})
 		for _, s := range slots {
-			if err == nil && !listed[s.name] && s.name[:min(len(prefix), len(s.name))] == prefix {
+			if err == nil && !listed[s.name] && strings.HasPrefix(s.name, prefix) {
 				read(s.name, history.Undecided, "")
 			}
 		}
+	})
+}
+
+// importSome imports new slots, which others race for. An import that meets no conflict has won them all.
+func (a action) importSome() {
+	a.say(a.nodes[:1], "import")
+	var batch []archive.Decision
+	for range 1 + a.r.IntN(4) {
+		s := a.newSlot()
+		batch = append(batch, archive.Decision{Slot: s.name, Proposal: paxos.Proposal{Key: "imported", Value: "imported " + s.name}})
+		a.crowd(1, 4*a.setup.Latency, func() { a.question(a.anyone(), s) })
+	}
+	a.call(func() {
+		text, err := json.Marshal(batch)
+		check(err)
+		began := time.Now()
+		result, err := a.admin().Import(context.Background(), text, archive.Keys{})
+		for _, d := range batch {
+			r := history.Request{Node: operator, Slot: d.Slot, Propose: true, Key: d.Key, Value: []byte(d.Value), Start: began, End: time.Now(), Outcome: history.NoAnswer}
+			if err == nil && !slices.Contains(result.Conflicts, d.Slot) {
+				r.Outcome, r.Answer = history.Won, r.Value
+			}
+			a.record.History().Add(r)
+		}
+	})
+}
+
+// status looks at the cluster in whatever state it is. That must harm no node, and may fail.
+func (a action) status() {
+	a.say(a.nodes[:1], "status")
+	a.call(func() {
+		ctx := context.Background()
+		_, _ = a.admin().Overview(ctx)
+		_, _ = a.admin().Inspect(ctx, a.newSlot().name)
 	})
 }
 
@@ -211,18 +269,18 @@ func (a action) changeMembers() {
 	a.change, a.reseated = c, true
 	a.say(slices.DeleteFunc([]*machine{c.leaving, c.joining}, func(m *machine) bool { return m == nil }), kind)
 	a.kernel(func() {
-		for operator := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
-			a.pursue(operator, c, request)
+		for command := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
+			a.pursue(command, c, request)
 		}
 	})
 }
 
-func (w *world) pursue(operator *admin.Client, c *change, request topology.ChangeRequest) {
-	progress, err := operator.ChangeMembers(context.Background(), request)
+func (w *world) pursue(command *admin.Client, c *change, request topology.ChangeRequest) {
+	progress, err := command.ChangeMembers(context.Background(), request)
 	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
 		return
 	}
-	layout, err := operator.Map(context.Background())
+	layout, err := command.Map(context.Background())
 	if err != nil || layout.Version < progress.Version {
 		return
 	}

@@ -45,8 +45,8 @@ func drawSchedule(s setup) (rounds [][]step) {
 		}
 	}
 	const ms = time.Millisecond
-	gaps := []time.Duration{0, 5 * ms, 100 * ms, 500 * ms, 500 * ms, 1500 * ms, 1500 * ms, 3000 * ms, 10_000 * ms}
-	for round := range 1 + r.IntN(3) {
+	gaps := []time.Duration{0, 5 * ms, 100 * ms, 500 * ms, 500 * ms, 1500 * ms, 1500 * ms, 100 * ms, 20 * ms, 4000 * ms, 8000 * ms}
+	for round := range s.Rounds {
 		var steps []step
 		for i := range 2 + r.IntN(7) {
 			steps = append(steps, step{
@@ -70,11 +70,11 @@ func (w *world) play(round []step) bool {
 		m.snapshot()
 	}
 	for _, s := range round {
-		w.crowd(w.setup.Slots/4, s.gap, w.visit)
+		w.crowd((w.setup.Slots+3)/4, s.gap, w.visit)
 		// These are under way when the fault strikes.
 		moment := min(s.gap, 4*(w.setup.Latency+w.setup.Sync))
 		time.Sleep(s.gap - moment)
-		w.crowd(4, moment, w.visit)
+		w.crowd(min(4, w.setup.Slots/2), moment, w.visit)
 		time.Sleep(moment)
 
 		r := rand.New(rand.NewPCG(s.seed, 0))
