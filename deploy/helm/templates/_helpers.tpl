@@ -1,0 +1,62 @@
+{{/* The cluster's id, its nodes' names, and the range of ordinals that holds them, from the cluster file. */}}
+{{- define "verdict.cluster" -}}
+{{- $release := .Release.Name }}
+{{- $domain := printf "%s.%s.svc" $release .Release.Namespace }}
+{{- $file := fromYaml .Values.clusterFile }}
+{{- if not $file.nodes }}
+  {{- fail (printf "found the cluster with `verdict init %s-0=%[1]s-0.%s:7400 ...` for five pods, and give its output as --set-file clusterFile=FILE" $release $domain) }}
+{{- end }}
+{{- $names := list }}
+{{- $ordinals := list }}
+{{- range $file.nodes }}
+  {{- if not (and (regexMatch (printf "^%s-(0|[1-9][0-9]*)$" $release) .name) (eq .address (printf "%s.%s:7400" .name $domain))) }}
+    {{- fail (printf "the cluster file has %s=%s, but a node is named after its pod: %s-N=%[3]s-N.%s:7400" .name .address $release $domain) }}
+  {{- end }}
+  {{- $names = append $names .name }}
+  {{- $ordinals = append $ordinals (trimPrefix (print $release "-") .name | atoi) }}
+{{- end }}
+{{- $first := first $ordinals }}
+{{- $last := $first }}
+{{- range $ordinals }}
+  {{- $first = min $first . }}
+  {{- $last = max $last . }}
+{{- end }}
+id: {{ quote $file.cluster }}
+version: {{ int $file.version }}
+domain: {{ $domain }}
+names: {{ toJson $names }}
+first: {{ $first }}
+pods: {{ sub $last $first | add1 }}
+{{- end }}
+
+{{- define "verdict.selector" -}}
+{app.kubernetes.io/name: verdict, app.kubernetes.io/instance: {{ quote .Release.Name }}}
+{{- end }}
+
+{{- define "verdict.labels" -}}
+{{ include "verdict.selector" . | fromYaml | merge (dict "app.kubernetes.io/managed-by" .Release.Service) | toJson }}
+{{- end }}
+
+{{- define "verdict.image" -}}
+{{ .Values.image.repository }}:{{ .Values.image.tag | default .Chart.AppVersion }}
+{{- end }}
+
+{{- define "verdict.securityContext" -}}
+runAsNonRoot: true
+runAsUser: 7400
+runAsGroup: 7400
+readOnlyRootFilesystem: true
+allowPrivilegeEscalation: false
+capabilities: {drop: [ALL]}
+seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{/* The pods act as admin, to ask whether they may stop and for `kubectl exec`. */}}
+{{- define "verdict.identities" -}}
+{{- range $name, $_ := .Values.clients }}
+  {{- if or (eq $name "admin") (not (regexMatch "^[a-z0-9]([-a-z0-9]*[a-z0-9])?$" $name)) }}
+    {{- fail (printf "a client cannot be named %q: use small letters, digits and dashes, and not admin" $name) }}
+  {{- end }}
+{{- end }}
+{{- toJson (set (deepCopy .Values.clients) "admin" (dict "admin" true)) }}
+{{- end }}

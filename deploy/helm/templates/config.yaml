@@ -1,0 +1,19 @@
+{{- $cluster := include "verdict.cluster" . | fromYaml }}
+{{- /* An old file would delete the pods of present members, and bring back those of removed ones. */}}
+{{- with lookup "v1" "ConfigMap" .Release.Namespace .Release.Name }}
+  {{- $installed := index .data "cluster.yaml" | fromYaml }}
+  {{- if or (ne $installed.cluster $cluster.id) (gt (int $installed.version) (int $cluster.version)) }}
+    {{- fail "the cluster file is another cluster's, or older than the one installed; get the present one with `verdict node map`" }}
+  {{- end }}
+{{- end }}
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{ include "verdict.labels" . }}
+data:
+  cluster.yaml: |
+    {{- .Values.clusterFile | trim | nindent 4 }}
+  access.yaml: |
+    revoked: {{ toJson .Values.revoked }}
+    identities: {{ include "verdict.identities" . }}

@@ -1,0 +1,52 @@
+# docs/kubernetes.md explains the choices made here.
+
+# The output of `verdict init`, and later of `verdict node map`: --set-file clusterFile=cluster.yaml.
+# It says which pods there are. There is no other count of replicas.
+clusterFile: ""
+
+image:
+  repository: verdict
+  tag: "" # the chart's appVersion
+  pullSecrets: []
+
+# Identities and their rights, as in access.yaml. Each gets a Secret RELEASE-client-NAME with its certificate.
+#   billing: {propose: [payment/]}
+clients: {}
+revoked: [] # serial numbers of certificates
+
+proxy:
+  # Each of these clients gets a ConfigMap RELEASE-proxy-NAME, with a patch that adds the sidecar to a caller's pods.
+  clients: []
+
+tls:
+  # With false, make the Secrets yourself, each with tls.crt, tls.key and ca.crt.
+  certManager: true
+  # By default the chart makes an authority for this cluster alone. Another must fill in ca.crt,
+  # and whoever may ask it for a certificate can be any node or client.
+  issuerRef: {}
+
+data:
+  size: 100Gi
+  storageClass: ""
+
+# The rollback counter, which shows that a node's data is not an old copy. Choose before installing.
+mark:
+  # false: it is in the pod's memory. Every new pod catches up before it votes, whatever was done to its volume.
+  # true: it has a volume, and a new pod votes at once. RESTORING BOTH VOLUMES CAN THEN DECIDE A SLOT TWICE.
+  ownVolume: false
+  storageClass: ""
+
+# Pods are spread evenly over at least this many zones. 0 turns that off, for a trial.
+zones: 3
+onePodPerMachine: true
+
+# How long a pod that is being deleted stays while some group would have no majority without it.
+terminationGracePeriodSeconds: 600
+
+resources:
+  requests: {cpu: 2, memory: 2Gi}
+extraArgs: [] # for verdict serve
+podAnnotations: {}
+nodeSelector: {}
+tolerations: []
+priorityClassName: ""

@@ -1,0 +1,322 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// These follow docs/kubernetes.md.
+
+func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
+	c := newCluster(t)
+	next := filepath.Join(c.dir, "next")
+	build := exec.Command("go", "-C", "../..", "build", "-trimpath", "-o", next, "-ldflags=-s -w -X "+modulePath+"/internal/service/release.commit=next", "./cmd/verdict")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	output(t, build)
+	check(writeImage(next, runtime.GOARCH, "verdict:next", next+".tar"))
+	c.images["verdict:next"] = next + ".tar"
+	const upgraded = "image: {tag: next}"
+
+	file := found(t, 0, 1, 2, 3, 4)
+	c.helm(valuesOf(file, ""))
+	load := c.startLoad()
+	load.step("install")
+
+	c.helm(valuesOf(file, upgraded))
+	load.step("upgrade")
+	if status := c.allWell(); strings.Count(status, "+next") != 5 {
+		t.Fatalf("five nodes should run the next release:\n%s", status)
+	}
+
+	c.pods[1].kill()
+	c.delete(1)
+	check(os.RemoveAll(c.claim("data", 1)))
+	c.helm(valuesOf(file, upgraded))
+	load.step("lost volume")
+
+	for _, change := range [][]string{{"add", "--detach", member(5)}, {"remove", podName(0)}, {"add", "--detach", member(6)}} {
+		c.pods[4].verdict(append([]string{"node"}, change...)...)
+		c.helm(valuesOf(c.pods[4].verdict("node", "map"), upgraded))
+		c.pods[4].verdict("node", change[0], change[len(change)-1]) // returns when the change has ended
+		load.step(strings.Join(change, " "))
+	}
+	if status := c.allWell(); len(c.pods) != 6 || c.pods[0] != nil || strings.Count(status, "+next") != 6 {
+		t.Fatalf("pods 1 to 6 should be left:\n%s", status)
+	}
+
+	// With only a majority left, no answer can rest on the two pods that were there longest.
+	c.pods[1].kill()
+	c.pods[2].kill()
+	load.step("two down")
+	load.readBack(3, 4, 5, 6)
+}
+
+func TestAnUpdateWaitsWhileItsPodIsNeededForAMajority(t *testing.T) {
+	c := newCluster(t)
+	file := found(t, 0, 1, 2, 3, 4)
+	c.helm(valuesOf(file, ""))
+	load := c.startLoad()
+	c.pods[0].kill()
+	c.pods[1].kill()
+	hook := c.pods[4].preStop()
+	select {
+	case err := <-hook:
+		t.Fatal("the third of five was let go:", err)
+	case <-time.After(4 * time.Second):
+	}
+	load.step("held")
+	c.pods[0].start()
+	check(<-hook)
+	c.pods[1].start()
+	c.helm(valuesOf(file, "extraArgs: [--log-level=info]"))
+	load.step("updated")
+	load.readBack(0, 1, 2, 3, 4)
+}
+
+// restoreBesideTwoThatNeverKnew decides a slot on pods 0 to 2, and stops 0 and 1. It then replaces pod 2, with
+// the named claims as they were before the decision. If 2 votes, it makes a majority with 3 and 4 that never knew.
+func (c *cluster) restoreBesideTwoThatNeverKnew(claims ...string) {
+	c.allWell()
+	c.pods[2].stop() // a killed one might not yet have saved that it joined, and such a copy would never vote
+	for _, claim := range claims {
+		check(os.CopyFS(c.claim(claim, 2)+".backup", os.DirFS(c.pods[2].root+"/"+claim)))
+	}
+	c.pods[2].start()
+	c.pods[2].awaitReady()
+	c.pods[3].stop()
+	c.pods[4].stop()
+	c.expect(0, "capture", "capture")
+	for ordinal := range 3 {
+		c.pods[ordinal].kill()
+	}
+	c.delete(2)
+	for _, claim := range claims {
+		check(os.RemoveAll(c.claim(claim, 2)))
+		check(os.Rename(c.claim(claim, 2)+".backup", c.claim(claim, 2)))
+	}
+	c.create(2)
+	c.pods[3].start()
+	c.pods[4].start()
+}
+
+func (c *cluster) expectRefusalsUntilAFourthIsBack() {
+	c.t.Helper()
+	p, web := c.pods[2], c.billing()
+	p.await("it has opened its store", func() bool {
+		return strings.Contains(p.log(), "opened the store") && p.passes(p.container.LivenessProbe)
+	})
+	for end := time.Now().Add(7 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		for ordinal := 2; ordinal <= 4; ordinal++ {
+			if value, _, err := ask(web, c.url(ordinal), "fate", "void"); err == nil {
+				c.t.Fatalf("pod %d answered %q with a restored volume's vote", ordinal, value)
+			}
+		}
+	}
+	if p.passes(p.container.ReadinessProbe) || !p.passes(p.container.LivenessProbe) {
+		c.t.Error("a pod that waits for others should be alive, and not ready")
+	}
+	c.pods[0].start()
+	c.expect(2, "void", "capture")
+}
+
+func TestByDefaultRestoringEveryClaimOfAPodChangesNoAnswer(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
+	var all []string
+	for _, claim := range c.set().VolumeClaimTemplates {
+		all = append(all, claim.Name)
+	}
+	c.restoreBesideTwoThatNeverKnew(all...)
+	c.expectRefusalsUntilAFourthIsBack()
+}
+
+func TestAMarkOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *testing.T) {
+	c := newCluster(t)
+	file := found(t, 0, 1, 2, 3, 4)
+	c.makeSecretsByHand(file)
+	c.helm(valuesOf(file, "mark: {ownVolume: true}\ntls: {certManager: false}"))
+	c.restoreBesideTwoThatNeverKnew("data")
+	c.expectRefusalsUntilAFourthIsBack()
+
+	c.pods[2].awaitReady()
+	c.pods[0].kill()
+	c.pods[3].stop()
+	c.delete(3)
+	c.create(3).awaitReady()
+}
+
+// This is why the mark has no volume by default, and shows that the two tests above could fail.
+func TestAMarkRestoredWithItsDataDecidesASlotTwice(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "mark: {ownVolume: true}"))
+	c.restoreBesideTwoThatNeverKnew("data", "mark")
+	c.expect(2, "void", "void")
+}
+
+func (c *cluster) makeSecretsByHand(file string) {
+	write(c.dir+"/cluster.yaml", []byte(file))
+	for _, args := range [][]string{{"certs", "--host", clientsHost}, {"certs", "--client", "billing"}} {
+		cmd := exec.Command(native(), args...)
+		cmd.Dir = c.dir
+		output(c.t, cmd)
+	}
+	for _, path := range must(filepath.Glob(c.dir + "/certs/*-*.pem")) {
+		name := strings.NewReplacer("node-", "", "client-", "verdict-client-", ".pem", "").Replace(filepath.Base(path))
+		both := must(os.ReadFile(path))
+		c.secrets[name] = map[string][]byte{"tls.crt": both, "tls.key": both, "ca.crt": must(os.ReadFile(c.dir + "/certs/ca.pem"))}
+	}
+}
+
+func (c *cluster) allWell() string {
+	c.t.Helper()
+	p := c.pods[4]
+	p.await("all is well", func() bool { return p.command("verdict", "status").Run() == nil })
+	return p.verdict("status")
+}
+
+// billing returns a stock client with that identity's Secret, which expects the name of the clients' Service.
+func (c *cluster) billing() *http.Client {
+	secret := c.secrets["verdict-client-billing"]
+	config := &tls.Config{ServerName: clientsHost, RootCAs: x509.NewCertPool(), Certificates: []tls.Certificate{must(tls.X509KeyPair(secret["tls.crt"], secret["tls.key"]))}}
+	config.RootCAs.AppendCertsFromPEM(secret["ca.crt"])
+	return &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{TLSClientConfig: config, MaxIdleConnsPerHost: 64}}
+}
+
+func (c *cluster) url(ordinal int) string { return "https://" + c.ip(ordinal) + ":7400" }
+
+// ask proposes a value, which is its own key, or reads the slot if the value is empty.
+func ask(web *http.Client, url, slot, value string) (decided string, won bool, err error) {
+	request := must(http.NewRequest(http.MethodGet, url+"/v1/slots/payment/"+slot, strings.NewReader(value)))
+	if value != "" {
+		request.Method = http.MethodPut
+		request.Header.Set("Idempotency-Key", value)
+	}
+	response, err := web.Do(request)
+	if err != nil {
+		return "", false, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusNotFound {
+		return "(undecided)", false, nil
+	} else if err == nil && response.StatusCode > http.StatusCreated {
+		err = fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return string(body), response.StatusCode == http.StatusCreated, err
+}
+
+func (c *cluster) expect(ordinal int, value, want string) {
+	c.t.Helper()
+	web := c.billing()
+	c.pods[ordinal].await("it answers", func() bool {
+		got, _, err := ask(web, c.url(ordinal), "fate", value)
+		if err == nil && got != want {
+			c.t.Fatalf("pod %d answered %q, want %q", ordinal, got, want)
+		}
+		return err == nil
+	})
+}
+
+// load races two callers for one slot after another: one through the sidecar, one at any pod's address.
+type load struct {
+	*cluster
+	web  *http.Client
+	stop func()
+
+	mu      sync.Mutex
+	told    map[string]string
+	longest time.Duration
+}
+
+// answeredWithin is what Verdict promises once a majority is up, as one always is here.
+const answeredWithin = 7 * time.Second
+
+func (c *cluster) startLoad() *load {
+	sidecar := "http://" + c.startSidecar()
+	ctx, cancel := context.WithCancel(context.Background())
+	var workers sync.WaitGroup
+	l := &load{cluster: c, web: c.billing(), told: map[string]string{}, stop: func() { cancel(); workers.Wait() }}
+	c.t.Cleanup(l.stop)
+	for worker := range 8 {
+		workers.Go(func() {
+			for i := 0; ctx.Err() == nil && !c.t.Failed(); i++ {
+				slot, began := fmt.Sprint(worker, "/", i), time.Now()
+				var a, b string
+				var rivals sync.WaitGroup
+				rivals.Go(func() { a = l.insist(slot, "a"+slot, func() string { return sidecar }) })
+				rivals.Go(func() { b = l.insist(slot, "b"+slot, func() string { return c.url(rand.N(7)) }) })
+				if rivals.Wait(); a != b || a != "a"+slot && a != "b"+slot {
+					c.t.Errorf("%s: the rivals were told %q and %q", slot, a, b)
+				}
+				l.mu.Lock()
+				l.told[slot], l.longest = a, max(l.longest, time.Since(began))
+				l.mu.Unlock()
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+	}
+	return l
+}
+
+func (l *load) insist(slot, value string, url func() string) string {
+	for end := time.Now().Add(answeredWithin); ; time.Sleep(2 * time.Millisecond) {
+		decided, won, err := ask(l.web, url(), slot, value)
+		if err == nil && won != (decided == value) {
+			l.t.Errorf("%s: %q was told %q, and that it won: %v", slot, value, decided, won)
+		} else if err != nil && time.Now().After(end) {
+			l.t.Errorf("%s: no answer in %v: %v", slot, answeredWithin, err)
+		} else if err != nil {
+			continue
+		}
+		return decided
+	}
+}
+
+// step waits for more decisions, so that each step of a story is followed by some.
+func (l *load) step(name string) {
+	l.t.Helper()
+	count := func() int {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		return len(l.told)
+	}
+	for goal := count() + 200; count() < goal; time.Sleep(10 * time.Millisecond) {
+		if l.t.Failed() {
+			l.t.Fatal("failed during:", name)
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.t.Logf("%s: %d slots so far, longest wait %v", name, len(l.told), l.longest.Round(time.Millisecond))
+	l.longest = 0
+}
+
+// readBack ends the load, and reads every slot at each of the pods.
+func (l *load) readBack(ordinals ...int) {
+	l.stop()
+	var readers sync.WaitGroup
+	for _, ordinal := range ordinals {
+		readers.Go(func() {
+			for slot, want := range l.told {
+				if got := l.insist(slot, "", func() string { return l.url(ordinal) }); got != want {
+					l.t.Errorf("%s: pod %d has %q, and the rivals were told %q", slot, ordinal, got, want)
+					return
+				}
+			}
+		})
+	}
+	readers.Wait()
+}
