@@ -32,7 +32,11 @@ type cluster struct {
 func startCluster(t *testing.T) *cluster { return startClusterOf(t, local.Config{Groups: 20}) }
 
 func startClusterOf(t *testing.T, shape local.Config) *cluster {
-	c := &cluster{Cluster: localtest.Start(t, shape), t: t}
+	return adopt(t, localtest.Start(t, shape))
+}
+
+func adopt(t *testing.T, nodes *local.Cluster) *cluster {
+	c := &cluster{Cluster: nodes, t: t}
 	for _, addr := range c.Endpoints() {
 		target := load.NewHTTP(addr)
 		t.Cleanup(target.Close)

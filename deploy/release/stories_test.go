@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -90,15 +91,16 @@ func TestAnUpdateWaitsWhileItsPodIsNeededForAMajority(t *testing.T) {
 // the named claims as they were before the decision. If 2 votes, it makes a majority with 3 and 4 that never knew.
 func (c *cluster) restoreBesideTwoThatNeverKnew(claims ...string) {
 	c.allWell()
-	c.pods[2].stop() // a killed one might not yet have saved that it joined, and such a copy would never vote
+	c.pods[3].stop()
+	c.pods[4].stop()
+	c.expect(0, "earlier", "capture", "capture") // so that pod 2 has flushed, and the backup is of a voter
+	// It goes on running. A restart would begin a new incarnation, by which the others could tell the backup's age.
+	check(c.pods[2].process.Process.Signal(syscall.SIGSTOP))
 	for _, claim := range claims {
 		check(os.CopyFS(c.claim(claim, 2)+".backup", os.DirFS(c.pods[2].root+"/"+claim)))
 	}
-	c.pods[2].start()
-	c.pods[2].awaitReady()
-	c.pods[3].stop()
-	c.pods[4].stop()
-	c.expect(0, "capture", "capture")
+	check(c.pods[2].process.Process.Signal(syscall.SIGCONT))
+	c.expect(0, "fate", "capture", "capture")
 	for ordinal := range 3 {
 		c.pods[ordinal].kill()
 	}
@@ -129,7 +131,7 @@ func (c *cluster) expectRefusalsUntilAFourthIsBack() {
 		c.t.Error("a pod that waits for others should be alive, and not ready")
 	}
 	c.pods[0].start()
-	c.expect(2, "void", "capture")
+	c.expect(2, "fate", "void", "capture")
 }
 
 func TestByDefaultRestoringEveryClaimOfAPodChangesNoAnswer(t *testing.T) {
@@ -163,7 +165,7 @@ func TestAMarkRestoredWithItsDataDecidesASlotTwice(t *testing.T) {
 	c := newCluster(t)
 	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "mark: {ownVolume: true}"))
 	c.restoreBesideTwoThatNeverKnew("data", "mark")
-	c.expect(2, "void", "void")
+	c.expect(2, "fate", "void", "void")
 }
 
 func (c *cluster) makeSecretsByHand(file string) {
@@ -218,11 +220,11 @@ func ask(web *http.Client, url, slot, value string) (decided string, won bool, e
 	return string(body), response.StatusCode == http.StatusCreated, err
 }
 
-func (c *cluster) expect(ordinal int, value, want string) {
+func (c *cluster) expect(ordinal int, slot, value, want string) {
 	c.t.Helper()
 	web := c.billing()
 	c.pods[ordinal].await("it answers", func() bool {
-		got, _, err := ask(web, c.url(ordinal), "fate", value)
+		got, _, err := ask(web, c.url(ordinal), slot, value)
 		if err == nil && got != want {
 			c.t.Fatalf("pod %d answered %q, want %q", ordinal, got, want)
 		}
