@@ -113,6 +113,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Who may decide](who-may-decide.md) | All six ways to propose pass one check of rights; TLS adds 6 to 9% to the p99 | TLS handshakes will slow the first second of a run. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
+| [A release, and Kubernetes](releasing.md) | The mark lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 
 ## Words
