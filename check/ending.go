@@ -13,8 +13,9 @@ type Ending struct {
 	// Nodes, if set, are the only ones that Play looks at.
 	Nodes []int
 	// Play must depend on nothing but the states of the nodes, so it can use no
-	// budget and no message that was sent before it began. It takes steps with [Run.Do], tells a reader
-	// what they need to know, and returns the promise that was broken, if any.
+	// budget and no message that was sent before it began. It takes steps with [Run.Do], in
+	// an order that its network would allow, tells a reader what they need to know, and
+	// returns the promise that was broken, if any.
 	Play func(run *Run, tell func(line string)) *Violation
 }
 
@@ -34,6 +35,7 @@ func (r *Run) end(name string) (effects Effects, err error) {
 	if i < 0 {
 		return effects, ErrNotEnabled
 	}
+	r.network = Duplicating // Play chooses its own deliveries
 	violation := r.endings[i].Play(r, func(line string) { effects.Events = append(effects.Events, line) })
 	if r.ended = true; violation != nil {
 		return effects, violation

@@ -90,6 +90,9 @@ type Budget struct {
 // finished and found no violation; any other must overwrite it.
 func (s *System) NewReport(search string, reached, cut map[string]bool) Report {
 	r := Report{System: s.Name, Search: search, Outcome: Safe, Bounds: slices.Clone(s.Bounds)}
+	if s.Network != Duplicating {
+		r.Bounds = append(r.Bounds, s.Network.String())
+	}
 	if s.IgnoreCapacity {
 		r.Bounds = append(r.Bounds, "assumed: no handler depends on what lies beyond the length of a slice")
 	}

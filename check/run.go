@@ -9,9 +9,9 @@ import (
 )
 
 // Run is one execution of a system, with no reduction. It defines what the
-// searches explore: any message that was ever sent can be delivered at any
-// time. One that is never delivered was dropped, and one that is delivered
-// again was duplicated.
+// searches explore. On the default network, any message that was ever sent can be
+// delivered at any time. One that is never delivered was dropped, and one that is
+// delivered again was duplicated. On any other, each link is a queue.
 type Run struct {
 	Nodes   []Node
 	Monitor Monitor // nil if the system has none
@@ -19,7 +19,9 @@ type Run struct {
 	Left map[string]int
 
 	sent       map[Step]Message
-	deliveries []Step   // the keys of sent, oldest first
+	deliveries []Step // the keys of sent, oldest first
+	network    Network
+	queued     []Step   // what is in flight, oldest first, unless the network is Duplicating
 	endings    []Ending `check:"-"`
 	ended      bool
 
@@ -43,7 +45,7 @@ var ErrNotEnabled = errors.New("step is not enabled")
 
 // Start returns a run in which nothing has happened yet.
 func (s *System) Start() *Run {
-	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, endings: s.Argument.endings(s.Endings)}
+	r := &Run{Left: map[string]int{}, sent: map[Step]Message{}, network: s.Network, endings: s.Argument.endings(s.Endings)}
 	r.sys, r.scope, r.twins = s, new(snapshot.Scope), make([]twin, len(s.Nodes))
 	for id := range s.Nodes {
 		r.Nodes = append(r.Nodes, s.NewNode(id))
@@ -81,7 +83,23 @@ func (r *Run) Enabled() []Step {
 			}
 		}
 	}
-	return append(steps, r.deliveries...)
+	if r.network == Duplicating {
+		return append(steps, r.deliveries...)
+	}
+	for i, delivery := range r.queued {
+		if _, ok := r.network.deliver(r.queued, delivery); ok && !slices.Contains(r.queued[:i], delivery) {
+			steps = append(steps, delivery)
+		}
+	}
+	return steps
+}
+
+// InFlight returns the delivery of each message that the network holds, oldest first.
+func (r *Run) InFlight() []Step {
+	if r.network == Duplicating {
+		return slices.Clone(r.deliveries)
+	}
+	return slices.Clone(r.queued)
 }
 
 func (r *Run) affords(action Action) bool { return action.Budget == "" || r.Left[action.Budget] > 0 }
@@ -106,6 +124,9 @@ func (r *Run) Do(step Step) (Effects, error) {
 			r.sent[delivery] = m
 			r.deliveries = append(r.deliveries, delivery)
 		}
+		if r.network != Duplicating {
+			r.queued = append(r.queued, delivery)
+		}
 	}
 	if violation := Judge(r.Monitor, step.Node, r.copyOf(effects.Events).([]any)); violation != nil {
 		return effects, violation
@@ -120,6 +141,9 @@ func (r *Run) handle(step Step) (Effects, bool) {
 	node := r.Nodes[step.Node]
 	if step.Action == "" {
 		m, ok := r.sent[step]
+		if r.network != Duplicating {
+			r.queued, ok = r.network.deliver(r.queued, step)
+		}
 		if !ok {
 			return Effects{}, false
 		}

@@ -1,24 +1,24 @@
 // Package check describes a distributed system to a model checker, and runs it
 // one step at a time. It knows nothing of any protocol.
 //
-// A [System] is a few [Node] values that run your real handlers, and a
-// [Monitor] that judges what they tell the outside world. The network may
-// delay, reorder, drop and duplicate any message. Everything else that can
-// happen, such as a timer, a client's call, a flush or a crash, is an [Action]
-// that a node offers.
+// A [System] is a few [Node] values that run your real handlers, and a [Monitor] that
+// judges what they tell the outside world, such as the ready [Linearizable]. By default
+// the [Network] may delay, reorder, drop and duplicate any message. Everything else that
+// can happen, such as a timer, a client's call, a flush or a crash, is an [Action] that a
+// node offers.
 //
-// The searches are in the packages below this one, and each returns a [Report]. Begin
-// with checktest, which runs the first of them from a Go test:
+// To check a system, call checktest.Safe from a Go test, or search.Run from a program.
+// Package trace shrinks, shows and replays a violation, and package certificate confirms
+// a proof without searching.
 //
-//	merge    complete; merges equal states. The general one, and the first to try
+// Those choose among the searches, which can also be run by name. Each returns a [Report]:
+//
+//	merge    complete; merges equal states. The general one
+//	exhaust  complete, state by state; for progress, and for links that are queues
 //	dpor     complete; stores no states, and so checks merge by another method
 //	cases    a proof for quorums with too many ways to answer, as after a lost disk
 //	modular  a proof for many ballots, one node at a time
-//	exhaust  complete, state by state; for progress in small systems
 //	sample   random schedules at any size; finds bugs, and proves nothing
-//
-// Package trace shrinks, shows and replays a violation, and package certificate
-// confirms a proof of merge, cases or modular without searching.
 package check
 
 // System is the thing to be checked.
@@ -33,6 +33,8 @@ type System struct {
 	// NewMonitor returns the monitor in its first state. Without one, only a
 	// panic is a violation.
 	NewMonitor func() Monitor
+	// Network is what the links guarantee. By default that is nothing.
+	Network Network
 	// Budgets limits how often, over all nodes, actions of each kind are taken. It
 	// lists every budget that an action names, even those that are zero.
 	Budgets map[string]int

@@ -124,7 +124,7 @@ func (s *search) replay(steps []check.Step) {
 		}
 		goals = append(goals, effects.Goals...)
 	}
-	inFlight := slices.DeleteFunc(run.Enabled(), func(step check.Step) bool { return step.Action != "" })
+	inFlight := run.InFlight()
 	s.note(func() {
 		s.mostInFlight = max(s.mostInFlight, len(inFlight))
 		for _, goal := range goals {

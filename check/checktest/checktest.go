@@ -1,4 +1,5 @@
-// Package checktest runs the model checker from an ordinary Go test.
+// Package checktest runs the model checker from an ordinary Go test. Package search
+// chooses how, and has the options.
 package checktest
 
 import (
@@ -8,16 +9,16 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
 // Safe fails the test unless a complete search of sys finds no violation and
 // reaches every goal. A violation is printed as a shrunk trace, and saved with
 // its page in the test's artifact directory (see go test -artifacts).
-func Safe(t testing.TB, sys *check.System) check.Report {
+func Safe(t testing.TB, sys *check.System, options ...search.Option) check.Report {
 	t.Helper()
-	report := search(t, sys)
+	report := run(t, sys, options)
 	if report.Outcome == check.Violated {
 		found := explain(t, sys, report.Violation)
 		if err := found.Save(sys, filepath.Join(t.ArtifactDir(), "violation.trace")); err != nil {
@@ -32,9 +33,9 @@ func Safe(t testing.TB, sys *check.System) check.Report {
 
 // Broken fails the test unless a search of sys finds a violation, and returns
 // its trace. It shows that a monitor is able to catch a known bug.
-func Broken(t testing.TB, sys *check.System) *trace.Trace {
+func Broken(t testing.TB, sys *check.System, options ...search.Option) *trace.Trace {
 	t.Helper()
-	report := search(t, sys)
+	report := run(t, sys, options)
 	if report.Outcome != check.Violated {
 		t.Fatalf("no violation was found in %v", report)
 	}
@@ -59,8 +60,8 @@ func Fixed(t testing.TB, sys *check.System, path string) {
 	t.Log(result)
 }
 
-// search stops a little before the test's deadline, so as to say how far it got.
-func search(t testing.TB, sys *check.System) check.Report {
+// run stops a little before the test's deadline, so as to say how far it got.
+func run(t testing.TB, sys *check.System, options []search.Option) check.Report {
 	t.Helper()
 	ctx := t.Context()
 	if timed, ok := t.(interface{ Deadline() (time.Time, bool) }); ok {
@@ -70,7 +71,7 @@ func search(t testing.TB, sys *check.System) check.Report {
 			defer cancel()
 		}
 	}
-	report, err := merge.Search(ctx, sys, merge.Options{})
+	report, err := search.Run(ctx, sys, options...)
 	if err != nil {
 		t.Fatal(err)
 	}

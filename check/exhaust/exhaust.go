@@ -5,6 +5,9 @@
 // which suits safety alone. This one leaves out only a state whose nodes and monitor
 // are those of another that has sent at least as much and spent no more: that other
 // can do all that it can, and its endings are the same.
+//
+// On any network but the default it keeps the links as queues, where the other searches
+// number the messages. So it alone finishes a protocol that sends for ever, as a token ring does.
 package exhaust
 
 import (
@@ -45,7 +48,7 @@ type search struct {
 func Search(ctx context.Context, sys *check.System, opts check.Options) (check.Report, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	graph, err := local.New(sys, stop)
+	graph, err := local.NewQueued(sys, stop)
 	if err != nil {
 		return check.Report{}, err
 	}
@@ -99,7 +102,11 @@ func (s *search) note(f func()) {
 }
 
 func (s *search) report() check.Report {
-	r := s.sys.NewReport(fmt.Sprintf("every state, and from each all %d endings", len(s.sys.Endings)), table.Names(&s.reached), table.Names(&s.cut))
+	name := "every state"
+	if len(s.sys.Endings) > 0 {
+		name += fmt.Sprintf(", and from each all %d endings", len(s.sys.Endings))
+	}
+	r := s.sys.NewReport(name, table.Names(&s.reached), table.Names(&s.cut))
 	s.note(func() { r.MostInFlight = s.mostInFlight })
 	r.Reductions = []string{"covers: a state is left out if one with equal nodes has sent at least as much and spent no more"}
 	expanded := s.expanded.Load()

@@ -1,6 +1,7 @@
 package exhaust
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +18,9 @@ type world struct {
 	spent   local.Spent
 	// inboxes holds all that was ever sent to each node. Worlds share them.
 	inboxes []table.Bits
+	// queue takes the place of inboxes on any network but the default. It has what is
+	// in flight, sorted by link, and then by age if the links are ordered.
+	queue   []local.Output
 	covered atomic.Bool
 
 	// path leads here from parent.
@@ -68,10 +72,10 @@ func (p *peers) admit(w *world) bool {
 func (s *search) add(w *world) {
 	s.saturate(w)
 	key := local.AppendKey(local.AppendKey(nil, w.states), []local.Monitor{w.monitor})
-	if !s.known.At(s.known.Intern(string(key), func(uint32, *peers) {})).admit(w) {
+	if !s.known.At(s.known.Intern(string(local.AppendKey(key, w.queue)), func(uint32, *peers) {})).admit(w) {
 		return
 	}
-	inFlight := 0
+	inFlight := len(w.queue)
 	for _, inbox := range w.inboxes {
 		for range inbox.All() {
 			inFlight++
@@ -92,12 +96,57 @@ func (s *search) expand(w *world) {
 			if s.onlySends(w, node, e) {
 				continue // saturate has taken it
 			}
-			next := &world{states: slices.Clone(w.states), monitor: w.monitor, spent: w.spent, inboxes: slices.Clone(w.inboxes), parent: w}
-			if s.take(next, node, e) {
+			if next := w.child(); s.take(next, node, e) {
 				s.add(next)
 			}
 		}
 	}
+	for i := range w.queue {
+		s.deliver(w, i)
+	}
+}
+
+func (w *world) child() *world {
+	return &world{states: slices.Clone(w.states), monitor: w.monitor, spent: w.spent, inboxes: slices.Clone(w.inboxes), queue: w.queue, parent: w}
+}
+
+// deliver adds the world in which the ith message of the queue has arrived, if it can.
+func (s *search) deliver(w *world, i int) {
+	message, first := s.graph.Output(w.queue[i]), i
+	for s.sys.Network.Ordered() && first > 0 && s.compareLinks(w.queue[first-1], w.queue[i]) == 0 {
+		first--
+	}
+	if s.sys.Network == check.FIFO && first < i || slices.Contains(w.queue[:i], w.queue[i]) {
+		return // it must wait, or an older copy can stand for it
+	}
+	node, next := message.Message.To, w.child()
+	next.queue = slices.Concat(w.queue[:first], w.queue[i+1:])
+	edge := local.Edge{To: w.states[node], Input: message.Input, Budget: local.Free} // unless it does anything
+	edges, _ := s.graph.Edges(w.states[node], table.BitsOf([]local.Input{message.Input}), w.spent)
+	if j := slices.IndexFunc(edges, func(e local.Edge) bool { return e.Input == message.Input }); j >= 0 {
+		edge = edges[j]
+	} else if s.sys.Network != check.FIFO {
+		return // it may as well stay in flight, since nothing waits behind it
+	}
+	if s.take(next, node, edge) {
+		s.add(next)
+	}
+}
+
+func (s *search) enqueue(w *world, message local.Output) {
+	i := slices.IndexFunc(w.queue, func(o local.Output) bool {
+		order := s.compareLinks(o, message)
+		return order > 0 || order == 0 && !s.sys.Network.Ordered() && o > message
+	})
+	if i < 0 {
+		i = len(w.queue)
+	}
+	w.queue = slices.Concat(w.queue[:i], []local.Output{message}, w.queue[i:])
+}
+
+func (s *search) compareLinks(a, b local.Output) int {
+	x, y := &s.graph.Output(a).Message, &s.graph.Output(b).Message
+	return cmp.Or(cmp.Compare(x.From, y.From), cmp.Compare(x.To, y.To))
 }
 
 // saturate takes every step that only adds messages, since the world after one
@@ -116,7 +165,7 @@ func (s *search) saturate(w *world) {
 }
 
 func (s *search) onlySends(w *world, node int, e local.Edge) bool {
-	return e.To == w.states[node] && e.Budget == local.Free && !slices.ContainsFunc(s.graph.Outputs(e.Effect), func(o local.Output) bool {
+	return s.sys.Network == check.Duplicating && e.To == w.states[node] && e.Budget == local.Free && !slices.ContainsFunc(s.graph.Outputs(e.Effect), func(o local.Output) bool {
 		kind := s.graph.Output(o).Kind
 		return kind == local.Events || kind == local.Panic
 	})
@@ -161,6 +210,8 @@ func (s *search) take(w *world, node int, e local.Edge) bool {
 		switch info := s.graph.Output(o); {
 		case info.Kind == local.Goal:
 			table.AddName(&s.reached, info.Goal)
+		case info.Kind == local.Message && s.sys.Network != check.Duplicating:
+			s.enqueue(w, o)
 		case s.isNews(w, o):
 			inbox := &w.inboxes[info.Message.To]
 			*inbox = slices.Clone(*inbox)

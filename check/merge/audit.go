@@ -23,15 +23,30 @@ func (s *search) audit(whole bool) error {
 	table.Parallel(s.ctx, s.opts.Workers, 0, len(flaws), func() func(uint32) {
 		return func(i uint32) { s.blame(p, flaws[i].Views) }
 	})
+	if whole && len(flaws) == 0 {
+		s.blameMissedGoals(p, used)
+	}
 	// Any flaw must have someone to blame: with all messages kept, nothing is guessed.
 	switch {
 	case s.ctx.Err() != nil:
 	case len(flaws) > 0 && len(s.mistakes) == 0:
 		return fmt.Errorf("the verifier rejects the search's result, which is a bug in the checker: %w", flaws[0])
-	case len(flaws) == 0 && whole:
+	case len(s.mistakes) == 0 && whole:
 		s.proof = p
 	}
 	return nil
+}
+
+// blameMissedGoals looks for messages that were set aside and might lead to a goal for less
+// than the search found it to cost. The verifier does not care for how much a goal is reached.
+func (s *search) blameMissedGoals(p *proof.Proof, used []uint32) {
+	missed := s.graph.System.NewReport("", s.reached, nil).Missed
+	isMissed := func(goal costed) bool { return slices.Contains(missed, s.graph.Output(goal.output).Goal) }
+	for _, id := range used {
+		if slices.ContainsFunc(s.views.At(id).goals, isMissed) && s.distinctInputs(id, p.Views[id].Inbox) != nil {
+			s.blame(p, []uint32{id})
+		}
+	}
 }
 
 // draft returns the search's result as a proof, and the views in expanded boxes.

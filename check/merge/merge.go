@@ -54,6 +54,8 @@ const (
 	Seals
 	Covers
 
+	// Guesses are those that look at states or messages which no run may have.
+	Guesses       = Dead | Twins | Noise | Seals | Covers
 	AllReductions = Fold | Sets | Dead | Twins | Noise | Detours | Seals | Covers
 )
 

@@ -16,7 +16,7 @@ import (
 // In a protocol that decides something, this ends the search wherever only one
 // outcome is left, which is nearly everywhere.
 func (e *expander) seal(from box) bool {
-	if !e.uses(Seals) || !e.uses(Fold) {
+	if !e.uses(Seals) || !e.uses(Fold) || e.sealCredit() < 0 {
 		return false
 	}
 	lefts := e.left(from, make([]local.Spent, 0, 8))
@@ -50,6 +50,14 @@ const (
 	mostRounds = 12
 )
 
+// sealCredit returns how many more states the seals may visit. A node that is held to
+// nothing can have far more states than in any run, or no end of them, so seals get only a
+// multiple of the work that the search does anyway. Verdict's own take under twice as much.
+func (s *search) sealCredit() int64 {
+	const grant, multiple = 1 << 10, 4
+	return grant + multiple*s.walked.Load() - s.sealing.Load()
+}
+
 // sayAll sends all that a node might, and reports whether the seal may still hold.
 func (e *expander) sayAll(from box, node int, left local.Spent) bool {
 	open := func(limit local.Spent) uint32 {
@@ -64,7 +72,7 @@ func (e *expander) sayAll(from box, node int, left local.Spent) bool {
 	}
 	// A node that might announce either of two things would split the others. That
 	// rarely ends well, and takes them through states that no run has.
-	if e.views.At(e.to[node]).announcements > 1 {
+	if v := e.views.At(e.to[node]); v.announcements > 1 || v.abandoned {
 		return false
 	}
 	v, known := e.views.At(e.to[node]), len(e.events)

@@ -50,6 +50,8 @@ type store struct {
 	views  table.Index[[2]uint32, view] // by core and muted
 	muteds table.Index[string, []local.Output]
 	voices table.Index[string, voice]
+	// walked counts the states visited in ordinary views, and sealing those in seals.
+	walked, sealing atomic.Int64
 }
 
 // badStep is an exit that breaks a promise.

@@ -13,6 +13,8 @@ type summary struct {
 	exits []exit
 	// free is the index of a free exit, or -1.
 	free int
+	// abandoned is set in a seal that was too large to walk. The rest then says too little.
+	abandoned bool
 	*voice
 }
 
@@ -60,7 +62,7 @@ func (s *summary) occurring(muted []local.Output) []local.Output {
 
 func (w *walk) summarise() *summary {
 	effects := slices.SortedFunc(maps.Keys(w.effects), w.graph.CompareEffects)
-	sum := &summary{voice: w.voiceOf(effects)}
+	sum := &summary{abandoned: w.abandoned, voice: w.voiceOf(effects)}
 	// Views that differ only in what never occurs share this summary, so none of
 	// that may show in it.
 	muted := sum.occurring(w.view.muted)
@@ -71,7 +73,7 @@ func (w *walk) summarise() *summary {
 	}
 	sum.exits = slices.Clone(sum.exits)
 	sum.free = slices.IndexFunc(sum.exits, func(x exit) bool { return x.free })
-	if w.core.open {
+	if w.core.open && !w.abandoned {
 		for _, in := range w.core.inbox {
 			w.core.inert.Get(in, func() bool { return !w.active.Has(uint32(in)) })
 		}

@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -84,16 +85,16 @@ func (s *search) mostInFlight() (int, error) {
 	if last > 0 {
 		steps = s.unfold(s.moveBetween(s.parents()[last], last))
 	}
-	deliveries := func() []check.Step {
-		return slices.DeleteFunc(run.Enabled(), func(step check.Step) bool { return step.Action != "" })
-	}
-	for range 2 {
-		for _, step := range steps {
-			if _, err := run.Do(step); err != nil {
-				return 0, fmt.Errorf("%w: a run that the search found safe does not repeat: %v", check.ErrNondeterministic, err)
-			}
+	for _, step := range steps {
+		if _, err := run.Do(step); err != nil {
+			return 0, fmt.Errorf("%w: a run that the search found safe does not repeat: %v", check.ErrNondeterministic, err)
 		}
-		steps = deliveries()
 	}
-	return len(steps), nil
+	most := len(run.InFlight())
+	for _, step := range run.InFlight() {
+		if _, err := run.Do(step); err != nil && !errors.Is(err, check.ErrNotEnabled) {
+			return 0, fmt.Errorf("%w: a run breaks a promise, though the search found all safe: %v", check.ErrNondeterministic, err)
+		}
+	}
+	return max(most, len(run.InFlight())), nil
 }

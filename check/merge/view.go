@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,8 +51,13 @@ func (s *search) intern(core uint32, muted []local.Output) uint32 {
 func (s *search) resolve(id uint32) uint32 {
 	v := s.views.At(id)
 	v.once.Do(func() {
-		w := s.newWalk(v)
+		most, work := int64(math.MaxInt64), &s.walked
+		if s.cores.At(v.core).open {
+			most, work = s.sealCredit(), &s.sealing
+		}
+		w := s.walkUpTo(v, most)
 		defer w.release()
+		work.Add(int64(len(w.reached.Points)))
 		v.summary, v.same = w.summarise(), id
 		if occurring := v.occurring(v.muted); len(occurring) < len(v.muted) {
 			v.same = s.intern(v.core, occurring)

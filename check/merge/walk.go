@@ -1,6 +1,7 @@
 package merge
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -24,6 +25,8 @@ type walk struct {
 	initiatives []local.Spent
 	// active has the inputs that did anything.
 	active table.Bits
+	// abandoned is set if the walk stopped at its limit.
+	abandoned bool
 
 	// Scratch space.
 	later   []step
@@ -50,11 +53,14 @@ type steps struct {
 
 var walks = sync.Pool{New: func() any { return &walk{effects: map[local.Effect]*steps{}} }}
 
-func (s *search) newWalk(v *view) *walk {
+func (s *search) newWalk(v *view) *walk { return s.walkUpTo(v, math.MaxInt64) }
+
+// walkUpTo abandons the walk once it has visited so many states.
+func (s *search) walkUpTo(v *view, most int64) *walk {
 	w := walks.Get().(*walk)
 	w.search, w.view, w.core = s, v, s.cores.At(v.core)
 	w.inbox, w.ways, w.wants = table.BitsOf(w.core.inbox), w.ways[:0], [local.MostBudgets]uint8{}
-	w.initiatives, w.active = nil, w.active[:0]
+	w.initiatives, w.active, w.abandoned = nil, w.active[:0], false
 	w.reached.Reset()
 	clear(w.effects)
 	for _, root := range w.core.roots {
@@ -67,6 +73,10 @@ func (s *search) newWalk(v *view) *walk {
 			w.reach(step)
 		}
 		for w.later = w.later[:0]; at < len(w.reached.Points); at++ {
+			if w.abandoned = int64(at) > most; w.abandoned {
+				w.later = w.later[:0]
+				return w
+			}
 			w.visit(at)
 		}
 	}

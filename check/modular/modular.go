@@ -35,6 +35,8 @@ type Options struct {
 	check.Options
 	// Certificate, if set, is given one when the outcome is [check.Safe].
 	Certificate io.Writer
+	// Alone ends the search as [check.Incomplete] where package merge would take over.
+	Alone bool
 }
 
 // Name is the [check.Report.Search] of a search that package merge did not take over.
@@ -53,6 +55,10 @@ func Search(ctx context.Context, sys *check.System, opts Options) (check.Report,
 		if report, err = prove(ctx, sys, opts, report.Reached, began); !errors.As(err, &doubt) {
 			return report, err
 		}
+	}
+	if opts.Alone {
+		report.Outcome, report.Stopped = check.Incomplete, doubt.Error()
+		return report, nil
 	}
 	report, err = merge.Search(ctx, sys, merge.Options{Options: opts.Options, Certificate: opts.Certificate})
 	report.Search += fmt.Sprintf(", for want of a proof of %s: %v", Name, doubt)

@@ -164,6 +164,7 @@ func (p *player) step() bool {
 	}
 	switch {
 	case arrival >= 0:
+		arrival = p.graph.Next(p.pending, arrival)
 		message := p.pending[arrival]
 		p.pending = slices.Delete(p.pending, arrival, arrival+1)
 		p.deliver(message)

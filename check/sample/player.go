@@ -160,7 +160,7 @@ func (p *player) send(message local.Output) {
 }
 
 func (p *player) loses(message local.Output, chance float64) bool {
-	lost := p.chance(chance)
+	lost := p.chance(chance) && p.sys.Network.Lossy()
 	if lost && !slices.Contains(p.lost, message) {
 		p.lost = append(p.lost, message)
 	}

@@ -32,8 +32,9 @@ type File struct {
 type Witness struct {
 	Node int
 	Path []InputEntry
-	// Delivery names the message among those of the last step.
+	// Delivery and Number name the message among those of the last step.
 	Delivery check.Step
+	Number   int
 }
 
 // InputEntry is an action, or else an earlier message.
@@ -54,7 +55,7 @@ func (c *Contract) Write(to io.Writer, machines []*machine.Machine) error {
 	place := make([]local.Output, c.Graph.OutputCount())
 	for o := range local.Output(len(place)) {
 		if info := c.Graph.Output(o); info.Kind == local.Message {
-			w := Witness{Node: info.Message.From, Delivery: info.Message.Delivery()}
+			w := Witness{Node: info.Message.From, Delivery: info.Message.Delivery(), Number: info.Number}
 			for _, in := range machines[w.Node].Witness(o) {
 				action, message := c.Graph.Input(w.Node, in)
 				w.Path = append(w.Path, InputEntry{action, place[message]})
@@ -167,7 +168,7 @@ func (w *Witness) replay(g *local.Graph, earlier []local.Output) (local.Output, 
 		last = stepper.Take(local.Step{From: local.State(w.Node), Input: in}).Effect
 	}
 	for _, o := range g.Outputs(last) {
-		if g.Output(o).Kind == local.Message && g.Output(o).Message.Delivery() == w.Delivery {
+		if info := g.Output(o); info.Kind == local.Message && info.Message.Delivery() == w.Delivery && info.Number == w.Number {
 			return o, nil
 		}
 	}

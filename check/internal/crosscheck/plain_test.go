@@ -1,7 +1,9 @@
 package crosscheck
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/verdict-project/verdict/check"
@@ -39,7 +41,7 @@ func plainSearch(sys *check.System, limit int) (outcomes, bool) {
 			for _, goal := range effects.Goals {
 				found.goals[goal] = true
 			}
-			if key := keyOf(next); !seen[key] {
+			if key := keyOf(sys, next); !seen[key] {
 				seen[key], queue = true, append(queue, next)
 			}
 		}
@@ -47,11 +49,13 @@ func plainSearch(sys *check.System, limit int) (outcomes, bool) {
 	return found, true
 }
 
-func keyOf(run *check.Run) string {
-	var enabled []string
-	for _, step := range run.Enabled() {
-		enabled = append(enabled, snapshot.Key(step))
-	}
-	slices.Sort(enabled)
-	return snapshot.Key([]any{run.Nodes, run.Monitor, run.Left, enabled})
+func keyOf(sys *check.System, run *check.Run) string {
+	inFlight := run.InFlight()
+	slices.SortStableFunc(inFlight, func(a, b check.Step) int {
+		if order := cmp.Or(a.From-b.From, a.Node-b.Node); order != 0 || sys.Network.Ordered() {
+			return order
+		}
+		return cmp.Compare(a.Message, b.Message)
+	})
+	return snapshot.Key([]any{run.Nodes, run.Monitor, run.Left, fmt.Sprint(inFlight)})
 }

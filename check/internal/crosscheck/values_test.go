@@ -308,10 +308,12 @@ func everyEngine() []search {
 		search{"cases", true, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return cases.Search(ctx, sys, cases.Options{})
 		}},
-		search{"sample", true, func(ctx context.Context, sys *check.System) (check.Report, error) {
-			return sample.Search(ctx, sys, sample.Options{Runs: 2000})
-		}})
+		sampling)
 }
+
+var sampling = search{"sample", true, func(ctx context.Context, sys *check.System) (check.Report, error) {
+	return sample.Search(ctx, sys, sample.Options{Runs: 20_000})
+}}
 
 func TestNoSearchOrVerifierIsFooledByAGoValue(t *testing.T) {
 	for _, trap := range valueTraps() {

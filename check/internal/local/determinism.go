@@ -185,7 +185,7 @@ const plainSteps = 40
 // nothing undone, do at each step what a graph says. That exposes state which keys leave
 // out, such as a global that one node writes and another reads.
 func compareWithPlainRuns(system *check.System, runs int) (err error) {
-	g, invalid := newGraph(system, 1, func(cause error) { err = cmp.Or(err, cause) })
+	g, invalid := newGraph(system, 1, false, func(cause error) { err = cmp.Or(err, cause) })
 	if invalid != nil {
 		return invalid
 	}
@@ -222,7 +222,7 @@ func (r *plainRun) step(random *rand.Rand) bool {
 		return false
 	}
 	from := r.states[id]
-	effects := r.Run(r.subjects[id], id, in)
+	effects := r.run(r.subjects[id], id, in, func() bool { return r.keys.Sum(r.subjects[id]) == r.Hash(from) })
 	if err := r.sharedUnchanged(); err != nil {
 		r.fail(fmt.Errorf("%w (after %s at %s)", err, r.describe(id, in), r.name(id)))
 		return false
@@ -230,7 +230,7 @@ func (r *plainRun) step(random *rand.Rand) bool {
 	to, effect := r.remembered(from, in)
 	difference := r.differentOutputs(Result{Effect: effect}, Result{Effect: r.Record(Step{from, in}, effects)})
 	if difference == "" && effects.Panic == nil && r.keys.Sum(r.subjects[id]) != r.Hash(to) {
-		difference = cmp.Or(r.keys.Difference(r.keys.Key(r.Rebuild(to)), r.subjects[id]), "its state")
+		difference = cmp.Or(r.keys.Difference(r.keys.Key(r.rebuild(to)), r.subjects[id]), "its state")
 	}
 	if difference != "" {
 		r.repeats.most = defaultRepeats // which name the field, if the step itself is at fault
@@ -266,7 +266,7 @@ func (r *plainRun) choose(random *rand.Rand) (id int, in Input, ok bool) {
 		return r.Output(message).Message.To, r.Output(message).Input, true
 	}
 	if draw := random.IntN(8); draw < 4 && len(r.pending) > 0 {
-		i := random.IntN(len(r.pending))
+		i := r.Next(r.pending, random.IntN(len(r.pending)))
 		message := r.pending[i]
 		r.pending = slices.Delete(r.pending, i, i+1)
 		return deliver(message)
@@ -314,7 +314,7 @@ func (r *plainRun) emit(effect Effect) bool {
 				r.sent, r.pending = append(r.sent, o), append(r.pending, o)
 			}
 		case Events:
-			objection := r.Run(r.subjects[id], id, Input(o)).Panic
+			objection := r.run(r.subjects[id], id, Input(o), nil).Panic
 			next, remembered := r.Judge(r.monitor, o)
 			difference := r.differentOutputs(Result{Objection: remembered}, Result{Objection: objection})
 			if difference == "" && objection == nil && r.keys.Sum(r.subjects[id]) != r.monitors.At(uint32(next)).hash {

@@ -57,7 +57,9 @@ type Graph struct {
 	// names holds the first message that was seen to print in each way.
 	names sync.Map // check.Step to the message's body
 
-	scope snapshot.Scope
+	// queued is set if the links are left to the caller.
+	queued bool
+	scope  snapshot.Scope
 	// steppers has a pool for each node, and then one for the monitor.
 	steppers []sync.Pool
 	repeats  repeatCounts
@@ -101,19 +103,29 @@ type input struct {
 // get wrong. It calls fail, with an error that wraps [check.ErrInvalid], if the system
 // later turns out to break a rule. Its answers then mean nothing.
 func New(system *check.System, fail func(error)) (*Graph, error) {
+	return newTested(system, false, fail)
+}
+
+// NewQueued is like New, for a caller that keeps the queues of any network but the default
+// itself. Messages then have no numbers, and an effect lists them as they were sent.
+func NewQueued(system *check.System, fail func(error)) (*Graph, error) {
+	return newTested(system, system.Network != check.Duplicating, fail)
+}
+
+func newTested(system *check.System, queued bool, fail func(error)) (*Graph, error) {
 	repeats := cmp.Or(system.Repeats, defaultRepeats)
-	g, err := newGraph(system, repeats, fail)
+	g, err := newGraph(system, repeats, queued, fail)
 	if err != nil {
 		return nil, err
 	}
 	return g, compareWithPlainRuns(system, repeats)
 }
 
-func newGraph(system *check.System, repeats int, fail func(error)) (*Graph, error) {
-	g := &Graph{System: system, Budgets: slices.Sorted(maps.Keys(system.Budgets)), fail: fail}
+func newGraph(system *check.System, repeats int, queued bool, fail func(error)) (*Graph, error) {
+	g := &Graph{System: system, Budgets: slices.Sorted(maps.Keys(system.Budgets)), queued: queued, fail: fail}
 	g.scope.IgnoreCapacity, g.repeats.most = system.IgnoreCapacity, repeats
-	if len(system.Nodes) == 0 || system.NewNode == nil || repeats < 0 {
-		return nil, fmt.Errorf("%w: it needs Nodes and NewNode, and Repeats cannot be negative", check.ErrInvalid)
+	if len(system.Nodes) == 0 || system.NewNode == nil || repeats < 0 || system.Network < check.Duplicating || system.Network > check.FIFO {
+		return nil, fmt.Errorf("%w: it needs Nodes, NewNode, a known Network, and Repeats that are not negative", check.ErrInvalid)
 	}
 	if len(g.Budgets) > MostBudgets {
 		return nil, fmt.Errorf("%w: it can have at most %d budgets", check.ErrInvalid, MostBudgets)
@@ -294,17 +306,19 @@ func (g *Graph) Hash(s State) snapshot.Hash { return g.states.At(uint32(s)).hash
 func (g *Graph) Describe(s State, look func(check.Node) any) any {
 	t := g.visit(s)
 	defer g.release(t)
-	return snapshot.Clone(&g.scope, look(t.subject.(check.Node)))
+	return snapshot.Clone(&g.scope, look(bare(t.subject)))
 }
 
 // Rebuild returns a node in state s that shares nothing with any other.
-func (g *Graph) Rebuild(s State) check.Node {
+func (g *Graph) Rebuild(s State) check.Node { return bare(g.rebuild(s)) }
+
+func (g *Graph) rebuild(s State) any {
 	st := g.states.At(uint32(s))
 	if st.depth == 0 {
-		return g.System.NewNode(st.node)
+		return g.newSubject(st.node)
 	}
-	node := g.Rebuild(st.origin.From)
-	g.Run(node, st.node, st.origin.Input)
+	node := g.rebuild(st.origin.From)
+	g.run(node, st.node, st.origin.Input, nil)
 	return node
 }
 

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"reflect"
@@ -33,6 +34,9 @@ type OutputInfo struct {
 	Goal    string
 	Mark    string
 	Panic   *check.Violation
+	// Number is a message's place in its series, if links are numbered (links.go).
+	Number int
+	series string
 
 	// Input is the message's number at its receiver.
 	Input Input `check:"-"`
@@ -74,8 +78,12 @@ func (g *Graph) Outputs(e Effect) []Output { return *g.effects.At(uint32(e)) }
 
 // EffectOf returns the effect that has the given members.
 func (g *Graph) EffectOf(outputs []Output) Effect {
-	slices.SortFunc(outputs, g.CompareOutputs)
-	outputs = slices.Compact(outputs)
+	if g.queued { // the order on each link matters, and so do repeats
+		slices.SortStableFunc(outputs, func(a, b Output) int { return cmp.Compare(g.Output(a).Message.To, g.Output(b).Message.To) })
+	} else {
+		slices.SortFunc(outputs, g.CompareOutputs)
+		outputs = slices.Compact(outputs)
+	}
 	return Effect(g.effects.Intern(string(AppendKey(nil, outputs)), func(_ uint32, e *[]Output) { *e = outputs }))
 }
 
@@ -109,7 +117,11 @@ func (g *Graph) Record(step Step, effects check.Effects) Effect {
 		outputs = append(outputs, g.internOutput(&info))
 	}
 	for _, m := range effects.Sent {
-		add(OutputInfo{Kind: Message, Message: m})
+		info := OutputInfo{Kind: Message, Message: m}
+		if n, ok := m.Body.(numbered); ok {
+			info.Message.Body, info.Number, info.series = n.body, n.number, n.series
+		}
+		add(info)
 	}
 	if len(effects.Events) > 0 {
 		add(OutputInfo{Kind: Events, Node: g.Node(step.From), Events: effects.Events})
@@ -147,9 +159,13 @@ func (g *Graph) requireOwnName(m check.Message) {
 	if !taken {
 		return
 	}
-	difference := fmt.Sprintf("one is a %T and the other a %T", first, m.Body)
-	if encoder := g.scope.NewEncoder(); reflect.TypeOf(first) == reflect.TypeOf(m.Body) {
-		difference = "they differ in " + encoder.Difference(encoder.Key(first), m.Body)
+	encoder := g.scope.NewEncoder()
+	field := encoder.Difference(encoder.Key(first), m.Body)
+	difference := "they differ in " + field
+	if field == "" { // it is another copy on a numbered link
+		return
+	} else if reflect.TypeOf(first) != reflect.TypeOf(m.Body) {
+		difference = fmt.Sprintf("one is a %T and the other a %T", first, m.Body)
 	}
 	g.fail(fmt.Errorf("%w: two messages from %s to %s both print as %q, but %s; give them a String method that tells them apart",
 		check.ErrInvalid, g.System.Nodes[m.From], g.System.Nodes[m.To], step.Message, difference))

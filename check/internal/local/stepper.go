@@ -19,8 +19,8 @@ import (
 type Stepper struct {
 	g *Graph
 	// id is that of the node, or one more than the last for the monitor.
-	id   int
-	bare bool
+	id    int
+	terse bool
 
 	// subject is the node, or a *watcher. Path has led it from the start to the state
 	// that here marks, and marks[i] is for the first i*markEvery inputs of path.
@@ -28,6 +28,8 @@ type Stepper struct {
 	path    []Input
 	marks   []*snapshot.Mark
 	here    snapshot.Mark
+	// linkedHash is the hash of that state, if the node is linked.
+	linkedHash snapshot.Hash
 	// dirty is set if a step has left the subject unlike here.
 	dirty  bool
 	visits int
@@ -76,17 +78,19 @@ type Offer struct {
 	Budget Budget
 }
 
-// NewStepper returns a stepper for a node. A bare one leaves goals and marks out of
+// NewStepper returns a stepper for a node. A terse one leaves goals and marks out of
 // effects, and its hashes are fingerprints, which mean nothing to another process.
-func (g *Graph) NewStepper(id int, bare bool) *Stepper {
-	return &Stepper{g: g, id: id, bare: bare, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
+func (g *Graph) NewStepper(id int, terse bool) *Stepper {
+	return &Stepper{g: g, id: id, terse: terse, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
 }
 
 // start returns the hash of the first state of a node or the monitor, having learned what that shares.
 func (g *Graph) start(id int) (snapshot.Hash, error) {
 	t, first := g.NewStepper(id, false), g.newSubject(id)
-	if v := reflect.ValueOf(first); v.Kind() != reflect.Pointer || v.IsNil() {
-		return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, t.g.name(t.id), first)
+	if id < len(g.System.Nodes) {
+		if node := g.System.NewNode(id); reflect.ValueOf(node).Kind() != reflect.Pointer || reflect.ValueOf(node).IsNil() {
+			return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, g.name(id), node)
+		}
 	}
 	g.scope.Learn(first, g.newSubject(id))
 	key := t.stateKeys.Key(first)
@@ -105,34 +109,45 @@ func (g *Graph) start(id int) (snapshot.Hash, error) {
 func (t *Stepper) Start() snapshot.Hash { return t.hash(t.g.newSubject(t.id)) }
 
 func (g *Graph) newSubject(id int) any {
-	if id < len(g.System.Nodes) {
-		return g.System.NewNode(id)
-	} else if g.System.NewMonitor == nil {
+	switch {
+	case id == len(g.System.Nodes) && g.System.NewMonitor == nil:
 		return &watcher{}
+	case id == len(g.System.Nodes):
+		return &watcher{g.System.NewMonitor()}
+	case g.System.Network == check.Duplicating || g.queued:
+		return g.System.NewNode(id)
 	}
-	return &watcher{g.System.NewMonitor()}
+	return &linked{Node: g.System.NewNode(id)}
 }
 
-// Run gives a node one input. For the monitor, an input is the Output of some events.
-func (g *Graph) Run(subject any, id int, in Input) check.Effects {
+// run gives a node one input. For the monitor, an input is the Output of some events.
+// Unchanged says whether the node is still as it was, and may be nil if that is known to be false.
+func (g *Graph) run(subject any, id int, in Input, unchanged func() bool) (effects check.Effects) {
 	if w, ok := subject.(*watcher); ok {
 		shown := g.Output(Output(in))
 		return check.Effects{Panic: check.Judge(w.Monitor, shown.Node, snapshot.Clone(&g.scope, shown.Events))}
 	}
-	action, output := g.Input(id, in)
-	if action != "" {
-		return check.Act(subject.(check.Node), id, action).Addressed(len(g.System.Nodes))
+	link, _ := subject.(*linked)
+	if action, output := g.Input(id, in); action != "" {
+		effects = check.Act(bare(subject), id, action)
+	} else if info := g.Output(output); link == nil || link.expects(g.System.Network, info) {
+		message := info.Message
+		if info.mutable {
+			message.Body = snapshot.Clone(&g.scope, message.Body)
+		}
+		if effects = check.Deliver(bare(subject), message); link != nil {
+			link.count(g.System.Network, info, effects, unchanged)
+		}
 	}
-	message := g.Output(output).Message
-	if g.Output(output).mutable {
-		message.Body = snapshot.Clone(&g.scope, message.Body)
+	if effects = effects.Addressed(len(g.System.Nodes)); link != nil {
+		link.number(g.System.Network, effects.Sent)
 	}
-	return check.Deliver(subject.(check.Node), message).Addressed(len(g.System.Nodes))
+	return effects
 }
 
 func (t *Stepper) run(subject any, in Input) check.Effects {
 	t.calls++
-	return t.g.Run(subject, t.id, in)
+	return t.g.run(subject, t.id, in, nil)
 }
 
 // Visit takes the node to the state that some inputs lead to from the start.
@@ -161,6 +176,9 @@ func (t *Stepper) Visit(path []Input) {
 	}
 	t.here.Set(&t.g.scope, t.subject)
 	t.dirty = false
+	if _, ok := t.subject.(*linked); ok {
+		t.linkedHash = t.hash(t.subject)
+	}
 }
 
 func (t *Stepper) mark() {
@@ -258,12 +276,13 @@ func (t *Stepper) execute(step Step) Result {
 // scan executes a step once, and hashes its results. The fingerprint of no effects is zero.
 func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerprint snapshot.Hash) {
 	t.undo()
-	effects, t.strangers = t.run(t.subject, in), t.strangers[:0]
+	t.calls++
+	effects, t.strangers = t.g.run(t.subject, t.id, in, t.unchanged), t.strangers[:0]
 	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
 		result.Touched, result.Hash = true, t.hash(t.subject)
 		t.strangers = t.stateKeys.Strangers(t.strangers, &t.here)
 	}
-	if t.bare {
+	if t.terse {
 		effects.Goals, effects.Marks = nil, nil
 	}
 	if len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil {
@@ -274,6 +293,8 @@ func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerpr
 	return result, effects, fingerprint
 }
 
+func (t *Stepper) unchanged() bool { return !t.here.Touched() || t.hash(t.subject) == t.linkedHash }
+
 func outputsOf(effects check.Effects) outputs {
 	o := outputs{Sent: effects.Sent, Events: effects.Events, Goals: effects.Goals, Marks: effects.Marks}
 	if effects.Panic != nil {
@@ -283,7 +304,7 @@ func outputsOf(effects check.Effects) outputs {
 }
 
 func (t *Stepper) hash(subject any) snapshot.Hash {
-	if t.bare {
+	if t.terse {
 		return t.stateKeys.Fingerprint(subject)
 	}
 	return t.stateKeys.Sum(subject)
