@@ -17,7 +17,6 @@
 //	exhaust  complete, state by state; for progress, and for links that are queues
 //	dpor     complete; stores no states, and so checks merge by another method
 //	cases    a proof for quorums with too many ways to answer, as after a lost disk
-//	modular  a proof for many ballots, one node at a time
 //	sample   random schedules at any size; finds bugs, and proves nothing
 package check
 
@@ -54,8 +53,8 @@ type System struct {
 	// a search much smaller. It is checked, so a wrong guess only costs time.
 	Noise func(message any) bool
 	// Leads, if set, picks out the few messages that begin something, such as a
-	// ballot or its second phase, as opposed to replies. Packages cases and modular
-	// keep apart the runs that differ in those. No choice makes a proof wrong.
+	// ballot or its second phase, as opposed to replies. A proof by cases
+	// keeps apart the runs that differ in those. No choice makes a proof wrong.
 	Leads func(message any) bool
 
 	// Repeats is how often a step of a new kind is executed, to see whether it always

@@ -1,5 +1,5 @@
 // Package certificate checks, without searching, a certificate that package
-// merge, cases or modular wrote. docs/checker.md says what that proves and trusts.
+// merge or cases wrote. docs/checker.md says what that proves and trusts.
 package certificate
 
 import (
@@ -11,10 +11,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/internal/contract"
 	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/local"
-	"github.com/verdict-project/verdict/check/internal/machine"
 	"github.com/verdict-project/verdict/check/internal/proof"
 )
 
@@ -47,8 +45,6 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 	buffered, verify := bufio.NewReader(from), verifyBoxes
 	if head, _ := buffered.Peek(len(deduce.Magic)); string(head) == deduce.Magic {
 		verify = verifyCases
-	} else if head, _ := buffered.Peek(len(contract.Magic)); string(head) == contract.Magic {
-		verify = verifyContract
 	}
 	verified, err := verify(ctx, buffered, graphOf)
 	if ctx.Err() != nil {
@@ -90,27 +86,6 @@ func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (Verified
 		return Verified{}, rejected(err)
 	}
 	return figures(graph, survey.Found.Load()), nil
-}
-
-func verifyContract(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
-	file, err := contract.Read(from)
-	if err != nil {
-		return Verified{}, rejected(fmt.Errorf("it is corrupt: %w", err))
-	}
-	graph, err := open(file.System)
-	if err != nil {
-		return Verified{}, err
-	}
-	c, err := file.Contract(graph)
-	if err != nil {
-		return Verified{}, rejected(err)
-	}
-	machines := machine.All(graph, 0)
-	if err := c.Verify(ctx, machines); err != nil {
-		return Verified{}, rejected(err)
-	}
-	states, calls := machine.Totals(machines)
-	return Verified{System: graph.System, States: int64(c.Stages()), LocalStates: states, HandlerCalls: calls}, nil
 }
 
 func figures(graph *local.Graph, states int64) Verified {

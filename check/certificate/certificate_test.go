@@ -10,10 +10,9 @@ import (
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/cases"
 	"github.com/verdict-project/verdict/check/certificate"
-	"github.com/verdict-project/verdict/check/internal/contract"
+	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
@@ -24,9 +23,6 @@ var provers = map[string]func(context.Context, *check.System, io.Writer) (check.
 	},
 	"cases": func(ctx context.Context, system *check.System, file io.Writer) (check.Report, error) {
 		return cases.Search(ctx, system, cases.Options{Certificate: file})
-	},
-	"modular": func(ctx context.Context, system *check.System, file io.Writer) (check.Report, error) {
-		return modular.Search(ctx, system, modular.Options{Certificate: file})
 	},
 }
 
@@ -56,7 +52,7 @@ func TestACertificateHoldsOnlyWholeAndForHandlersThatAreSafe(t *testing.T) {
 		if err := toy.Verify(t.Context(), file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("%s, for forgetful members: %v", name, err)
 		}
-		for _, length := range []int{len(contract.Magic), len(file) / 2, len(file) - 1} {
+		for _, length := range []int{len(deduce.Magic), len(file) / 2, len(file) - 1} {
 			if err := toy.Verify(t.Context(), file[:length], toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) {
 				t.Errorf("%s, cut to %d bytes: %v", name, length, err)
 			}

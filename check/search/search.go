@@ -24,7 +24,6 @@ import (
 	"github.com/verdict-project/verdict/check/cases"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/check/sample"
 )
 
@@ -134,7 +133,7 @@ func (s *settings) methods(sys *check.System) (main method, others []method) {
 		others = slices.Insert(others, 0, stateByState)
 	}
 	if sys.Network == check.Duplicating { // counters would give these no end of states that no run has
-		others = append(others, oneNodeAtATime, byCases)
+		others = append(others, byCases)
 	}
 	return merging(0), others
 }
@@ -147,10 +146,6 @@ func merging(without merge.Reductions) method {
 
 func stateByState(ctx context.Context, sys *check.System, opts check.Options, _ io.Writer) (check.Report, error) {
 	return exhaust.Search(ctx, sys, opts)
-}
-
-func oneNodeAtATime(ctx context.Context, sys *check.System, opts check.Options, certificate io.Writer) (check.Report, error) {
-	return modular.Search(ctx, sys, modular.Options{Options: opts, Certificate: certificate, Alone: true})
 }
 
 func byCases(ctx context.Context, sys *check.System, opts check.Options, certificate io.Writer) (check.Report, error) {

@@ -20,7 +20,6 @@ type checker struct {
 	scenario  model.Scenario
 	stateless bool
 	cases     bool
-	modular   bool
 	memoryGiB float64
 	without   []string
 	trace     string
@@ -61,7 +60,6 @@ unless the bounds that were given are then proved safe.`,
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
-	flags.BoolVar(&c.modular, "modular", false, "prove one node at a time, which suits many ballots (the default for 5 replicas with retries)")
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.plan.Budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
@@ -73,8 +71,8 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "progress", "certificate")
 	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "certificate")
-	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without", "cases", "modular")
-	cmd.MarkFlagsMutuallyExclusive("progress", "cases", "modular")
+	cmd.MarkFlagsMutuallyExclusive("stateless", "samples", "without", "cases")
+	cmd.MarkFlagsMutuallyExclusive("progress", "cases")
 	return cmd
 }
 
@@ -87,7 +85,7 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 		return errors.New("--budget, --memory and --samples must be positive")
 	}
 	bounded := slices.ContainsFunc(c.scenario.Settings(), func(s model.Setting) bool { return given(s.Name) })
-	if bounded || c.stateless || c.cases || c.modular || p.Samples > 0 || p.Certificate != "" {
+	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
 	}
 	switch {
@@ -95,9 +93,7 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 		p.Method = ladder.Stateless
 	case c.cases:
 		p.Method = ladder.ByCases
-	case c.modular:
-		p.Method = ladder.Modular
-	case !given("cases") && !given("modular") && !given("without"):
+	case !given("cases") && !given("without"):
 		p.Method = ladder.MethodFor(c.scenario)
 	}
 	p.Without, err = merge.ParseReductions(c.without)

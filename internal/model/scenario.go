@@ -216,10 +216,6 @@ func (s Scenario) ChangesEpoch() bool {
 	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
 }
 
-// OnlyBallots reports whether nobody reads or claims a life, so that every promise
-// rests on quorums of votes alone, and none on the order of events.
-func (s Scenario) OnlyBallots() bool { return s.Reads == 0 && !s.Export && !s.ChangesEpoch() }
-
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
 func (s *Scenario) mostUnnoticed() int {
 	if s.InReach {

@@ -10,7 +10,6 @@ import (
 	"github.com/verdict-project/verdict/check/checktest"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -18,6 +17,7 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 	scenarios := []model.Scenario{
 		{Replicas: 3, Proposers: 2, Crashes: 1},
 		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},
+		{Replicas: 3, Proposers: 2, Retries: 2, Crashes: 1, Prompt: true},
 		{Replicas: 3, Proposers: 1, Slots: 2},
 		{Replicas: 3, Proposers: 1, DiskLosses: 1},
 		{Replicas: 3, Proposers: 1, Move: true, Export: true},
@@ -28,14 +28,6 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 	}
 	for _, s := range scenarios {
 		t.Run(s.String(), func(t *testing.T) { checktest.Safe(t, s.System()) })
-	}
-}
-
-func TestRetriesAndACrashAreProvedOneNodeAtATime(t *testing.T) {
-	system := model.Scenario{Replicas: 3, Proposers: 2, Retries: 2, Crashes: 1, Prompt: true}.System()
-	report, err := modular.Search(t.Context(), system, modular.Options{})
-	if err != nil || report.Outcome != check.Safe || report.Search != modular.Name {
-		t.Errorf("%v%v", report, err)
 	}
 }
 

@@ -3,7 +3,9 @@ package crosscheck
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -54,4 +56,60 @@ func (c *tally) requireFewDoubts(t *testing.T) {
 	if t.Logf("proofs by cases: %d answers, %d doubts", answers, doubts); doubts > answers/10 {
 		t.Error("too many ended in doubt")
 	}
+}
+
+// Each of two replies would do for a, so it rests on neither. If it were taken to
+// rest on b's, then b could not also announce the other value.
+func TestAProofByCasesHoldsNobodyToAReplyThatWasNotNeeded(t *testing.T) {
+	tell := []send{{b, "s"}}
+	for name, rules := range map[string][]rule{
+		"on the way to the event":  {{on: "p", to: 1}, {on: "q", to: 1}, {in: 1, action: "announce", to: 2, show: "x", send: tell}},
+		"in the step of the event": {{on: "p", to: 1, show: "x", send: tell}, {on: "q", to: 1, show: "x", send: tell}},
+	} {
+		sys := program{
+			a: rules,
+			b: {{action: "start", to: 1, send: []send{{c, "r"}}}, {in: 1, action: "reply", to: 2, send: []send{{a, "p"}}}, {in: 1, on: "s", to: 3, show: "w"}},
+			c: {{on: "r", to: 1, send: []send{{a, "q"}}}},
+		}.system(name, nil, oneValue)
+		sys.Goals = nil
+		byCases(t, new(tally)).mustFind(t, sys, map[string]bool{check.Invariant: true})
+	}
+}
+
+// oneValue takes w and y for one value, and x and z for another.
+var oneValue = monitorOf(func(known int, event string) int {
+	if value := 1 + int(event[0]%2); known == 0 || known == value {
+		return value
+	}
+	return -1
+})
+
+// divided returns a random program that has runs for both values, and whether no
+// one run has both.
+func divided(random *rand.Rand) (sys *check.System, safe bool) {
+	for {
+		sys = forking(random)
+		if want, small := plainSearch(sys, mostStates/10); small && len(want.monitors) == 3 {
+			return sys, len(want.broken) == 0
+		}
+	}
+}
+
+// forking returns a program with many dead ends, so that what a node does rules out
+// much else.
+func forking(random *rand.Rand) *check.System {
+	s := shape{Rand: random, nodes: 2 + random.IntN(2), states: 4, reacts: 0.6, sends: 0.55, shows: 0.25, loops: 0.05}
+	p := make(program, s.nodes)
+	for id := range p {
+		p[id] = s.rules()
+		for i, r := range p[id] {
+			if r.to > r.in && s.chance(0.4) {
+				p[id][i].to = s.states + i
+			}
+		}
+	}
+	sys := p.system(fmt.Sprintf("%+v", p), map[string]int{"crashes": random.IntN(3), "timeouts": random.IntN(2)}, oneValue)
+	leads := bodies[:random.IntN(len(bodies)+1)]
+	sys.Goals, sys.Leads = nil, func(body any) bool { return strings.Contains(leads, body.(string)) }
+	return sys
 }

@@ -49,7 +49,7 @@ func TestEachNetworkDeliversJustWhatItPromises(t *testing.T) {
 		if delete(plain.goals, goal(a, 0)); fmt.Sprint(plain.goals) != fmt.Sprint(goals) {
 			t.Errorf("%v: plain runs deliver %v", network, plain.goals)
 		}
-		for _, s := range append(everySearch(), byCases(t, new(tally)), oneNodeAtATime) {
+		for _, s := range append(everySearch(), byCases(t, new(tally))) {
 			s.mustPass(t, sys, goals)
 		}
 	}
@@ -80,7 +80,7 @@ func TestEveryMixOfReductionsAgreesOnEveryNetwork(t *testing.T) {
 			t.Parallel()
 			network := networks[1+seed%4]
 			sys, want := finiteProgram(rand.New(rand.NewPCG(uint64(seed), 3)), network)
-			requireAgreement(t, sys, want, append(turnOf(seed/4, stride), byCases(t, &count), oneNodeAtATime))
+			requireAgreement(t, sys, want, append(turnOf(seed/4, stride), byCases(t, &count)))
 			requireEndingsEverywhere(t, sys, want)
 			if len(want.broken) > 0 {
 				sampling.mustFind(t, sys, want.broken)

@@ -137,7 +137,7 @@ func TestNoSearchFallsIntoATrap(t *testing.T) {
 			if len(want.broken) == 0 {
 				t.Fatal("the trap has no failing run")
 			}
-			requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally)), oneNodeAtATime))
+			requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally))))
 		})
 	}
 }
@@ -156,13 +156,13 @@ func TestABoundedSearchFindsJustWhatLiesWithinItsBound(t *testing.T) {
 		if broken := len(want.broken) > 0; broken != (crashes >= 3) {
 			t.Fatalf("with %d crashes, the plain search broke %v", crashes, want.broken)
 		}
-		requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally)), oneNodeAtATime))
+		requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally))))
 	}
 }
 
 func TestASearchThatGetsNowhereIsNoPass(t *testing.T) {
 	sys := program{a: {{action: "crash", budget: "crashes", to: 1}}}.system("stuck", map[string]int{"crashes": 0}, nil)
-	for _, s := range append(everySearch(), byCases(t, new(tally)), oneNodeAtATime) {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		report, err := s.run(t.Context(), sys)
 		if err != nil || report.Outcome != check.Vacuous || !report.Budgets[0].Cut {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
@@ -173,7 +173,7 @@ func TestASearchThatGetsNowhereIsNoPass(t *testing.T) {
 func TestASearchThatIsStoppedIsNoPass(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, s := range append(everySearch(), byCases(t, new(tally)), oneNodeAtATime) {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		report, err := s.run(ctx, lamport(func(messageSet) {}))
 		if err != nil || report.Outcome != check.Incomplete || !strings.Contains(report.String(), "NOT complete") {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
@@ -200,7 +200,7 @@ func (n *clockReader) Receive(*check.Env, int, any) {}
 func TestNondeterministicHandlersAreAnErrorAndNoVerdict(t *testing.T) {
 	var clock atomic.Int64
 	sys := &check.System{Nodes: []string{"a"}, NewNode: func(int) check.Node { return &clockReader{clock: &clock} }}
-	for _, s := range append(everySearch(), byCases(t, new(tally)), oneNodeAtATime) {
+	for _, s := range append(everySearch(), byCases(t, new(tally))) {
 		if report, err := s.run(t.Context(), sys); !errors.Is(err, check.ErrNondeterministic) {
 			t.Errorf("%s: %v\n%v", s.name, err, report)
 		}

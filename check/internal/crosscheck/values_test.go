@@ -20,7 +20,6 @@ import (
 	"github.com/verdict-project/verdict/check/cases"
 	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/check/sample"
 )
 
@@ -304,7 +303,7 @@ func valueTraps() []*valueTrap {
 
 // everyEngine returns each search as a user would run it.
 func everyEngine() []search {
-	return append(fullyReduced(), oneNodeAtATime,
+	return append(fullyReduced(),
 		search{"cases", true, func(ctx context.Context, sys *check.System) (check.Report, error) {
 			return cases.Search(ctx, sys, cases.Options{})
 		}},
@@ -340,13 +339,12 @@ func TestNoSearchOrVerifierIsFooledByAGoValue(t *testing.T) {
 }
 
 func certificatesOf(t *testing.T, sys *check.System) map[string][]byte {
-	var boxes, outlines, stages bytes.Buffer
+	var boxes, outlines bytes.Buffer
 	_, err1 := merge.Search(t.Context(), sys, merge.Options{Certificate: &boxes})
 	_, err2 := cases.Search(t.Context(), sys, cases.Options{Certificate: &outlines})
-	_, err3 := modular.Search(t.Context(), sys, modular.Options{Certificate: &stages})
-	certificates := map[string][]byte{"merge": boxes.Bytes(), "cases": outlines.Bytes(), "modular": stages.Bytes()}
+	certificates := map[string][]byte{"merge": boxes.Bytes(), "cases": outlines.Bytes()}
 	for name, certificate := range certificates {
-		if err := errors.Join(err1, err2, err3, toy.Verify(t.Context(), certificate, sys)); err != nil {
+		if err := errors.Join(err1, err2, toy.Verify(t.Context(), certificate, sys)); err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
 	}

@@ -154,7 +154,7 @@ func sameMembers[T comparable](a, b []T) bool {
 
 // Confirm fails unless the state being visited has the hash that it had when it was first reached.
 func (t *Stepper) Confirm(want snapshot.Hash) {
-	if t.undo(); t.hash(t.subject) != want {
+	if t.undo(); t.stateKeys.Sum(t.subject) != want {
 		t.g.fail(cmp.Or(t.g.sharedUnchanged(), fmt.Errorf("%w: %s", check.ErrNondeterministic, t.divergence())))
 	}
 }

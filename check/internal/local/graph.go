@@ -141,7 +141,7 @@ func newGraph(system *check.System, repeats int, queued bool, fail func(error)) 
 	g.EffectOf(nil)
 	g.steppers = make([]sync.Pool, len(system.Nodes)+1)
 	for id := range g.steppers {
-		g.steppers[id].New = func() any { return g.NewStepper(id, false) }
+		g.steppers[id].New = func() any { return g.NewStepper(id) }
 		hash, err := g.start(id)
 		if err != nil {
 			return nil, err
@@ -175,9 +175,6 @@ func (g *Graph) Origin(s State) (Step, bool) {
 func (g *Graph) Compare(a, b State) int {
 	return slices.Compare(g.states.At(uint32(a)).hash[:], g.states.At(uint32(b)).hash[:])
 }
-
-// Inputs returns the number of inputs that a node is known to have.
-func (g *Graph) Inputs(node int) int { return g.inputs[node].Len() }
 
 // Input returns an action's name, or else "" and a message.
 func (g *Graph) Input(node int, in Input) (action string, message Output) {

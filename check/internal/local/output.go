@@ -64,9 +64,6 @@ func (g *Graph) Output(o Output) *OutputInfo { return g.outputs.At(uint32(o)) }
 // Maker returns the node whose output a message, a mark or some events are.
 func (g *Graph) Maker(o Output) int { return g.Node(g.Output(o).Origin.From) }
 
-// OutputCount returns the number of outputs that steps have had.
-func (g *Graph) OutputCount() int { return g.outputs.Len() }
-
 // FindOutput returns the output with that hash, if any step has had it.
 func (g *Graph) FindOutput(hash snapshot.Hash) (Output, bool) {
 	id, ok := g.outputs.Find(hash)
@@ -106,8 +103,7 @@ func AppendKey[T ~uint32](key []byte, list []T) []byte {
 	return key
 }
 
-// Record returns the effect of a step that a real handler took. Its State is only for
-// the Origin of new outputs, so State(node) will do for one that the graph does not hold.
+// Record returns the effect of a step that a real handler took.
 func (g *Graph) Record(step Step, effects check.Effects) Effect {
 	var outputs []Output
 	encoder := g.scope.NewEncoder()

@@ -19,8 +19,7 @@ import (
 type Stepper struct {
 	g *Graph
 	// id is that of the node, or one more than the last for the monitor.
-	id    int
-	terse bool
+	id int
 
 	// subject is the node, or a *watcher. Path has led it from the start to the state
 	// that here marks, and marks[i] is for the first i*markEvery inputs of path.
@@ -78,15 +77,13 @@ type Offer struct {
 	Budget Budget
 }
 
-// NewStepper returns a stepper for a node. A terse one leaves goals and marks out of
-// effects, and its hashes are fingerprints, which mean nothing to another process.
-func (g *Graph) NewStepper(id int, terse bool) *Stepper {
-	return &Stepper{g: g, id: id, terse: terse, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
+func (g *Graph) NewStepper(id int) *Stepper {
+	return &Stepper{g: g, id: id, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
 }
 
 // start returns the hash of the first state of a node or the monitor, having learned what that shares.
 func (g *Graph) start(id int) (snapshot.Hash, error) {
-	t, first := g.NewStepper(id, false), g.newSubject(id)
+	t, first := g.NewStepper(id), g.newSubject(id)
 	if id < len(g.System.Nodes) {
 		if node := g.System.NewNode(id); reflect.ValueOf(node).Kind() != reflect.Pointer || reflect.ValueOf(node).IsNil() {
 			return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, g.name(id), node)
@@ -102,11 +99,8 @@ func (g *Graph) start(id int) (snapshot.Hash, error) {
 			return snapshot.Hash{}, fmt.Errorf("%w: %s does not always start with the same %s", check.ErrNondeterministic, t.g.name(t.id), field)
 		}
 	}
-	return t.hash(first), nil
+	return t.stateKeys.Sum(first), nil
 }
-
-// Start returns the hash of the node's first state.
-func (t *Stepper) Start() snapshot.Hash { return t.hash(t.g.newSubject(t.id)) }
 
 func (g *Graph) newSubject(id int) any {
 	switch {
@@ -177,7 +171,7 @@ func (t *Stepper) Visit(path []Input) {
 	t.here.Set(&t.g.scope, t.subject)
 	t.dirty = false
 	if _, ok := t.subject.(*linked); ok {
-		t.linkedHash = t.hash(t.subject)
+		t.linkedHash = t.stateKeys.Sum(t.subject)
 	}
 }
 
@@ -279,21 +273,20 @@ func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerpr
 	t.calls++
 	effects, t.strangers = t.g.run(t.subject, t.id, in, t.unchanged), t.strangers[:0]
 	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
-		result.Touched, result.Hash = true, t.hash(t.subject)
+		result.Touched, result.Hash = true, t.stateKeys.Sum(t.subject)
 		t.strangers = t.stateKeys.Strangers(t.strangers, &t.here)
-	}
-	if t.terse {
-		effects.Goals, effects.Marks = nil, nil
 	}
 	if len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil {
 		t.outputs = outputsOf(effects)
-		fingerprint = t.effectKeys.Fingerprint(&t.outputs)
+		fingerprint = t.effectKeys.Sum(&t.outputs)
 		t.strangers = slices.DeleteFunc(t.effectKeys.Strangers(t.strangers, &t.here), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
 	}
 	return result, effects, fingerprint
 }
 
-func (t *Stepper) unchanged() bool { return !t.here.Touched() || t.hash(t.subject) == t.linkedHash }
+func (t *Stepper) unchanged() bool {
+	return !t.here.Touched() || t.stateKeys.Sum(t.subject) == t.linkedHash
+}
 
 func outputsOf(effects check.Effects) outputs {
 	o := outputs{Sent: effects.Sent, Events: effects.Events, Goals: effects.Goals, Marks: effects.Marks}
@@ -301,13 +294,6 @@ func outputsOf(effects check.Effects) outputs {
 		o.Panic = [2]string{effects.Panic.Property, effects.Panic.Detail}
 	}
 	return o
-}
-
-func (t *Stepper) hash(subject any) snapshot.Hash {
-	if t.terse {
-		return t.stateKeys.Fingerprint(subject)
-	}
-	return t.stateKeys.Sum(subject)
 }
 
 // afresh returns a new node that has been given some inputs.

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"hash/maphash"
 	"reflect"
 	"runtime"
 	"slices"
@@ -33,8 +32,6 @@ type Encoder struct {
 	// root and path lead to the part that is being written.
 	root reflect.Type
 	path []*part
-	// padded writes all the plain bytes of a value at once, with zeros between.
-	padded bool
 	// labelled notes in labels where each field begins, and names each region.
 	labelled bool
 	labels   []label
@@ -96,20 +93,6 @@ func (e *Encoder) Sum(v any) Hash {
 	sum := sha256.Sum256(e.encode(v))
 	return Hash(sum[:16])
 }
-
-// Fingerprint is like Sum and much faster, but means nothing to another process:
-// it is two hashes of 64 bits, with seeds drawn at random.
-func (e *Encoder) Fingerprint(v any) (h Hash) {
-	e.padded = true
-	encoded := e.encode(v)
-	e.padded = false
-	key := unsafe.String(&encoded[0], len(encoded)) // hashed in one piece, where Bytes takes 128 at a time
-	binary.LittleEndian.PutUint64(h[:8], maphash.Comparable(seeds[0], key))
-	binary.LittleEndian.PutUint64(h[8:], maphash.Comparable(seeds[1], key))
-	return h
-}
-
-var seeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
 
 // Difference names the first field in which v differs from the value with that key,
 // or returns "" if there is none.
@@ -190,9 +173,6 @@ func (e *Encoder) value(p *plan, base unsafe.Pointer) {
 	parts := p.parts
 	if e.labelled {
 		parts = p.fields
-	} else if e.padded && p.mask != nil {
-		e.masked(p.mask, base)
-		parts = p.others
 	}
 	for i := range parts {
 		part := &parts[i]
@@ -212,15 +192,6 @@ func (e *Encoder) value(p *plan, base unsafe.Pointer) {
 			e.reference(part, at)
 			e.path = e.path[:len(e.path)-1]
 		}
-	}
-}
-
-func (e *Encoder) masked(mask []uint64, base unsafe.Pointer) {
-	start, words := len(e.out), unsafe.Slice((*uint64)(base), len(mask))
-	e.out = slices.Grow(e.out, 8*len(mask))[:start+8*len(mask)]
-	out := unsafe.Slice((*[8]byte)(e.out[start:]), len(mask))
-	for i, keep := range mask {
-		binary.LittleEndian.PutUint64(out[i][:], words[i]&keep)
 	}
 }
 

@@ -11,7 +11,6 @@
 package snapshot
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 	"reflect"
@@ -30,10 +29,6 @@ type plan struct {
 	// fields are the pieces that are compared. Parts are the same with adjacent plain
 	// bytes joined, and deep are those that a shallow copy would share.
 	fields, parts, deep []part
-	// mask, if the type is made of whole words, picks out its plain bytes from
-	// them. Others are the parts that it leaves out.
-	mask   []uint64
-	others []part
 }
 
 // part is a piece of a value. Its kind is Uint8 for any run of plain bytes.
@@ -79,9 +74,6 @@ func (c compiler) compile(typ reflect.Type) *plan {
 	p := &plan{typ: typ, pointer: pointerTo(typ), name: uniqueName(typ)}
 	c[typ] = p
 	c.flatten(p, typ, 0, "")
-	if typ.Align() == 8 && typ.Size() > 0 {
-		p.makeMask()
-	}
 	return p
 }
 
@@ -91,18 +83,6 @@ func uniqueName(typ reflect.Type) string {
 		namesakes[name] = append(namesakes[name], typ)
 	}
 	return name + strings.Repeat("'", slices.Index(namesakes[name], typ))
-}
-
-func (p *plan) makeMask() {
-	p.mask = make([]uint64, p.typ.Size()/8)
-	mask := unsafe.Slice((*byte)(unsafe.Pointer(&p.mask[0])), p.typ.Size())
-	for _, part := range p.parts {
-		if part.kind == reflect.Uint8 {
-			copy(mask[part.offset:], bytes.Repeat([]byte{0xff}, int(part.size)))
-		} else {
-			p.others = append(p.others, part)
-		}
-	}
 }
 
 func (c compiler) flatten(p *plan, typ reflect.Type, offset uintptr, path string) {

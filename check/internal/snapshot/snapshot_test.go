@@ -64,13 +64,13 @@ func TestEveryChangeIsNoticedAndCanBeUndone(t *testing.T) {
 	var mark snapshot.Mark
 	scope := new(snapshot.Scope)
 	keys := scope.NewEncoder()
-	want := keys.Fingerprint(newSample())
+	want := keys.Sum(newSample())
 	for name, change := range changes {
 		s := newSample()
-		if mark.Set(scope, s); mark.Touched() || keys.Fingerprint(s) != want {
+		if mark.Set(scope, s); mark.Touched() || keys.Sum(s) != want {
 			t.Fatalf("%s: it differs before any change", name)
 		}
-		if change(s); !mark.Touched() || keys.Fingerprint(s) == want || keys.Difference(keys.Key(newSample()), s) == "" {
+		if change(s); !mark.Touched() || keys.Sum(s) == want || keys.Difference(keys.Key(newSample()), s) == "" {
 			t.Errorf("%s went unnoticed", name)
 		}
 		if mark.Undo(); mark.Touched() || keys.Key(s) != keys.Key(newSample()) {

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"encoding/binary"
 	"iter"
 	"math/bits"
 	"slices"
@@ -21,36 +20,12 @@ func (b *Bits) Add(i uint32) {
 	(*b)[i/64] |= 1 << (i % 64)
 }
 
-// Remove takes i out of the set.
-func (b Bits) Remove(i uint32) {
-	if b.Has(i) {
-		b[i/64] &^= 1 << (i % 64)
-	}
-}
-
 // AddAll puts the members of other in the set.
 func (b *Bits) AddAll(other Bits) {
 	*b = append(*b, make(Bits, max(len(other)-len(*b), 0))...)
 	for i, word := range other {
 		(*b)[i] |= word
 	}
-}
-
-// Word returns the members from 64*i on.
-func (b Bits) Word(i int) uint64 {
-	if i >= len(b) {
-		return 0
-	}
-	return b[i]
-}
-
-// Key returns a string that is equal for equal sets of one length.
-func (b Bits) Key() string {
-	key := make([]byte, 0, 64)
-	for _, word := range b {
-		key = binary.AppendUvarint(key, word)
-	}
-	return string(key)
 }
 
 // Within reports whether b is a subset of other.

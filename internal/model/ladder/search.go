@@ -11,7 +11,6 @@ import (
 	"github.com/verdict-project/verdict/check/dpor"
 	"github.com/verdict-project/verdict/check/exhaust"
 	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/modular"
 	"github.com/verdict-project/verdict/check/sample"
 	"github.com/verdict-project/verdict/internal/model"
 )
@@ -19,22 +18,18 @@ import (
 // Method is a way to prove safety. docs/checker.md compares them.
 type Method int
 
-// Each is a package of check: merge, cases, modular and dpor.
+// Each is a package of check: merge, cases and dpor.
 const (
 	Merging Method = iota
 	ByCases
-	Modular
 	Stateless
 )
 
 // MethodFor returns the method that is most likely to finish a scenario.
-// The merging search suits all but two kinds, on which it does not end at five replicas.
+// The merging search suits all but a lost disk at five replicas, on which it does not end.
 func MethodFor(s model.Scenario) Method {
-	switch {
-	case s.Replicas == 5 && s.DiskLosses > 0:
+	if s.Replicas == 5 && s.DiskLosses > 0 {
 		return ByCases
-	case s.Replicas == 5 && s.OnlyBallots() && s.Retries > 0:
-		return Modular
 	}
 	return Merging
 }
@@ -60,11 +55,8 @@ func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, erro
 
 // prove runs one of the searches that can write a certificate.
 func (p Plan) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
-	switch p.Method {
-	case ByCases:
+	if p.Method == ByCases {
 		return cases.Search(ctx, system, cases.Options{Options: p.Options, Certificate: certificate})
-	case Modular:
-		return modular.Search(ctx, system, modular.Options{Options: p.Options, Certificate: certificate})
 	}
 	return merge.Search(ctx, system, merge.Options{Options: p.Options, Without: p.Without, Certificate: certificate})
 }
