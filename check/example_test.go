@@ -9,9 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/certificate"
-	"github.com/verdict-project/verdict/check/dpor"
-	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/sample"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
@@ -60,7 +58,7 @@ func payments(crashes int) *check.System {
 func Example() {
 	for crashes := range 2 {
 		system := payments(crashes)
-		report, err := dpor.Search(context.Background(), system, dpor.Options{})
+		report, err := search.Stateless(context.Background(), system, search.Options{})
 		if err != nil {
 			panic(err)
 		}
@@ -98,7 +96,7 @@ func ExampleRun() {
 func Example_certificate() {
 	ctx, system := context.Background(), payments(0)
 	var proof bytes.Buffer
-	report, err := merge.Search(ctx, system, merge.Options{Certificate: &proof})
+	report, err := search.Merge(ctx, system, search.Options{Certificate: &proof})
 	fmt.Println(report.Outcome, err)
 
 	_, err = certificate.Verify(ctx, &proof, func(string) (*check.System, error) { return system, nil })
@@ -110,7 +108,7 @@ func Example_certificate() {
 
 // A trace is text. It replays on other code too, and then says what has changed.
 func Example_replay() {
-	report, _ := sample.Search(context.Background(), payments(1), sample.Options{})
+	report, _ := search.Sample(context.Background(), payments(1), search.Options{})
 	found, _ := trace.New(payments(1), report.Violation)
 	saved, _ := trace.Parse(strings.NewReader(found.String()))
 
@@ -140,7 +138,7 @@ func ExampleIgnore() {
 	check.Ignore[meter]("calls")
 	system := payments(0)
 	system.NewNode = func(id int) check.Node { return []check.Node{&shop{}, &meteredBank{}}[id] }
-	report, _ := merge.Search(context.Background(), system, merge.Options{})
+	report, _ := search.Merge(context.Background(), system, search.Options{})
 	fmt.Println(report.Outcome)
 	// Output: safe
 }

@@ -29,7 +29,8 @@ type Return struct {
 const Linearizability = "linearizability"
 
 // Linearizable returns a [System.NewMonitor] that objects unless each operation seems to
-// take effect at one instant between its [Call] and its [Return]. It ignores other events.
+// take effect at one instant between its [Call] and its [Return]. Any other event is a
+// violation too, so that an operation cannot go unjudged by mistake.
 //
 // Apply is the sequential specification: it returns the state and the output that follow
 // from an input, and may change the state that it is given, which is a deep copy. Outputs
@@ -88,6 +89,8 @@ func (l *linearizer[State]) Observe(node int, event any) error {
 		l.open = with(l.open, operation{node, e.ID, e.Input})
 	case Return:
 		return l.finish(operation{node, e.ID, e.Output})
+	default:
+		return &Violation{Property: Linearizability, Detail: fmt.Sprintf("node %d shows a %T, which is neither a check.Call nor a check.Return", node, event)}
 	}
 	return nil
 }
@@ -116,7 +119,7 @@ func (l *linearizer[State]) finish(ended operation) error {
 		}
 		for _, next := range l.open {
 			if _, done := find(order.done, next); !done {
-				state, output := l.apply(copyOf(order.state), next.value)
+				state, output := l.apply(copyOf(order.state), copyOf(next.value))
 				longer := linearization[State]{state, with(order.done, operation{next.node, next.id, output})}
 				if key := keys.Key(longer); !seen[key] {
 					seen[key], queue = true, append(queue, longer)

@@ -8,17 +8,6 @@ import (
 	"time"
 )
 
-// Options are the settings that all searches share. The zero value is fine.
-// A search's time budget is the deadline of its context.
-type Options struct {
-	// Workers is the number of goroutines; 0 means one for each core.
-	Workers int
-	// MemoryBytes stops the search when the heap outgrows it; 0 means no limit.
-	MemoryBytes uint64
-	// Progress, if set, is called about once a second with the figures so far.
-	Progress func(Report)
-}
-
 // Outcome is the result of a search. Only Safe is a proof.
 type Outcome string
 

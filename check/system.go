@@ -10,15 +10,13 @@
 // To check a system, call checktest.Safe from a Go test, or search.Run from a program.
 // Package trace shrinks, shows and replays a violation, and package certificate confirms
 // a proof without searching.
-//
-// Those choose among the searches, which can also be run by name. Each returns a [Report]:
-//
-//	merge    complete; merges equal states. The general one
-//	exhaust  complete, state by state; for progress, and for links that are queues
-//	dpor     complete; stores no states, and so checks merge by another method
-//	cases    a proof for quorums with too many ways to answer, as after a lost disk
-//	sample   random schedules at any size; finds bugs, and proves nothing
 package check
+
+import (
+	"reflect"
+
+	"github.com/verdict-project/verdict/check/internal/snapshot"
+)
 
 // System is the thing to be checked.
 type System struct {
@@ -44,7 +42,7 @@ type System struct {
 	Bounds []string
 	// Glossary explains, on the page of a trace, the notation in which nodes and messages print.
 	Glossary []Term
-	// Endings test progress. Only packages exhaust and sample play them.
+	// Endings test progress. A search of a system that has any visits every state.
 	Endings []Ending
 	// Argument, if given, lets sampling find deep bugs by their first signs.
 	Argument Argument
@@ -173,3 +171,19 @@ func (e *Env) Reach(goal string) { e.step().Goals = append(e.step().Goals, goal)
 // which then keeps the runs before that step apart from those after. No verdict
 // depends on it.
 func (e *Env) Mark(name string) { e.step().Marks = append(e.step().Marks, name) }
+
+// Ignore leaves fields of a type that you cannot edit out of every comparison of
+// states, as the tag `check:"-"` does in your own. It suits loggers, statistics,
+// and random numbers that nothing in the scenario looks at. Ignoring a field
+// that does affect a handler makes a search miss runs.
+//
+// Each path leads from T through exported or unexported fields, as in
+// "log.stats". Call Ignore before any search. It panics if a field does not
+// exist, so that a new version of a library cannot silently undo it.
+func Ignore[T any](paths ...string) {
+	for _, path := range paths {
+		if err := snapshot.Ignore(reflect.TypeFor[T](), path); err != nil {
+			panic("check.Ignore: " + err.Error())
+		}
+	}
+}

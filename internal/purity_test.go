@@ -58,7 +58,7 @@ var independent rule = func(f file) (breaches []string) {
 func TestTheCheckerAndItsTestsImportNothingOfVerdict(t *testing.T) {
 	independent.holdsFor(t, readSource(t, "check"))
 
-	independent.catches(t, "check/merge/new.go", `import "`+module+`internal/core/wire"`)
+	independent.catches(t, "check/search/new.go", `import "`+module+`internal/core/wire"`)
 	independent.catches(t, "check/new_test.go", `import "`+module+`internal/model"`)
 }
 

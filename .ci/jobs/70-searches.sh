@@ -1,6 +1,6 @@
 # The tests under the tag "long" that start no cluster, and take every core that they can get.
 # cores: 8
-crosscheck=check/internal/crosscheck programs=TestEveryMixOfReductionsAgreesOnRandomPrograms
+crosscheck=check/search programs=TestEveryMixOfReductionsAgreesOnRandomPrograms
 {
 	echo .ci/test-long internal/lab/plant
 	echo .ci/test-long internal/service/store

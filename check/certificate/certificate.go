@@ -1,5 +1,5 @@
 // Package certificate checks, without searching, a certificate that package
-// merge or cases wrote. docs/checker.md says what that proves and trusts.
+// search wrote. docs/checker.md says what that proves and trusts.
 package certificate
 
 import (
@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/internal/deduce"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
 )
@@ -43,7 +42,7 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 		return local.New(system, fail)
 	}
 	buffered, verify := bufio.NewReader(from), verifyBoxes
-	if head, _ := buffered.Peek(len(deduce.Magic)); string(head) == deduce.Magic {
+	if head, _ := buffered.Peek(len(proof.CasesMagic)); string(head) == proof.CasesMagic {
 		verify = verifyCases
 	}
 	verified, err := verify(ctx, buffered, graphOf)
@@ -73,7 +72,7 @@ func verifyBoxes(ctx context.Context, from *bufio.Reader, open opener) (Verified
 }
 
 func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (Verified, error) {
-	p, err := deduce.Read(from)
+	p, err := proof.ReadCases(from)
 	if err != nil {
 		return Verified{}, rejected(fmt.Errorf("it is corrupt: %w", err))
 	}
@@ -81,7 +80,7 @@ func verifyCases(ctx context.Context, from *bufio.Reader, open opener) (Verified
 	if err != nil {
 		return Verified{}, err
 	}
-	survey := &deduce.Survey{Graph: graph}
+	survey := &proof.Abstraction{Graph: graph}
 	if err := p.Check(ctx, survey); err != nil {
 		return Verified{}, rejected(err)
 	}

@@ -8,21 +8,20 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/cases"
 	"github.com/verdict-project/verdict/check/certificate"
-	"github.com/verdict-project/verdict/check/internal/deduce"
+	"github.com/verdict-project/verdict/check/internal/proof"
 	"github.com/verdict-project/verdict/check/internal/toy"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
 // provers are the searches that write a certificate.
 var provers = map[string]func(context.Context, *check.System, io.Writer) (check.Report, error){
 	"merge": func(ctx context.Context, system *check.System, file io.Writer) (check.Report, error) {
-		return merge.Search(ctx, system, merge.Options{Certificate: file})
+		return search.Merge(ctx, system, search.Options{Certificate: file})
 	},
 	"cases": func(ctx context.Context, system *check.System, file io.Writer) (check.Report, error) {
-		return cases.Search(ctx, system, cases.Options{Certificate: file})
+		return search.ByCases(ctx, system, search.Options{Certificate: file})
 	},
 }
 
@@ -52,7 +51,7 @@ func TestACertificateHoldsOnlyWholeAndForHandlersThatAreSafe(t *testing.T) {
 		if err := toy.Verify(t.Context(), file, toy.Ballots(true)); !errors.Is(err, certificate.ErrRejected) {
 			t.Errorf("%s, for forgetful members: %v", name, err)
 		}
-		for _, length := range []int{len(deduce.Magic), len(file) / 2, len(file) - 1} {
+		for _, length := range []int{len(proof.CasesMagic), len(file) / 2, len(file) - 1} {
 			if err := toy.Verify(t.Context(), file[:length], toy.Ballots(false)); !errors.Is(err, certificate.ErrRejected) {
 				t.Errorf("%s, cut to %d bytes: %v", name, length, err)
 			}

@@ -16,7 +16,8 @@ import (
 // Safe fails the test unless a complete search of sys finds no violation and
 // reaches every goal. A violation is printed as a shrunk trace, and saved with
 // its page in the test's artifact directory (see go test -artifacts).
-func Safe(t testing.TB, sys *check.System, options ...search.Option) check.Report {
+// One [search.Options] may follow.
+func Safe(t testing.TB, sys *check.System, options ...search.Options) check.Report {
 	t.Helper()
 	report := run(t, sys, options)
 	if report.Outcome == check.Violated {
@@ -33,7 +34,7 @@ func Safe(t testing.TB, sys *check.System, options ...search.Option) check.Repor
 
 // Broken fails the test unless a search of sys finds a violation, and returns
 // its trace. It shows that a monitor is able to catch a known bug.
-func Broken(t testing.TB, sys *check.System, options ...search.Option) *trace.Trace {
+func Broken(t testing.TB, sys *check.System, options ...search.Options) *trace.Trace {
 	t.Helper()
 	report := run(t, sys, options)
 	if report.Outcome != check.Violated {
@@ -61,7 +62,7 @@ func Fixed(t testing.TB, sys *check.System, path string) {
 }
 
 // run stops a little before the test's deadline, so as to say how far it got.
-func run(t testing.TB, sys *check.System, options []search.Option) check.Report {
+func run(t testing.TB, sys *check.System, options []search.Options) check.Report {
 	t.Helper()
 	ctx := t.Context()
 	if timed, ok := t.(interface{ Deadline() (time.Time, bool) }); ok {
@@ -71,7 +72,10 @@ func run(t testing.TB, sys *check.System, options []search.Option) check.Report 
 			defer cancel()
 		}
 	}
-	report, err := search.Run(ctx, sys, options...)
+	if len(options) > 1 {
+		t.Fatal("give one search.Options at most")
+	}
+	report, err := search.Run(ctx, sys, append(options, search.Options{})[0])
 	if err != nil {
 		t.Fatal(err)
 	}

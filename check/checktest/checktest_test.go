@@ -9,11 +9,11 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check/checktest"
-	"github.com/verdict-project/verdict/check/internal/locks"
+	"github.com/verdict-project/verdict/check/internal/toy"
 )
 
 func TestABugIsFoundThenFixedThenKeptFixed(t *testing.T) {
-	forgetful, durable := locks.Service(false), locks.Service(true)
+	forgetful, durable := toy.Locks(false), toy.Locks(true)
 	path := filepath.Join(t.TempDir(), "forgotten-holder.trace")
 	if err := checktest.Broken(t, forgetful).Save(forgetful, path); err != nil {
 		t.Fatal(err)

@@ -11,7 +11,6 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/toy"
-	"github.com/verdict-project/verdict/check/merge"
 	"github.com/verdict-project/verdict/check/search"
 )
 
@@ -62,9 +61,9 @@ func contradictions() *check.System {
 		}})
 }
 
-func require(t *testing.T, want check.Outcome, sys *check.System, options ...search.Option) check.Report {
+func require(t *testing.T, want check.Outcome, sys *check.System, opts search.Options) check.Report {
 	t.Helper()
-	report, err := search.Run(t.Context(), sys, options...)
+	report, err := search.Run(t.Context(), sys, opts)
 	if err != nil || report.Outcome != want {
 		t.Fatalf("want %s, got: %v\n%v", want, err, report)
 	}
@@ -73,11 +72,11 @@ func require(t *testing.T, want check.Outcome, sys *check.System, options ...sea
 
 func TestAShortcutWithNoEndIsGivenUp(t *testing.T) {
 	t.Parallel()
-	if report, err := merge.Search(t.Context(), contradictions(), merge.Options{}); err != nil || report.Outcome != check.Safe {
+	if report, err := search.Merge(t.Context(), contradictions(), search.Options{}); err != nil || report.Outcome != check.Safe {
 		t.Errorf("the merging search alone: %v\n%v", err, report)
 	}
 	var proof bytes.Buffer
-	require(t, check.Safe, contradictions(), search.Certificate(&proof))
+	require(t, check.Safe, contradictions(), search.Options{Certificate: &proof})
 	if err := toy.Verify(t.Context(), proof.Bytes(), contradictions()); err != nil {
 		t.Error(err)
 	}
@@ -91,7 +90,7 @@ func TestATokenThatGoesRoundForEverIsSafe(t *testing.T) {
 	for _, network := range []check.Network{check.ExactlyOnce, check.FIFO} {
 		ring := system(passTo(1, "start"), passTo(2), passTo(0))
 		ring.Network = network
-		if report := require(t, check.Safe, ring); report.MostInFlight != 1 {
+		if report := require(t, check.Safe, ring, search.Options{}); report.MostInFlight != 1 {
 			t.Errorf("%v: %d tokens", network, report.MostInFlight)
 		}
 	}
@@ -110,7 +109,7 @@ func counter(fails bool) *check.System {
 
 func TestABugIsFoundAmongEndlessStatesAndHasItsStack(t *testing.T) {
 	t.Parallel()
-	report := require(t, check.Violated, counter(true))
+	report := require(t, check.Violated, counter(true), search.Options{})
 	if stack := report.Violation.Stack; !strings.HasPrefix(stack, "search_test.") || !strings.Contains(report.String(), "search_test.go:") {
 		t.Errorf("the stack is:\n%s", stack)
 	}
@@ -118,8 +117,8 @@ func TestABugIsFoundAmongEndlessStatesAndHasItsStack(t *testing.T) {
 
 func TestEndlessStatesAreNoPass(t *testing.T) {
 	t.Parallel()
-	for want, limit := range map[string]search.Option{"time": search.Timeout(time.Second), "memory": search.Memory(1)} {
-		if report := require(t, check.Incomplete, counter(false), limit, search.Workers(2)); !strings.Contains(report.Stopped, want) {
+	for want, limit := range map[string]search.Options{"time": {Workers: 2, Timeout: time.Second}, "memory": {Workers: 2, MemoryBytes: 1}} {
+		if report := require(t, check.Incomplete, counter(false), limit); !strings.Contains(report.Stopped, want) {
 			t.Errorf("it stopped because %s, not for want of %s", report.Stopped, want)
 		}
 	}
@@ -133,14 +132,14 @@ func TestEndingsArePlayed(t *testing.T) {
 		}
 		return nil
 	}}}
-	require(t, check.Violated, sys)
-	if _, err := search.Run(t.Context(), sys, search.Certificate(io.Discard)); err == nil {
+	require(t, check.Violated, sys, search.Options{})
+	if _, err := search.Run(t.Context(), sys, search.Options{Certificate: io.Discard}); err == nil {
 		t.Error("it certifies endings")
 	}
 }
 
 func TestASystemThatBreaksARuleIsAnError(t *testing.T) {
-	if _, err := search.Run(t.Context(), &check.System{}); !errors.Is(err, check.ErrInvalid) {
+	if _, err := search.Run(t.Context(), &check.System{}, search.Options{}); !errors.Is(err, check.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -11,12 +11,12 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/internal/locks"
+	"github.com/verdict-project/verdict/check/internal/toy"
 )
 
 func TestAReaderWalksThroughThePageInABrowser(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "lock.trace")
-	if err := lockTrace(t).Save(locks.Service(false), path); err != nil {
+	if err := lockTrace(t).Save(toy.Locks(false), path); err != nil {
 		t.Fatal(err)
 	}
 	page := open(t, path+".html")
@@ -44,7 +44,7 @@ func TestAReaderWalksThroughThePageInABrowser(t *testing.T) {
 }
 
 func TestThePageExplainsNotationWhereItAppears(t *testing.T) {
-	system := locks.Service(false)
+	system := toy.Locks(false)
 	system.Glossary = []check.Term{{Pattern: `holder: (\d)`, Meaning: "client $1 has the lock"}, {Pattern: `holder`, Meaning: "hidden"}}
 	path := filepath.Join(t.TempDir(), "lock.trace")
 	if err := lockTrace(t).Save(system, path); err != nil {
@@ -57,7 +57,7 @@ func TestThePageExplainsNotationWhereItAppears(t *testing.T) {
 }
 
 func TestThePageOfFixedCodeSaysSo(t *testing.T) {
-	result, err := lockTrace(t).Replay(locks.Service(true))
+	result, err := lockTrace(t).Replay(toy.Locks(true))
 	path := filepath.Join(t.TempDir(), "fixed.html")
 	if err != nil || result.SavePage(path) != nil {
 		t.Fatal("no page:", err)

@@ -7,14 +7,14 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/internal/locks"
+	"github.com/verdict-project/verdict/check/internal/toy"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
-// rambling is a run of locks.Service(false) that takes the long way round.
+// rambling is a run of toy.Locks(false) that takes the long way round.
 func rambling() *check.Violation {
 	ask := func(id int) check.Step { return check.Step{Node: id, Action: "ask"} }
-	lock := func(id int) check.Step { return check.Step{From: id, Message: locks.Request} }
+	lock := func(id int) check.Step { return check.Step{From: id, Message: toy.LockRequest} }
 	granted := func(id int) check.Step { return check.Step{Node: id, Message: "granted"} }
 	crash := check.Step{Action: "crash"}
 	return &check.Violation{Property: "exclusion", Steps: []check.Step{
@@ -24,7 +24,7 @@ func rambling() *check.Violation {
 
 func lockTrace(t testing.TB) *trace.Trace {
 	t.Helper()
-	found, err := trace.New(locks.Service(false), rambling())
+	found, err := trace.New(toy.Locks(false), rambling())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -63,14 +63,14 @@ func TestReplayRepeatsTheViolation(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result, err := read.Replay(locks.Service(false))
+	result, err := read.Replay(toy.Locks(false))
 	if want := "The violation happened again, at step 7.\n  exclusion: two clients hold the lock"; err != nil || result.String() != want {
 		t.Errorf("got %v, %v; want %s", result, err, want)
 	}
 }
 
 func TestReplayOnFixedCodeNamesWhereItDiverges(t *testing.T) {
-	result, err := lockTrace(t).Replay(locks.Service(true))
+	result, err := lockTrace(t).Replay(toy.Locks(true))
 	want := `The violation is gone: these 7 steps no longer break "exclusion".
 The code first behaves differently at step 3:
   server: crash
@@ -82,7 +82,7 @@ Step 7 can no longer happen:
 }
 
 func TestReplayOnAnotherSystemIsAnError(t *testing.T) {
-	other := locks.Service(false)
+	other := toy.Locks(false)
 	other.Nodes[2] = "eve"
 	if _, err := lockTrace(t).Replay(other); err == nil || !strings.Contains(err.Error(), "not among server, ann, eve") {
 		t.Errorf("got %v", err)
@@ -94,13 +94,13 @@ type fickle struct{ check.Node }
 
 func (f *fickle) Act(env *check.Env, _ string) {
 	for to := range map[int]bool{0: true, 2: true} {
-		env.Send(to, locks.Request)
+		env.Send(to, toy.LockRequest)
 		break
 	}
 }
 
 func TestNondeterministicHandlersAreReportedAsSuch(t *testing.T) {
-	sys := locks.Service(false)
+	sys := toy.Locks(false)
 	steady := sys.NewNode
 	sys.NewNode = func(id int) check.Node {
 		if id == 1 {
@@ -118,7 +118,7 @@ func TestNondeterministicHandlersAreReportedAsSuch(t *testing.T) {
 }
 
 func TestAViolationThatDoesNotReplayIsNotReported(t *testing.T) {
-	if found, err := trace.New(locks.Service(true), rambling()); err == nil {
+	if found, err := trace.New(toy.Locks(true), rambling()); err == nil {
 		t.Errorf("got a trace:\n%v", found)
 	}
 }
@@ -135,7 +135,7 @@ func TestDamageIsNeverMistakenForAFix(t *testing.T) {
 			if !errors.Is(err, trace.ErrCorrupt) || !strings.Contains(err.Error(), "line ") {
 				t.Fatalf("unclear error %q for:\n%s", err, text)
 			}
-		} else if result, err := read.Replay(locks.Service(false)); err != nil || result.Violation == nil || result.Diverged != 0 {
+		} else if result, err := read.Replay(toy.Locks(false)); err != nil || result.Violation == nil || result.Diverged != 0 {
 			t.Fatalf("got %v, %v for:\n%s", result, err, text)
 		}
 	}
@@ -146,7 +146,7 @@ func TestATraceCanBeWrittenByHand(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if result, err := read.Replay(locks.Service(false)); err != nil || result.Diverged != 0 {
+	if result, err := read.Replay(toy.Locks(false)); err != nil || result.Diverged != 0 {
 		t.Errorf("got %v, %v", result, err)
 	}
 }
@@ -167,7 +167,7 @@ func FuzzParse(f *testing.F) {
 		if err != nil || again.String() != read.String() {
 			t.Fatalf("what was read does not survive being written: %v\n%v", err, read)
 		}
-		if result, err := read.Replay(locks.Service(false)); err == nil && result.String() == "" {
+		if result, err := read.Replay(toy.Locks(false)); err == nil && result.String() == "" {
 			t.Fatal("a replay told nothing")
 		}
 	})

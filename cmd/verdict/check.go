@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/model"
 	"github.com/verdict-project/verdict/internal/model/ladder"
@@ -96,7 +96,7 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	case !given("cases") && !given("without"):
 		p.Method = ladder.MethodFor(c.scenario)
 	}
-	p.Without, err = merge.ParseReductions(c.without)
+	p.Without, err = search.ParseReductions(c.without)
 	return err
 }
 
@@ -105,7 +105,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 		return exit(exitUsage, err)
 	}
 	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil && !c.verbose)
-	c.plan.Options = check.Options{MemoryBytes: tuneForSearch(c.memoryGiB), Progress: out.progress}
+	c.plan.Options = search.Options{MemoryBytes: tuneForSearch(c.memoryGiB), Progress: out.progress}
 	c.plan.Searched = out.searched
 	result, err := c.plan.Climb(cmd.Context())
 	switch {

@@ -8,8 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/checktest"
-	"github.com/verdict-project/verdict/check/exhaust"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -35,7 +34,7 @@ func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 // and put the large searches out of reach.
 func TestTheReplicaHasFewStates(t *testing.T) {
 	system := model.Scenario{Replicas: 3, Proposers: 2, NoJoins: true}.System()
-	report, err := merge.Search(t.Context(), system, merge.Options{Without: merge.Seals | merge.Covers})
+	report, err := search.Merge(t.Context(), system, search.Options{Without: search.Approximation | search.Covers})
 	if err != nil || report.Outcome != check.Safe || report.States > 1000 || report.LocalStates > 1500 {
 		t.Errorf("%v%v", report, err)
 	}
@@ -43,9 +42,9 @@ func TestTheReplicaHasFewStates(t *testing.T) {
 
 func TestASearchThatIsStoppedSaysWhatItCovered(t *testing.T) {
 	system := model.Scenario{Replicas: 5, Proposers: 5, Retries: 5}.System()
-	report, err := merge.Search(t.Context(), system, merge.Options{Options: check.Options{
+	report, err := search.Merge(t.Context(), system, search.Options{
 		Workers: 2, MemoryBytes: 32 << 20,
-	}})
+	})
 	if err != nil || report.Outcome != check.Incomplete || !strings.Contains(report.Stopped, "memory") || report.Frontier == 0 {
 		t.Errorf("%v%v", report, err)
 	}
@@ -65,7 +64,7 @@ func TestASearchEndsWheneverItIsStopped(t *testing.T) {
 			}
 			return false
 		}
-		if report, err := merge.Search(ctx, system, merge.Options{}); err != nil || report.Outcome != check.Incomplete {
+		if report, err := search.Merge(ctx, system, search.Options{}); err != nil || report.Outcome != check.Incomplete {
 			t.Fatalf("%v%v", report, err)
 		}
 	}
@@ -83,7 +82,7 @@ func TestAMajorityMakesProgressFromEveryState(t *testing.T) {
 	}
 	for _, s := range scenarios {
 		s.Prompt, s.Progress = true, true
-		if report, err := exhaust.Search(t.Context(), s.System(), check.Options{}); err != nil || report.Outcome != check.Safe || report.Endings < report.States/2 {
+		if report, err := search.Exhaustive(t.Context(), s.System(), search.Options{}); err != nil || report.Outcome != check.Safe || report.Endings < report.States/2 {
 			t.Errorf("%v%v", report, err)
 		}
 	}

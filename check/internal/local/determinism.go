@@ -11,7 +11,6 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
-	"github.com/verdict-project/verdict/check/internal/table"
 )
 
 // A graph takes a step to do always what it did once. This file tests that in three
@@ -253,7 +252,7 @@ func (r *plainRun) remembered(from State, in Input) (State, Effect) {
 	if action, _ := r.Input(r.Node(from), in); action == "" {
 		inbox = append(inbox, in)
 	}
-	edges, _ := r.Edges(from, table.BitsOf(inbox), 0)
+	edges, _ := r.Edges(from, BitsOf(inbox), 0)
 	if i := slices.IndexFunc(edges, func(e Edge) bool { return e.Input == in }); i >= 0 {
 		return edges[i].To, edges[i].Effect
 	}

@@ -1,7 +1,7 @@
 // Package local remembers what each node does, so that a handler runs once for
 // each local state and input, however many global states they occur in.
 //
-// It is the harness that the merging search and the verifier share. It knows
+// It is the harness that all searches and verifiers share. It knows
 // nothing of reductions: all that it records is what real handlers did.
 package local
 
@@ -15,7 +15,6 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/snapshot"
-	"github.com/verdict-project/verdict/check/internal/table"
 )
 
 // State is the number of a state of one node. Node i starts in State(i).
@@ -48,11 +47,11 @@ type Graph struct {
 	Budgets []string
 	Limit   Spent
 
-	states   table.Index[stateKey, state]
-	inputs   []table.Index[inputKey, input] // for each node
-	outputs  table.Index[snapshot.Hash, OutputInfo]
-	effects  table.Index[string, []Output]
-	monitors table.Index[snapshot.Hash, monitor]
+	states   Index[stateKey, state]
+	inputs   []Index[inputKey, input] // for each node
+	outputs  Index[snapshot.Hash, OutputInfo]
+	effects  Index[string, []Output]
+	monitors Index[snapshot.Hash, monitor]
 
 	// names holds the first message that was seen to print in each way.
 	names sync.Map // check.Step to the message's body
@@ -84,7 +83,7 @@ type state struct {
 // moves is what has been tried in a state. It is replaced, never changed.
 type moves struct {
 	edges     []Edge
-	delivered table.Bits
+	delivered Bits
 	// acted has the budgets whose actions were tried, and offered those that have any.
 	acted, offered uint16
 }
@@ -137,11 +136,11 @@ func newGraph(system *check.System, repeats int, queued bool, fail func(error)) 
 		}
 		g.Limit += Budget(i).One() * Spent(limit)
 	}
-	g.inputs = make([]table.Index[inputKey, input], len(system.Nodes))
+	g.inputs = make([]Index[inputKey, input], len(system.Nodes))
 	g.EffectOf(nil)
 	g.steppers = make([]sync.Pool, len(system.Nodes)+1)
 	for id := range g.steppers {
-		g.steppers[id].New = func() any { return g.NewStepper(id) }
+		g.steppers[id].New = func() any { return g.newStepper(id) }
 		hash, err := g.start(id)
 		if err != nil {
 			return nil, err
@@ -199,7 +198,7 @@ func (g *Graph) Action(node int, name string) Input {
 // Edges returns the edges from s for every message in inbox and every action
 // that is affordable after spent. It may return others too. Offered has a bit
 // for each budget that some action in s would spend.
-func (g *Graph) Edges(s State, inbox table.Bits, spent Spent) (edges []Edge, offered uint16) {
+func (g *Graph) Edges(s State, inbox Bits, spent Spent) (edges []Edge, offered uint16) {
 	st := g.states.At(uint32(s))
 	m := st.known.Load()
 	if m == nil || !inbox.Within(m.delivered) || Affordable(m.offered&^m.acted, spent, g.Limit) != 0 {
@@ -219,7 +218,7 @@ func Affordable(budgets uint16, spent, limit Spent) uint16 {
 }
 
 // expand tries whatever Edges needs that has not been tried.
-func (g *Graph) expand(s State, inbox table.Bits, spent Spent) *moves {
+func (g *Graph) expand(s State, inbox Bits, spent Spent) *moves {
 	st := g.states.At(uint32(s))
 	st.expanding.Lock()
 	defer st.expanding.Unlock()
@@ -331,4 +330,48 @@ func (g *Graph) Steps(path []Move) (steps []check.Step) {
 		steps = append(steps, g.StepOf(int(m.Node), m.Input))
 	}
 	return steps
+}
+
+// Monitor is the number of a state of the monitor, which starts in 0.
+type Monitor uint32
+
+type monitor struct {
+	hash snapshot.Hash
+	// history is the outputs whose events first led here.
+	history []Output
+	after   Memo[Output, judgement]
+}
+
+type judgement struct {
+	next      Monitor
+	violation *check.Violation
+}
+
+// History returns outputs that lead the monitor from its start to m.
+func (g *Graph) History(m Monitor) []Output { return g.monitors.At(uint32(m)).history }
+
+// Judge returns the monitor's state after any output, or the promise that it breaks.
+func (g *Graph) Judge(m Monitor, o Output) (Monitor, *check.Violation) {
+	if info := g.Output(o); info.Kind != Events {
+		return m, info.Panic
+	}
+	from := g.monitors.At(uint32(m))
+	j := from.after.Get(o, func() judgement {
+		t := g.steppers[len(g.System.Nodes)].Get().(*Stepper)
+		defer g.release(t)
+		t.wanted = t.wanted[:0]
+		for _, events := range from.history {
+			t.wanted = append(t.wanted, Input(events))
+		}
+		t.Visit(t.wanted)
+		t.Confirm(from.hash)
+		result := t.Take(Step{Input: Input(o)})
+		if !result.Touched {
+			return judgement{m, result.Objection}
+		}
+		return judgement{next: Monitor(g.monitors.Intern(result.Hash, func(_ uint32, next *monitor) {
+			next.hash, next.history = result.Hash, append(slices.Clip(from.history), o)
+		}))}
+	})
+	return j.next, j.violation
 }

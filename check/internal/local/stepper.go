@@ -77,13 +77,13 @@ type Offer struct {
 	Budget Budget
 }
 
-func (g *Graph) NewStepper(id int) *Stepper {
+func (g *Graph) newStepper(id int) *Stepper {
 	return &Stepper{g: g, id: id, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
 }
 
 // start returns the hash of the first state of a node or the monitor, having learned what that shares.
 func (g *Graph) start(id int) (snapshot.Hash, error) {
-	t, first := g.NewStepper(id), g.newSubject(id)
+	t, first := g.newStepper(id), g.newSubject(id)
 	if id < len(g.System.Nodes) {
 		if node := g.System.NewNode(id); reflect.ValueOf(node).Kind() != reflect.Pointer || reflect.ValueOf(node).IsNil() {
 			return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, g.name(id), node)

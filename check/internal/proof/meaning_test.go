@@ -9,12 +9,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
-	"github.com/verdict-project/verdict/check/internal/table"
 	"github.com/verdict-project/verdict/check/internal/toy"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 )
 
 // A certificate has slack, so some changes to it leave a proof. What the verifier
@@ -22,7 +20,7 @@ import (
 // That is checked here from the definition of a box, with nothing of the verifier's.
 func TestACertificateThatHoldsWithABitChangedStillCoversEveryRun(t *testing.T) {
 	// One worker always writes the same file, so there it is no matter of luck what the flips hit.
-	if accepted, exposed := flipBits(t, certifyWith(t, merge.Options{Options: check.Options{Workers: 1}}), 400); accepted == 0 || exposed == 0 {
+	if accepted, exposed := flipBits(t, certifyWith(t, search.Options{Workers: 1}), 400); accepted == 0 || exposed == 0 {
 		t.Errorf("%d were accepted, and %d of the others were seen to leave out a state: this test needs both", accepted, exposed)
 	}
 	// Several write another one each time.
@@ -67,7 +65,7 @@ func flipBits(t *testing.T, file []byte, flips int) (accepted, exposed int) {
 // whole is a state of the whole system.
 type whole struct {
 	nodes   []local.Point
-	inboxes []table.Bits
+	inboxes []local.Bits
 	monitor local.Monitor
 }
 
@@ -75,7 +73,7 @@ type whole struct {
 func wander(g *local.Graph, random *rand.Rand) (states []whole) {
 	seen := map[string]bool{}
 	for range 200 {
-		w, spent := whole{inboxes: make([]table.Bits, len(g.System.Nodes))}, local.Spent(0)
+		w, spent := whole{inboxes: make([]local.Bits, len(g.System.Nodes))}, local.Spent(0)
 		for node := range g.System.Nodes {
 			w.nodes = append(w.nodes, local.Point{State: local.State(node)})
 		}
@@ -93,7 +91,7 @@ func wander(g *local.Graph, random *rand.Rand) (states []whole) {
 	return states
 }
 
-func enabled(g *local.Graph, from local.State, inbox table.Bits, spent, limit local.Spent) []local.Edge {
+func enabled(g *local.Graph, from local.State, inbox local.Bits, spent, limit local.Spent) []local.Edge {
 	edges, _ := g.Edges(from, inbox, spent)
 	return slices.DeleteFunc(slices.Clone(edges), func(e local.Edge) bool {
 		return e.Delivery && !inbox.Has(uint32(e.Input)) || !(spent + e.Budget.One()).Within(limit)
@@ -136,7 +134,7 @@ func holdsAll(p *proof.Proof, states []whole) bool {
 		for range boxes { // from the box that held the state before, which mostly holds this one
 			row := p.Boxes.Row(box)
 			if local.Monitor(row[len(w.nodes)]) == w.monitor && inViews(w, func(node int) uint32 { return row[node] }) ||
-				*p.Kinds.At(box) == proof.Sealed && inViews(w, func(node int) uint32 { return *p.Next.At(*p.First.At(box) + uint32(node)) }) {
+				*p.Kinds.At(box) == proof.Approximated && inViews(w, func(node int) uint32 { return *p.Next.At(*p.First.At(box) + uint32(node)) }) {
 				return false
 			}
 			box = (box + 1) % boxes

@@ -15,19 +15,19 @@ import (
 	"github.com/verdict-project/verdict/check/internal/local"
 	"github.com/verdict-project/verdict/check/internal/proof"
 	"github.com/verdict-project/verdict/check/internal/toy"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 )
 
-func certify(t testing.TB, without merge.Reductions) []byte {
+func certify(t testing.TB, without search.Reductions) []byte {
 	t.Helper()
-	return certifyWith(t, merge.Options{Without: without})
+	return certifyWith(t, search.Options{Without: without})
 }
 
-func certifyWith(t testing.TB, opts merge.Options) []byte {
+func certifyWith(t testing.TB, opts search.Options) []byte {
 	t.Helper()
 	var file bytes.Buffer
 	opts.Certificate = &file
-	report, err := merge.Search(t.Context(), toy.Ballots(false), opts)
+	report, err := search.Merge(t.Context(), toy.Ballots(false), opts)
 	if err != nil || report.Outcome != check.Safe {
 		t.Fatal(report, err)
 	}
@@ -46,10 +46,10 @@ func read(t *testing.T, file []byte) *proof.Proof {
 }
 
 func TestACertificateHoldsOnlyForHandlersThatAreSafe(t *testing.T) {
-	if report, _ := merge.Search(t.Context(), toy.Ballots(true), merge.Options{}); report.Outcome != check.Violated {
+	if report, _ := search.Merge(t.Context(), toy.Ballots(true), search.Options{}); report.Outcome != check.Violated {
 		t.Fatalf("the forgetful members should break agreement: %v", report)
 	}
-	for _, without := range []merge.Reductions{0, merge.Seals, merge.Covers | merge.Detours, merge.Sets | merge.Twins} {
+	for _, without := range []search.Reductions{0, search.Approximation, search.Covers | search.Detours, search.Sets | search.Twins} {
 		file := certify(t, without)
 		if err := toy.Verify(t.Context(), file, toy.Ballots(false)); err != nil {
 			t.Errorf("without %b: %v", without, err)

@@ -10,8 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/sample"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 )
 
@@ -91,13 +90,11 @@ func (c *command) explain(sys *check.System, violation *check.Violation) error {
 }
 
 func (c *command) explore(sys *check.System, budget time.Duration) (check.Report, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), budget)
-	defer cancel()
-	options := check.Options{MemoryBytes: 5 << 30}
+	options := search.Options{Timeout: budget, MemoryBytes: 5 << 30, Seed: c.seed, Runs: c.samples}
 	if c.samples == 0 {
-		return merge.Search(ctx, sys, merge.Options{Options: options})
+		return search.Run(context.Background(), sys, options)
 	}
-	return sample.Search(ctx, sys, sample.Options{Options: options, Seed: c.seed, Runs: c.samples})
+	return search.Sample(context.Background(), sys, options)
 }
 
 func (c *command) replay(ladder []*check.System) (int, error) {

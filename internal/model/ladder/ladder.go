@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/merge"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
@@ -29,9 +29,9 @@ type Plan struct {
 	Budget  time.Duration
 	// Certificate names a file for the proof of Goal, or is empty.
 	Certificate string
-	Options     check.Options
+	Options     search.Options
 	// Without turns reductions of the merging search off.
-	Without merge.Reductions
+	Without search.Reductions
 	// Searched is told each search's report as soon as there is one, and how many are still to come.
 	Searched func(report check.Report, left int)
 }

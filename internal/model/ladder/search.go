@@ -7,18 +7,14 @@ import (
 	"os"
 
 	"github.com/verdict-project/verdict/check"
-	"github.com/verdict-project/verdict/check/cases"
-	"github.com/verdict-project/verdict/check/dpor"
-	"github.com/verdict-project/verdict/check/exhaust"
-	"github.com/verdict-project/verdict/check/merge"
-	"github.com/verdict-project/verdict/check/sample"
+	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
 // Method is a way to prove safety. docs/checker.md compares them.
 type Method int
 
-// Each is a package of check: merge, cases and dpor.
+// Package search has a function for each.
 const (
 	Merging Method = iota
 	ByCases
@@ -35,15 +31,17 @@ func MethodFor(s model.Scenario) Method {
 }
 
 func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, error) {
+	opts := p.Options
 	switch system := r.System(); {
 	case r.samples > 0:
-		return sample.Search(ctx, system, sample.Options{Options: p.Options, Seed: p.Seed, Runs: r.samples})
+		opts.Seed, opts.Runs = p.Seed, r.samples
+		return search.Sample(ctx, system, opts)
 	case len(system.Endings) > 0:
-		return exhaust.Search(ctx, system, p.Options)
+		return search.Exhaustive(ctx, system, opts)
 	case p.Method == Stateless:
-		report, err := dpor.Search(ctx, system, dpor.Options{Options: p.Options})
+		report, err := search.Stateless(ctx, system, opts)
 		if err == nil && last && report.Outcome == check.Safe {
-			report.UnreducedRuns, _ = dpor.EstimateUnreduced(ctx, system, 2000) // 0 if time is up
+			report.UnreducedRuns, _ = search.EstimateUnreduced(ctx, system, 2000) // 0 if time is up
 		}
 		return report, err
 	case last && p.Certificate != "":
@@ -55,10 +53,12 @@ func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, erro
 
 // prove runs one of the searches that can write a certificate.
 func (p Plan) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
+	opts := p.Options
+	opts.Without, opts.Certificate = p.Without, certificate
 	if p.Method == ByCases {
-		return cases.Search(ctx, system, cases.Options{Options: p.Options, Certificate: certificate})
+		return search.ByCases(ctx, system, opts)
 	}
-	return merge.Search(ctx, system, merge.Options{Options: p.Options, Without: p.Without, Certificate: certificate})
+	return search.Merge(ctx, system, opts)
 }
 
 // certify leaves a certificate only if the system is safe.
