@@ -178,7 +178,7 @@ func (r *Run) detach(step Step, effects *Effects) {
 	if !slices.ContainsFunc(effects.Events, snapshot.Mutable) && !slices.ContainsFunc(effects.Sent, func(m Message) bool { return snapshot.Mutable(m.Body) }) {
 		return
 	}
-	if r.scope.HasStrangers(*effects) {
+	if r.scope.HasUnknown(*effects) {
 		if t.node == nil {
 			t.node = r.sys.NewNode(step.Node)
 		}

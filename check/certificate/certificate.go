@@ -38,6 +38,8 @@ func Verify(ctx context.Context, from io.Reader, open func(name string) (*check.
 		system, err := open(name)
 		if err != nil {
 			return nil, err
+		} else if len(system.Endings) > 0 {
+			return nil, errors.New("the system has endings, which no certificate covers")
 		}
 		return local.New(system, fail)
 	}

@@ -150,7 +150,7 @@ func newGraph(system *check.System, repeats int, queued bool, fail func(error)) 
 			g.states.Intern(stateKey{id, hash}, func(_ uint32, s *state) { s.stateKey = stateKey{id, hash} })
 		}
 	}
-	return g, nil
+	return g, g.requireApart()
 }
 
 // States returns the number of local states found, and Calls the number of

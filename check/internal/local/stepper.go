@@ -39,7 +39,7 @@ type Stepper struct {
 	calls   int64
 	// Scratch space.
 	wanted    []Input
-	strangers []unsafe.Pointer
+	unknown []unsafe.Pointer
 	outputs   outputs
 }
 
@@ -89,6 +89,9 @@ func (g *Graph) start(id int) (snapshot.Hash, error) {
 			return snapshot.Hash{}, fmt.Errorf("%w: NewNode must return a pointer, and for %s it returns %#v", check.ErrInvalid, g.name(id), node)
 		}
 	}
+	if w, ok := first.(*watcher); ok && w.Monitor == nil && g.System.NewMonitor != nil {
+		return snapshot.Hash{}, fmt.Errorf("%w: NewMonitor returns nil", check.ErrInvalid)
+	}
 	g.scope.Learn(first, g.newSubject(id))
 	key := t.stateKeys.Key(first)
 	if err := t.opaque(); err != nil {
@@ -100,6 +103,19 @@ func (g *Graph) start(id int) (snapshot.Hash, error) {
 		}
 	}
 	return t.stateKeys.Sum(first), nil
+}
+
+// requireApart returns an error if the nodes and monitor of one run have memory in common. A
+// search makes each of them on its own, and would not see one change what another reads.
+func (g *Graph) requireApart() error {
+	var subjects []any
+	for id := range g.steppers {
+		subjects = append(subjects, g.newSubject(id))
+	}
+	if field := g.scope.Common(subjects); field != "" {
+		return fmt.Errorf("%w: %s leads to the memory of another node; nodes must use Env.Send, and tell the monitor by Env.Observe", check.ErrInvalid, field)
+	}
+	return nil
 }
 
 func (g *Graph) newSubject(id int) any {
@@ -242,11 +258,11 @@ func (t *Stepper) Take(step Step) Result {
 
 func (t *Stepper) execute(step Step) Result {
 	result, effects, fingerprint := t.scan(step.Input)
-	if len(t.strangers) > 0 {
-		// A pointer that a second execution comes up with again is not new, and may be shared.
-		first := slices.Clone(t.strangers)
+	if len(t.unknown) > 0 {
+		// An address that a second execution comes up with again is not new, and may be shared.
+		first := slices.Clone(t.unknown)
 		result, effects, fingerprint = t.scan(step.Input)
-		if slices.ContainsFunc(t.strangers, func(at unsafe.Pointer) bool { return slices.Contains(first, at) }) {
+		if slices.ContainsFunc(t.unknown, func(at unsafe.Pointer) bool { return slices.Contains(first, at) }) {
 			t.learn(step.Input, effects)
 			result, effects, fingerprint = t.scan(step.Input)
 		}
@@ -271,15 +287,15 @@ func (t *Stepper) execute(step Step) Result {
 func (t *Stepper) scan(in Input) (result Result, effects check.Effects, fingerprint snapshot.Hash) {
 	t.undo()
 	t.calls++
-	effects, t.strangers = t.g.run(t.subject, t.id, in, t.unchanged), t.strangers[:0]
+	effects, t.unknown = t.g.run(t.subject, t.id, in, t.unchanged), t.unknown[:0]
 	if t.dirty = t.here.Touched(); t.dirty && effects.Panic == nil {
 		result.Touched, result.Hash = true, t.stateKeys.Sum(t.subject)
-		t.strangers = t.stateKeys.Strangers(t.strangers, &t.here)
+		t.unknown = t.stateKeys.Unknown(t.unknown, &t.here, false)
 	}
 	if len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) > 0 || effects.Panic != nil {
 		t.outputs = outputsOf(effects)
 		fingerprint = t.effectKeys.Sum(&t.outputs)
-		t.strangers = slices.DeleteFunc(t.effectKeys.Strangers(t.strangers, &t.here), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
+		t.unknown = slices.DeleteFunc(t.effectKeys.Unknown(t.unknown, &t.here, true), func(at unsafe.Pointer) bool { return at == unsafe.Pointer(&t.outputs) })
 	}
 	return result, effects, fingerprint
 }

@@ -51,6 +51,11 @@ type region struct {
 	field    string
 }
 
+func (r *region) overlaps(other region) bool {
+	ahead := uintptr(r.at) - uintptr(other.at)
+	return r.size > 0 && other.size > 0 && (ahead < other.size || -ahead < r.size)
+}
+
 // method is a func such as r.tick, which captures nothing but the pointer r.
 type method struct {
 	receiver unsafe.Pointer
@@ -234,14 +239,15 @@ func (e *Encoder) enter(r region) bool {
 			e.number(i)
 			return false
 		}
-		if ahead := uintptr(r.at) - uintptr(old.at); r.size > 0 && old.size > 0 && (ahead < old.size || -ahead < r.size) {
+		if r.overlaps(*old) {
 			e.out = append(e.out, tagOverlaps)
 			e.number(i)
-			e.number(int(ahead))
+			e.number(int(uintptr(r.at) - uintptr(old.at)))
 		}
 	}
-	// Only of pointers and funcs can a program ask whether two are the same.
-	if object := e.scope.find(r.at, r.typ); object != nil && (r.kind == reflect.Pointer || r.kind == reflect.Func) {
+	// A shared slice or map must differ from a private copy too, or a search might go on from
+	// the copy alone, and never see the write that changes it for everyone.
+	if object := e.scope.find(r.at, r.typ); object != nil {
 		r.shared, e.out = true, append(e.out, tagShared)
 		e.number(object.rank)
 	} else {

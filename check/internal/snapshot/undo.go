@@ -110,22 +110,41 @@ func (s *Scope) Changed() (field string) {
 	return ""
 }
 
-// Strangers appends the pointers and funcs, in the value last encoded, that are not known
-// to be shared and that lie outside own, which may be nil. Each is either new or shared.
-func (e *Encoder) Strangers(list []unsafe.Pointer, own *Mark) []unsafe.Pointer {
+// Unknown appends the addresses, in the value last encoded, that are not known to be shared
+// and that lie outside own, which may be nil. Each is either newly allocated or shared. Slices
+// and maps are left out of a message, whose copy has its own wherever they came from.
+func (e *Encoder) Unknown(list []unsafe.Pointer, own *Mark, message bool) []unsafe.Pointer {
 	for i := range e.regions {
-		if r := &e.regions[i]; !r.shared && (r.kind == reflect.Pointer || r.kind == reflect.Func) && (own == nil || !own.Holds(r.at)) {
+		r := &e.regions[i]
+		if copied := message && (r.kind == reflect.Slice || r.kind == reflect.Map); !r.shared && !copied && (own == nil || !own.Holds(r.at)) {
 			list = append(list, r.at)
 		}
 	}
 	return list
 }
 
-// HasStrangers reports whether v holds any pointer or func that is not known to be shared.
-func (s *Scope) HasStrangers(v any) bool {
+// HasUnknown reports whether a message holds any pointer or func that is not known to be shared.
+func (s *Scope) HasUnknown(message any) bool {
 	e := s.NewEncoder()
-	e.encode(v)
-	return e.Strangers(nil, nil) != nil
+	e.encode(message)
+	return e.Unknown(nil, nil, true) != nil
+}
+
+// Common names a field that leads to memory which an earlier one of the values also leads to,
+// and which is not known to be shared. It returns "" if there is none.
+func (s *Scope) Common(values []any) (field string) {
+	var earlier []region
+	for _, v := range values {
+		e := s.NewEncoder()
+		e.encodeLabelled(v)
+		for _, r := range e.regions {
+			if !r.shared && slices.ContainsFunc(earlier, r.overlaps) {
+				return r.field
+			}
+		}
+		earlier = append(earlier, e.regions...)
+	}
+	return ""
 }
 
 // Closure names a func, in the value last encoded, that is not known to be shared. If
@@ -272,7 +291,8 @@ func mayHoldFloat(p part) bool {
 
 // Holds reports whether an address lies in the marked memory.
 func (m *Mark) Holds(at unsafe.Pointer) bool {
-	return slices.ContainsFunc(m.blocks, func(b block) bool { return uintptr(at)-uintptr(b.live) < b.size })
+	return slices.ContainsFunc(m.blocks, func(b block) bool { return uintptr(at)-uintptr(b.live) < b.size }) ||
+		slices.ContainsFunc(m.maps, func(marked markedMap) bool { return marked.live.UnsafePointer() == at })
 }
 
 // Touched reports whether any of the marked memory differs. If not, the value
