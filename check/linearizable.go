@@ -6,6 +6,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/verdict-project/verdict/check/internal/snapshot"
@@ -113,7 +114,7 @@ func (l *linearizer[State]) finish(ended operation) error {
 				order = copyOf(order)
 				kept[keys.Key(order)] = order
 			} else {
-				outputs[snapshot.Text(output)] = true
+				outputs[strconv.Quote(snapshot.Text(output))] = true
 			}
 			continue
 		}
@@ -128,7 +129,7 @@ func (l *linearizer[State]) finish(ended operation) error {
 		}
 	}
 	if len(kept) == 0 {
-		return &Violation{Property: Linearizability, Detail: fmt.Sprintf("%s at node %d returns %s, but in any order of the operations it returns %s",
+		return &Violation{Property: Linearizability, Detail: fmt.Sprintf("%s at node %d returns %q, but in any order of the operations it returns %s",
 			snapshot.Text(l.open[call].value), ended.node, snapshot.Text(ended.value), strings.Join(slices.Sorted(maps.Keys(outputs)), " or "))}
 	}
 	l.open, l.possible = without(l.open, call), make([]linearization[State], 0, len(kept))

@@ -280,7 +280,7 @@ func valueTraps() []*valueTrap {
 		{name: "map order moves the monitor", invalid: "unlucky", monitor: func() check.Monitor { return fickleMonitor{} }, good: func(_ *memory, env *check.Env) { env.Observe(1) }},
 		{name: "chance chooses the start", invalid: "the same script.memory.x", start: func(m *memory) { m.x = rand.N(2) }},
 		{name: "the clock is read", invalid: "script.memory.instant", good: set(func(m *memory) { time.Sleep(time.Microsecond); m.instant = time.Now() })},
-		{name: "two strings print alike", invalid: "crosscheck.no", good: sends(func(*memory) any { return yes("1") }), bad: sends(func(*memory) any { return no("1") })},
+		{name: "two strings print alike", invalid: "search_test.no", good: sends(func(*memory) any { return yes("1") }), bad: sends(func(*memory) any { return no("1") })},
 		{name: "a String method hides a field", invalid: "terse.secret", good: sends(func(*memory) any { return terse{1, 0} }), bad: sends(func(*memory) any { return terse{1, 1} })},
 		{name: "a budget is misspelt", invalid: `the action "crash", whose budget "crahses"`,
 			actions: func(*memory) []check.Action { return []check.Action{{Name: "crash", Budget: "crahses"}} }},
