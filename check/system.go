@@ -83,7 +83,7 @@ type Term struct {
 // could not tell them apart: nil is not empty, 0 is not -0, and capacity, what lies
 // beyond a slice's length, and which pointers, slices and maps share memory all count.
 // What a node shares with others, such as a sentinel error or a table of settings, is
-// compared by identity and must never change.
+// compared by identity and must never change. Nor may the monitor look into a node.
 //
 // A field tagged `check:"-"` is left out, which suits loggers and statistics; [Ignore]
 // does the same in other people's types. Without the tag, a search ends in an error

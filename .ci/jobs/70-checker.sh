@@ -13,7 +13,7 @@ export -f check certify
 # One search alone leaves many cores idle, but each needs gigabytes.
 .ci/together $(($(nproc) / 10)) <<-END
 	certify --replicas 5 --proposers 3 --crashes 2
-	certify --replicas 5 --proposers 2 --retries 1 --each --crashes 1
+	certify --replicas 5 --proposers 2 --retries 1 --crashes 1
 	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
 	check --replicas 3 --proposers 2 --crashes 0 --move

@@ -1,6 +1,8 @@
 package search_test
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/toy"
+	"github.com/verdict-project/verdict/check/search"
 )
 
 var networks = []check.Network{check.Duplicating, check.AtMostOnce, check.ExactlyOnce, check.LossyFIFO, check.FIFO}
@@ -80,7 +83,7 @@ func TestEveryMixOfReductionsAgreesOnEveryNetwork(t *testing.T) {
 			t.Parallel()
 			network := networks[1+seed%4]
 			sys, want := finiteProgram(rand.New(rand.NewPCG(uint64(seed), 3)), network)
-			requireAgreement(t, sys, want, append(turnOf(seed/4, stride), byCases(t, &count)))
+			requireAgreement(t, sys, want, append(turnOf(seed/4, stride), byCases(t, &count), certified))
 			requireEndingsEverywhere(t, sys, want)
 			if len(want.broken) > 0 {
 				sampling.mustFind(t, sys, want.broken)
@@ -88,6 +91,21 @@ func TestEveryMixOfReductionsAgreesOnEveryNetwork(t *testing.T) {
 		})
 	}
 }
+
+// certified is the entry point, with its certificates read back and verified.
+var certified = method{name: "run", run: func(ctx context.Context, sys *check.System) (check.Report, error) {
+	var written bytes.Buffer
+	report, err := search.Run(ctx, sys, search.Options{Workers: 2, Certificate: &written})
+	if err == nil && report.Outcome == check.Vacuous { // some rule never fires, and only a pass has a certificate
+		reachable := *sys
+		reachable.Goals = report.Reached
+		report, err = search.Run(ctx, &reachable, search.Options{Workers: 2, Certificate: &written})
+	}
+	if err == nil && report.Outcome == check.Safe {
+		err = toy.Verify(ctx, written.Bytes(), sys)
+	}
+	return report, err
+}}
 
 // finiteProgram returns a program that sends only as it moves to a later state, or out of a budget.
 func finiteProgram(random *rand.Rand, network check.Network) (*check.System, outcomes) {

@@ -38,9 +38,9 @@ type Stepper struct {
 	effects map[snapshot.Hash]Effect
 	calls   int64
 	// Scratch space.
-	wanted    []Input
+	wanted  []Input
 	unknown []unsafe.Pointer
-	outputs   outputs
+	outputs outputs
 }
 
 const (
