@@ -88,11 +88,12 @@ present design and figures. To go from a file to its reasons, use the tables in
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Choosing the search](choosing-the-search.md) | Store sets of each node's states, since trying schedules one by one would take 700 years | Five replicas and three proposers will need 60 million states. |
+| [Choosing the search](choosing-the-search.md) | Store sets of each node's states, since trying schedules one by one would take 700 years; later, one entry point, four more networks and one search fewer | Five replicas and three proposers will need 60 million states. |
 | [Merging states](merging-states.md) | Not exploring what follows a safe decision took one search from 360,486 states to 16,225 | Trying that shortcut for longer can only help. |
 | [The stateless search](stateless-search.md) | A second search by another method: 6,736 runs stand for about 1e27 | Detecting races between messages saves the most. |
 | [A lost disk at five replicas](proof-by-cases.md) | A proof by case analysis, which also finds a real bug of ours in 77 s | Merging states that behave alike will be the large saving. |
-| [Proving retries](proving-retries.md) | Exploring each node alone proves five replicas and three retrying proposers in 45 minutes | A simpler model of flushing saves a factor of ten. |
+| [Proving retries](proving-retries.md) (*retired*) | Exploring each node alone proved five replicas and three retrying proposers in 45 minutes | A simpler model of flushing saves a factor of ten. |
+| [Comparing Go values](comparing-go-values.md) | Nodes are never copied, and what cannot be compared is refused; small searches take two to three times as long | A verifier that shares nothing with the search makes "safe" certain. **Broken programs were called safe.** |
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
 

@@ -1,7 +1,8 @@
 # Choosing the search
 
 Written before the search was. What happened when it met the real replica is in
-[merging-states.md](merging-states.md).
+[merging-states.md](merging-states.md). The last three sections came much later: [one entry point](#one-entry-point),
+[other networks](#other-networks), and [which searches stay](#which-searches-stay).
 
 ## The problem
 
@@ -61,3 +62,60 @@ Our guess is 60 million stored states at 5 x 3, and one to five million local on
 Added afterwards. That figure was wrong both ways: the plan as it stands here was heading for several hundred million
 states, and with seals, which it did not foresee, [the search](merging-states.md) ended at five million, two crashes
 included.
+
+## One entry point
+
+By then there were six searches, and a user had to pick. On protocols that were not ours the pick went wrong: a small
+ABD register got no answer, because one over-approximation (a *seal*, in the older entries) never ended. A node that is
+given contradictory messages can count for ever, though in no run does it.
+
+- **Guess the method from the system's shape.** `verdict check` does, since it knows its one protocol. For another's we
+  have nothing to go on.
+- **Try them one after another, each with a limit.** The general search then starts again each time, and it is the one
+  that usually wins.
+- **Run the general search throughout, and give the others turns beside it** that grow fourfold. We took this. A search
+  that ends within 250 ms starts no other, and a longer one shares its cores with half as many workers again.
+
+Inside the merging search, over-approximation may visit four times as many local states as the rest has, and 1,024 more.
+Without that limit `TestAShortcutWithNoEndIsGivenUp` never ends. On Verdict it costs next to nothing: 64,540 boxes
+against 64,068 at 3 x 3 with a crash. Stateright's register, with two servers and two clients, now takes 0.09 to 0.35 s
+on each of the five networks. On three of them it is the exhaustive search that answers first.
+
+## Other networks
+
+Every reduction and both verifiers assume that a message, once sent, can be delivered at any time and again. To teach
+each of them queues would have meant new arguments for all. So the harness builds the other networks on that one, as TCP
+does on IP: senders number their messages, and receivers ignore those that are out of turn. No verifier changed.
+
+The price is that the numbers only grow, so a token that goes round for ever has no end of states. The exhaustive search
+therefore keeps real queues, and the entry point falls back on it. That also gives three implementations to compare,
+with `check.Run`. We planted six mistakes in the two that searches use, and the cross-check caught each.
+
+**It also found a bug that was already there.** The merging search reported a goal as never reached. A message that it
+had set aside made that goal cheaper, and the verifier, which cares only for safety, had no reason to object. That is a
+false "not a pass", never a false "safe". The search now looks again at views that hold a missed goal.
+
+## Which searches stay
+
+| search | lines, with its verifier | what only it does | |
+|---|--:|---|---|
+| merging | 2,660 | always answers; reads, moves, five replicas with three rivals | stays |
+| by cases | 1,390 | five replicas with a lost disk, where our one real bug was; it gave the trace | stays |
+| stateless | 1,020 | a second opinion that shares no reduction | stays |
+| sampling | 870 | finds the bugs beyond every complete search | stays |
+| exhaustive | 330 | progress, and real queues | stays |
+| [one node at a time](proving-retries.md) | 1,760 | five replicas, three rivals and retries | **retired**; `7eed0d1` has it |
+
+The last could show no violation, and prove nothing about reads or lost disks. Its verifier, which had to be trusted, was
+ten times its search and had once had a real hole. Its best argument was speed, 65 s against 22 minutes at 5 x 3. But
+that went when the model stopped restarting replicas beforehand and let rivals join a round, since it pays for every
+local state. Started together on 5 x 3 with a crash, merging took 2,311 processor seconds and 11 GB, for 1.5 million
+local states. MODULAR
+
+**What is lost** is the proof of retries with three rivals at five replicas, and of a retry each with two. Those are now
+only sampled. They had cost from 9 to 542 processor minutes on the easier model, and we had not repeated them on the
+present one. Merging still proves 5 x 2 with a retry and a crash, in 558,780 boxes and 495 s.
+
+The rest became one package, `check/search`. With the networks and the monitor added, `check/` went from 13,200 lines
+in 22 packages to 11,600 in 9. Retiring the proof by cases too would have made that 10,200, and left a lost disk at the
+deployed size unproved.

@@ -39,8 +39,8 @@ Processor seconds of `verdict check`, three runs of each in turn on 12 idle core
 | 3 x 3, no crash | 9,578, 9,579 | 0.78 million, 1.6 million | 6.2 to 7.0 | 13.7 to 14.5 |
 | 5 x 2, two crashes | 10,976, 10,976 | 0.37 million, 0.72 million | 3.8 to 4.0 | 10.1 to 12.3 |
 
-So small searches take two to three times as long. The boxes did not grow, because the replica now keeps nil and empty
-apart only where they mean different things, and its model declares `IgnoreCapacity`, which every report then states.
+So small searches take two to three times as long. The boxes did not grow, because a new replica now has empty buffers
+and not nil ones, as a used one does, and because its model declares `IgnoreCapacity`, which every report then states.
 
 ## A second attack
 

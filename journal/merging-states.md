@@ -4,7 +4,7 @@ The aim was a complete search of five replicas with three proposers and two cras
 guessed that it would store 60 million states. This entry tells what it took to make it finish.
 [docs/checker.md](../docs/checker.md#how-the-search-works) defines *view* and *box*, and names the reductions; a "state"
 below is one stored box. "3x2" is 3 replicas and 2 proposers. Times are processor seconds on a heavily shared machine,
-so read them as ratios.
+so read them as ratios. The reduction called *seals* here is now *approximation*.
 
 ## The plan alone was not enough
 

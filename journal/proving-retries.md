@@ -1,8 +1,12 @@
 # Proving retries: one node at a time
 
+*This search has been [retired](choosing-the-search.md#which-searches-stay). `7eed0d1` has it.*
+
 The aim was 5 replicas and 3 proposers with a retry each, on the real handlers, within an hour and with a certificate.
-[The result](../docs/one-node-at-a-time.md) is a search that stores no state of the system at all; read that page first,
-for the words *stage*, *label*, *fact* and *case*. "5x3" is 5 replicas and 3 proposers. Times are processor time; "busy"
+The result was a search that stores no state of the system at all. It explores each node alone, against a *contract*:
+which messages may exist at each *stage*, that is, once certain prepares and accepts have been sent. A local state's
+*label* is the stages in which it can occur. A *fact* is an event with the replies that it rests on, and its *case* is
+the runs in which it happens. "5x3" is 5 replicas and 3 proposers. Times are processor time; "busy"
 ones are from a machine at a load of 60 to 140, where a handler call takes about 1.6 times as long.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 DPOR is dynamic partial-order reduction: of the schedules that differ only in the order of independent steps, run one.
 This entry assumes its usual terms. A *sleep set* holds steps that another branch has already covered, and a *source
-set* the steps that a branch must still try.
+set* the steps that a branch must still try. What this entry calls a *burst*, the code calls a macro-step.
 
 ## The problem
 
