@@ -110,7 +110,7 @@ The last could show no violation, and prove nothing about reads or lost disks. I
 ten times its search and had once had a real hole. Its best argument was speed, 65 s against 22 minutes at 5 x 3. But
 that went when the model stopped restarting replicas beforehand and let rivals join a round, since it pays for every
 local state. Started together on 5 x 3 with a crash, merging took 2,311 processor seconds and 11 GB, for 1.5 million
-local states. MODULAR
+local states. The other had 3.3 million, and was in its second part when we stopped it after 2,300 seconds.
 
 **What is lost** is the proof of retries with three rivals at five replicas, and of a retry each with two. Those are now
 only sampled. They had cost from 9 to 542 processor minutes on the easier model, and we had not repeated them on the
