@@ -18,6 +18,9 @@ const (
 	hedgeFactor = 3
 	// minHedgeDelay keeps a pause of the scheduler from passing for a failure.
 	minHedgeDelay = 5 * time.Millisecond
+	// maxHedgeDelay leaves time to get past two failed replicas within the promised two seconds.
+	// The median alone would not: after an outage it is that of the calls that sat it out.
+	maxHedgeDelay = 500 * time.Millisecond
 	// keptSamples is how many of the latest times a median or a minimum is taken of.
 	keptSamples = 16
 )
@@ -28,7 +31,8 @@ var errOvertaken = errors.New("other replicas answer sooner")
 type health struct {
 	latency    latency
 	queueing   time.Duration // how much longer a win usually takes than one that meets no queue
-	hedgeDelay time.Duration
+	lateAfter  time.Duration // an answer that takes longer is unusual
+	hedgeDelay time.Duration // the same, but bounded
 
 	watched  []*attempt // the prompt attempts that were sent, in order; some may be withdrawn
 	watching bool       // a timer will look at them
@@ -90,7 +94,8 @@ func (l *link) updateDelay() {
 	if usual == 0 {
 		least = retryInterval // nothing has been answered yet
 	}
-	l.hedgeDelay = max(hedgeFactor*max(usual, l.roundTrip), least)
+	l.lateAfter = max(hedgeFactor*max(usual, l.roundTrip), least)
+	l.hedgeDelay = min(l.lateAfter, maxHedgeDelay+min(l.roundTrip, maxRoundTrip))
 }
 
 func (l *link) watchFor(delay time.Duration) {
@@ -194,7 +199,7 @@ func (l *link) probeIfDue(slot string) {
 		}
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		if l.suspect && reply.Outcome == stream.Undecided && took < l.hedgeDelay {
+		if l.suspect && reply.Outcome == stream.Undecided && took < l.lateAfter {
 			l.suspect, l.clearedAt = false, l.probedAt
 		}
 	})

@@ -106,7 +106,7 @@ func (l *link) drain(now time.Time) {
 		if l.queue[0], l.queue = nil, l.queue[1:]; a.withdrawn() {
 			continue
 		}
-		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.hedgeDelay {
+		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
 			// In a lasting overload the oldest calls have too little time left. They go last, the newest first.
 			a.rank = math.MaxUint64 - a.rank
 			l.enqueue(a)

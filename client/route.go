@@ -157,7 +157,7 @@ func (c *Client) adopt(m *topology.Map) {
 
 func (c *Client) linkTo(address string) *link {
 	if c.links[address] == nil {
-		c.links[address] = &link{client: c, address: address, allowed: maxWindow, health: health{hedgeDelay: retryInterval}}
+		c.links[address] = &link{client: c, address: address, allowed: maxWindow, health: health{lateAfter: retryInterval, hedgeDelay: retryInterval}}
 	}
 	return c.links[address]
 }
