@@ -93,6 +93,9 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 	for seed := first; seed < first+uint64(count) && searching.Err() == nil; seed++ {
 		runs.Go(func() error {
 			run, err := s.Run(searching, hook.Order{Seed: seed})
+			if err == nil && seed%repeatEvery == 0 {
+				err = s.repeat(searching, run)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			if searching.Err() != nil {
@@ -105,6 +108,19 @@ func (s Simulator) Search(ctx context.Context, first uint64, count int, visit fu
 		})
 	}
 	return runs.Wait()
+}
+
+// repeatEvery is how many seeds a search runs for each that it runs twice. A change
+// to the product that lets the real world in would otherwise go unnoticed.
+const repeatEvery = 50
+
+func (s Simulator) repeat(ctx context.Context, run *Run) error {
+	s.GOGC = "300"
+	again, err := s.Run(ctx, run.Order)
+	if err == nil && again.History != run.History {
+		err = fmt.Errorf("seed %d gave two histories, so the nodes depend on something that is not simulated", run.Seed)
+	}
+	return err
 }
 
 // Shrink leaves out as many of a failed run's steps and drawn constants as it can, so that the

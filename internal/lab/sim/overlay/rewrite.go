@@ -34,7 +34,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 // the constants they are found by name, in whichever package, with PACKAGE. in front if two have the name.
 var watched = []string{
 	"replica.Start", "replica.Start returns", "Replica.BeginFlush returns", "Replica.EndFlush",
-	"Message.Append", "host.startReplica", "newMemory", "mark.Open",
+	"Message.Append", "host.startReplica", "newMemory", "mark.Open", "processMemoryIsShort returns",
 }
 
 // Branch is a function's body, or a place that an if, a switch or a select leads to.

@@ -77,12 +77,19 @@ func (a action) loseMajority() {
 		}
 		a.startAll(lost)
 	}
+	named := away
+	if slow := a.allBut(slices.Concat(lost, away)); a.r.IntN(3) == 0 && a.awaitOpen(slow) {
+		// One that is in reach must be copied, however long its disk hangs, and though the operator gives it up.
+		named = append(slow[:1:1], away...)
+		a.strike("stall-disk", slow[0])
+		time.AfterFunc(8*time.Second, func() { a.strike("mend-disk", slow[0]) })
+	}
 	a.goOnWithout(away, func(m *machine) {
 		verb := "accept-loss"
 		if !m.harm.lossy {
 			verb = "vouch"
 		}
-		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, verb, names(away)) // it is repeated
+		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, verb, names(named)) // it is repeated
 	})
 }
 

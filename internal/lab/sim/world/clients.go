@@ -23,8 +23,9 @@ type slot struct {
 	group uint32
 	first workload.Request
 
-	ballots map[paxos.Ballot]paxos.Proposal // what each has been voted for with
-	voters  map[string]paxos.Seats          // that have voted for each value
+	ballots  map[paxos.Ballot]paxos.Proposal // what each has been voted for with
+	promised map[paxos.Ballot]bool
+	voters   map[string]paxos.Seats // that have voted for each value
 
 	told   bool // to some caller
 	toldAt time.Time
@@ -105,7 +106,7 @@ func (w *world) newSlot() *slot {
 		key = ""
 	}
 	s := &slot{name: name, group: w.layout.Locate(name).Group, first: workload.Request{Kind: workload.First, Slot: name, Key: key, Value: []byte(value)}}
-	s.ballots, s.voters = map[paxos.Ballot]paxos.Proposal{}, map[string]paxos.Seats{}
+	s.promised, s.ballots, s.voters = map[paxos.Ballot]bool{}, map[paxos.Ballot]paxos.Proposal{}, map[string]paxos.Seats{}
 	w.slots, w.slotNamed[name] = append(w.slots, s), s
 	return s
 }

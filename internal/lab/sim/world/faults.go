@@ -24,9 +24,9 @@ var verbs = []verb{
 	{5, action.kill}, {2, action.stop}, {3, action.restart}, {4, action.undo}, {3, action.pause},
 	{2, action.reboot}, {5, action.losePower},
 	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
-	{2, action.slowDisk}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
+	{2, action.slowDisk}, {1, action.slowAllDisks}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
-	{2, action.burst}, {2, action.export}, {1, action.list}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {3, action.changeMembers}, {3, action.changeHome},
+	{2, action.burst}, {2, action.export}, {1, action.list}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {3, action.changeHome},
 	{2, action.loseMajority}, {1, action.rollBackBlind},
 }
 
@@ -95,7 +95,7 @@ func (w *world) killAll(machines []*machine) {
 func (w *world) startAll(machines []*machine) {
 	machines = those(machines, func(m *machine) bool { return !running(m) && m.file != nil })
 	for _, m := range machines {
-		w.start(m)
+		w.start(m, m.file)
 		w.hangUp(m)
 	}
 	w.strike("start", machines...)
@@ -385,6 +385,31 @@ func (a action) slowDisk() {
 	f := workload.Fault{Do: pick(a.r, "slow-disk", "slow-reads"), Ms: pick(a.r, 20.0, 100, 400)}
 	a.say(a.nodes, f.Do, f.Ms, "ms")
 	a.strikeWith(f, a.nodes...)
+}
+
+// slowAllDisks makes a cluster that is otherwise well as slow as docs/failures.md allows. That time
+// passes is no reason for a second ballot, though a reader meets each vote, or for a refusal.
+func (a action) slowAllDisks() {
+	if len(a.everyHit) > 0 || hook.Starved {
+		return
+	}
+	a.say(a.members(), "slow-all-disks")
+	time.Sleep(history.Settling)
+	a.strikeWith(workload.Fault{Do: "slow-disk", Ms: 150}, a.members()...)
+	var slots []*slot
+	a.crowd(10, 20*time.Millisecond, func() {
+		s := a.newSlot()
+		slots = append(slots, s)
+		a.crowd(1, 100*time.Millisecond, func() { a.ask(a.anyone(), s, s.read()) })
+		answer := a.ask(pick(a.random, a.members()...).number, s, s.first)
+		a.judge(history.Progress, answer.Err == nil, s.name, "on slow disks: %v", answer.Err)
+	})
+	time.Sleep(history.Patience)
+	ballots := 0
+	for _, s := range slots {
+		ballots += len(s.promised)
+	}
+	a.judge(history.Progress, ballots <= len(slots)*6/5, "", "on slow disks, %d slots took %d ballots", len(slots), ballots)
 }
 
 func (a action) hangDisk() {

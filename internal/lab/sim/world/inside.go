@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -9,6 +11,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/service/admin"
 	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/store/mark"
 )
@@ -40,6 +43,8 @@ func (w *world) watch(function string, args ...any) {
 	switch function {
 	case "mark.Open":
 		args[0].(*mark.Options).Boot = p.machine.bootID()
+	case "processMemoryIsShort returns":
+		*args[0].(*bool) = false // that process is all the nodes, and what it holds depends on the collector
 	case "host.startReplica":
 		p.starting = &shadow{machine: p.machine, group: *args[2].(*uint32), records: map[string]paxos.Record{}}
 	case "newMemory":
@@ -137,6 +142,9 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 func (w *world) flushBegins(s *shadow) {
 	for _, write := range s.flushing.Writes {
 		slot, vote := w.slotNamed[write.Slot], write.Now
+		if slot != nil && !vote.Promised.IsZero() {
+			slot.promised[vote.Promised] = true
+		}
 		if slot == nil || vote.Decided || !vote.HasVote() {
 			continue
 		}
@@ -212,6 +220,14 @@ func (w *world) converge() bool {
 
 // disagreement reads the disks of each group's members, and names a slot on whose decision they do not agree.
 func (w *world) disagreement() (slot, what string) {
+	var file []byte
+	for _, m := range w.members() {
+		layout, err := (&admin.Client{Addresses: []string{m.address()}, Timeout: time.Second}).Map(context.Background())
+		if err != nil || layout.Version < w.layout.Version || file != nil && !bytes.Equal(file, layout.Marshal()) {
+			return "", fmt.Sprintf("node %s has another map than the rest (%v)", m.name, err)
+		}
+		w.layout, file = layout, layout.Marshal()
+	}
 	for group, seats := range w.layout.Groups {
 		var first map[string]paxos.Record
 		for i, seat := range seats {

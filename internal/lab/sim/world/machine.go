@@ -22,6 +22,7 @@ type machine struct {
 	zone       int
 	name       string
 	file       *topology.Map // its cluster file, and nil while it is no part of the cluster
+	lastFile   *topology.Map // that it was started with
 	data, mark *device
 	boots      int
 	off        bool
@@ -102,14 +103,14 @@ func (w *world) inspect(m *machine, f func()) {
 func (w *world) inspecting() bool { return w.caller().inspector }
 
 // start runs what "verdict serve" runs.
-func (w *world) start(m *machine) {
+func (w *world) start(m *machine, file *topology.Map) {
 	p := w.newProcess(m)
-	m.process, m.off = p, false
+	m.process, m.off, m.lastFile = p, false, file
 	ctx, stop := context.WithCancel(context.Background())
 	p.stop = stop
 	p.spawn(func() {
 		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
-			Map: m.file, Name: m.name, Dir: dataDir, MarkDir: markDir, SyncMark: w.setup.Mark == syncedMark,
+			Map: file, Name: m.name, Dir: dataDir, MarkDir: markDir, SyncMark: w.setup.Mark == syncedMark,
 			TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
 		}})
 		w.kernel(func() { w.exit(p, err) })

@@ -57,7 +57,7 @@ const (
 )
 
 // spares is how many machines stand by to join the cluster.
-const spares = 2
+const spares = 3
 
 func drawSetup() setup {
 	r := hook.Random("setup")
@@ -83,7 +83,8 @@ func drawSetup() setup {
 	// Most bugs show in a small run, and many small runs meet more cases than a few large ones.
 	switch size := r.IntN(500); {
 	case size == 0:
-		s.Rounds, s.Groups, s.Slots = 1+r.IntN(6), pick(r, 3, 60, topology.DefaultGroups), pick(r, 100, 600)
+		s.Rounds, s.Groups, s.Slots = 1+r.IntN(6), pick(r, 3, 60, topology.DefaultGroups), pick(r, 100, 400)
+		s.ValueBytes = min(s.ValueBytes, 400)
 	case size < 50:
 		s.Rounds, s.Groups, s.Slots, s.Nodes = 2+r.IntN(2), pick(r, 1, 2, 3, 8, 20), pick(r, 10, 20, 40, 100), pick(r, 3, 5, 5, 5, 6, 7)
 	}
@@ -183,7 +184,7 @@ func (w *world) run() {
 	}
 	for _, m := range w.machines[:w.setup.Nodes] {
 		m.file = w.founding
-		w.start(m)
+		w.start(m, m.file)
 		time.Sleep(time.Duration(w.random.IntN(100)) * time.Millisecond)
 	}
 	formed := w.awaitReady()

@@ -273,6 +273,9 @@ func (a action) changeMembers() {
 			a.pursue(command, c, request)
 		}
 	})
+	for patience := pick(a.r, 0, 0, 50); patience > 0 && !c.done; patience-- {
+		time.Sleep(100 * time.Millisecond)
+	}
 }
 
 func (w *world) pursue(command *admin.Client, c *change, request topology.ChangeRequest) {
@@ -308,12 +311,22 @@ func (a action) changeHome() {
 	})
 }
 
-// endChange stops a removed node for good.
+// endChange stops a removed node. Now and then somebody starts it once more, and callers who missed the change ask it.
 func (w *world) endChange() {
-	if m := w.change.leaving; m != nil {
+	m := w.change.leaving
+	if m != nil {
 		m.file = nil
 		w.killAll([]*machine{m})
 	}
 	w.record.Strike(workload.Fault{Do: "settle"})
-	w.change = nil
+	if w.change = nil; m == nil || w.random.IntN(2) == 0 {
+		return
+	}
+	w.log.Warn("a removed node is started", "node", m.name)
+	m.harm.mayExit = true
+	w.start(m, m.lastFile)
+	w.strike("leave", m)
+	w.crowd(8, time.Second, func() { w.revisit(m.number) })
+	time.Sleep(time.Second)
+	w.killAll([]*machine{m})
 }

@@ -77,6 +77,9 @@ func (w *world) play(round []step) bool {
 		w.crowd(min(4, w.setup.Slots/2), moment, w.visit)
 		time.Sleep(moment)
 
+		if w.change != nil && w.change.done {
+			w.endChange()
+		}
 		r := rand.New(rand.NewPCG(s.seed, 0))
 		a := action{w, r, w.choose(r, s), s.name}
 		w.result.Ingredients = append(w.result.Ingredients, hook.Ingredient{Name: s.name})
