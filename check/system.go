@@ -99,8 +99,7 @@ type Term struct {
 // Those are tests and no proof, so "safe" rests on your word for these:
 //
 //   - No handler or monitor depends on changing state that no compared field leads to: a
-//     global, a variable captured by a closure that was made outside NewNode, a file, or
-//     whatever is tagged or ignored.
+//     global, a file, or whatever is tagged or ignored.
 //   - No handler differs from one execution to the next too rarely to be seen, as by a
 //     chance of one in a thousand, a slow clock or a goroutine that it left running. The
 //     order of a small map is seen, unless it matters in only a few of very many states.

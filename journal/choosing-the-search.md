@@ -77,8 +77,9 @@ given contradictory messages can count for ever, though in no run does it.
   that ends within 250 ms starts no other, and a longer one shares its cores with half as many workers again.
 
 Inside the merging search, over-approximation may visit four times as many local states as the rest has, and 1,024 more.
-Without that limit `TestAShortcutWithNoEndIsGivenUp` never ends. On Verdict it costs next to nothing: 64,540 boxes
-against 64,068 at 3 x 3 with a crash. Stateright's register, with two servers and two clients, now takes 0.09 to 0.35 s
+Without that limit `TestAShortcutWithNoEndIsGivenUp` never ends. On Verdict it costs next to nothing: 751,580 boxes
+against 738,304 at 5 x 3 with `--crashes 0 --restarted --no-joins`.
+Stateright's register, with two servers and two clients, now takes 0.09 to 0.35 s
 on each of the five networks. On three of them it is the exhaustive search that answers first.
 
 ## Other networks

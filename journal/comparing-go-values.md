@@ -53,6 +53,8 @@ next ones behind ten right guesses out of three (`check/search/hostile_test.go`)
   cost 3% at 3 x 3 with a crash (110.5 and 114.0 s, against 113.1 and 117.0, on a busy machine).
 - A `NewMonitor` that returns nil checked nothing. A system with endings was "safe" to searches that play none. The
   linearizability monitor ignored a pointer to a `Call`. Each is now refused.
+- A closure that was made outside `NewNode` is the same in every run, so it passed for a plain func, state and all. It is
+  now told by lying on the heap, and refused like any other closure. One that holds nothing that changes needs the tag.
 - Nodes that share what the first of them made, and a monitor that looks into a node, were already refused, but as
   "not deterministic". The error now names the field.
 

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
@@ -126,6 +127,17 @@ func TestNodesThatShareWhatTheFirstOfThemMadeAreRefused(t *testing.T) {
 			m.p = disk
 		})
 	}, "memory.p", "write", "<- read")
+}
+
+// The closure is the same in every run, like a plain func, and yet it holds state.
+func TestAClosureThatWasMadeOutsideTheNodeIsRefused(t *testing.T) {
+	requireNoPass(t, func() *check.System {
+		var calls atomic.Int64
+		count := func() int { return int(calls.Add(1)) }
+		return (&vault{actions: map[string]handler{
+			"count": failIf(func(m *memory) bool { return m.function() == 2 })[0],
+		}}).system(func(_ int, m *memory) { calls.Store(0); m.function = count })
+	}, "memory.function is a closure", "count", "count")
 }
 
 // spy looks into a node, where a monitor should be told.

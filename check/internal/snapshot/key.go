@@ -51,6 +51,18 @@ type region struct {
 	field    string
 }
 
+// mayCapture reports whether r is a func that may have captured variables. One that has none
+// is part of the binary, and so is shared and lies near its code. Go puts the heap far from
+// there, except on 32-bit systems, where a shared closure thus passes for a plain func.
+func (r *region) mayCapture() bool {
+	const largestBinary = 1 << 30
+	if r.kind != reflect.Func {
+		return false
+	}
+	code := *(*uintptr)(r.at)
+	return !r.shared || min(uintptr(r.at)-code, code-uintptr(r.at)) > largestBinary
+}
+
 func (r *region) overlaps(other region) bool {
 	ahead := uintptr(r.at) - uintptr(other.at)
 	return r.size > 0 && other.size > 0 && (ahead < other.size || -ahead < r.size)
@@ -253,7 +265,7 @@ func (e *Encoder) enter(r region) bool {
 	} else {
 		e.out = append(e.out, tagPrivate)
 	}
-	if e.labelled || r.kind == reflect.Func && !r.shared {
+	if e.labelled || r.mayCapture() {
 		r.field = e.field()
 	}
 	e.regions = append(e.regions, r)

@@ -147,11 +147,11 @@ func (s *Scope) Common(values []any) (field string) {
 	return ""
 }
 
-// Closure names a func, in the value last encoded, that is not known to be shared. If
-// the scope has learned what there is to learn, that func captures variables.
+// Closure names a func, in the value last encoded, that captures variables. The scope must
+// have learned which funcs are shared, or plain ones are named too.
 func (e *Encoder) Closure() (field string) {
 	for i := range e.regions {
-		if r := &e.regions[i]; r.kind == reflect.Func && !r.shared {
+		if r := &e.regions[i]; r.mayCapture() {
 			return r.field
 		}
 	}
