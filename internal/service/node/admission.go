@@ -18,7 +18,7 @@ const (
 	maxCalls = 2048
 	// maxQueueWait lets a burst through, and leaves most of host.Deadline to the replicas.
 	maxQueueWait = 400 * time.Millisecond
-	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
+	// busyCalls is how many make background work give way: repair, the polls of waiting reads, and handshakes.
 	busyCalls = 64
 )
 
@@ -65,6 +65,9 @@ func (a *admission) leave() *call {
 	next.queued = nil
 	return next
 }
+
+// Busy reports whether many calls are at work.
+func (n *Node) Busy() bool { return n.admission.busy() }
 
 func (a *admission) busy() bool {
 	a.mu.Lock()

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"runtime"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -23,21 +22,17 @@ type acceptor struct {
 	conns    *connSet
 	log      *slog.Logger
 
-	// handshakes holds a token for each handshake that is computing. One costs as much as dozens of
-	// requests, and thousands at once would starve the replicas, so that HTTP/1.1 clients open yet more.
-	handshakes chan struct{}
-	ready      chan net.Conn
-	open       context.Context
-	stop       context.CancelFunc
+	ready chan net.Conn
+	open  context.Context
+	stop  context.CancelFunc
 }
 
-func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
-	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log,
-		handshakes: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2)), ready: make(chan net.Conn)}
+func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, busy func() bool, log *slog.Logger) *acceptor {
+	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
 	if guard != nil {
 		a.tls = guard.ForClients()
-		a.tls.GetConfigForClient = a.admitHandshake
+		a.tls.GetConfigForClient = newHandshakeLimit(busy).admit
 	}
 	return a
 }
@@ -118,54 +113,4 @@ func (a *acceptor) prepare(c *conn) (net.Conn, error) {
 	c.SetReadDeadline(time.Now().Add(idleTimeout))
 	_, err := h.Conn.Read(h.unread)
 	return h, err
-}
-
-// maxHandshakeBytes has room for a long chain of certificates. crypto/tls would take 256 KiB of
-// them from anyone, and keep forty times as much once they are parsed.
-const maxHandshakeBytes = 32 << 10
-
-var errHandshakeTooLarge = errors.New("the client's handshake is too large")
-
-var errNeedsTLS = slotapi.BadRequest.Because("this node speaks only TLS; use https://, or give a command --ca and --credential")
-
-func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
-	defer c.yieldHandshake()
-	c.SetDeadline(time.Now().Add(requestTimeout))
-	defer c.SetDeadline(time.Time{})
-	secure := tls.Server(c, a.tls)
-	c.handshaking = true
-	err := secure.Handshake()
-	c.handshaking = false
-	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		c.Write(errNeedsTLS.Last())
-		_ = linger(c)
-	}
-	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)
-	c.handshakeBytes.Store(c.received.Swap(0))
-	return secure, err
-}
-
-var errClientLeft = errors.New("the client left before its handshake began")
-
-// admitHandshake is called once a client's hello has been read. It waits for a token, which the
-// connection gives back when it next reads, so none is held while a client is awaited.
-func (a *acceptor) admitHandshake(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c := hello.Conn.(*conn)
-	select {
-	case a.handshakes <- struct{}{}:
-		c.endHandshakeWork = func() { <-a.handshakes }
-	case <-a.open.Done():
-		return nil, net.ErrClosed
-	}
-	if _, closed := socket.LastHeard(c.Conn); closed {
-		return nil, errClientLeft
-	}
-	return nil, nil
-}
-
-func (c *conn) yieldHandshake() {
-	if c.endHandshakeWork != nil {
-		c.endHandshakeWork()
-		c.endHandshakeWork = nil
-	}
 }

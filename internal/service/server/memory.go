@@ -130,20 +130,19 @@ const (
 // noteArrival checks the process's memory if enough has arrived since the last check. While room is being
 // made, all who read from a client wait here, so clients cannot outrun the collector.
 func (c *conn) noteArrival(bytes int) error {
-	s := c.set
-	if s.unchecked.Add(int64(bytes)) < checkBytes {
-		return nil
+	// Each waiter counts its bytes again, or thousands would go on together without another check.
+	for c.set.unchecked.Add(int64(bytes)) >= checkBytes {
+		roomMade := c.set.checkMemory()
+		if roomMade == nil {
+			break
+		}
+		select {
+		case <-roomMade:
+		case <-c.closed:
+			return net.ErrClosed
+		}
 	}
-	roomMade := s.checkMemory()
-	if roomMade == nil {
-		return nil
-	}
-	select {
-	case <-roomMade:
-		return nil
-	case <-c.closed:
-		return net.ErrClosed
-	}
+	return nil
 }
 
 // checkMemory returns nil if there is room, and otherwise a channel that is closed once some has been made.

@@ -98,6 +98,9 @@ func (c firstRevision) Send(call Call) {
 	}
 }
 
+// ALPN is offered beside HTTP/1.1 and never chosen. It tells a node that this client needs only one handshake.
+const ALPN = "verdict-stream"
+
 // secure adds TLS, unless config is nil. The handshake comes with the first write.
 func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	if config == nil {
@@ -105,7 +108,7 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	}
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true // it would cut a batch into several writes
-	config.NextProtos = []string{"http/1.1"}
+	config.NextProtos = []string{"http/1.1", ALPN}
 	if config.ServerName == "" {
 		config.ServerName, _, _ = net.SplitHostPort(address)
 	}
