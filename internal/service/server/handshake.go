@@ -87,7 +87,7 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	if _, closed := socket.LastHeard(c.Conn); closed {
 		return nil, errClientLeft
 	}
-	if token.overHalf(l.cpuTime) && l.busy() {
+	if share := token.share(l.cpuTime); share > 0.8 || share > 0.5 && l.busy() {
 		time.Sleep(handshakePause)
 	}
 	return nil, nil
@@ -104,13 +104,13 @@ func (c *conn) yieldHandshake() {
 type cpuMeter struct {
 	began time.Time     // the current period
 	used  time.Duration // by then
-	high  bool          // in the period before
+	last  float64       // the share used in the period before
 }
 
-func (m *cpuMeter) overHalf(cpuTime func() time.Duration) bool {
+func (m *cpuMeter) share(cpuTime func() time.Duration) float64 {
 	if period := time.Since(m.began); period >= handshakePause {
 		used := cpuTime()
-		*m = cpuMeter{time.Now(), used, 2*(used-m.used)/time.Duration(process.Cores) > period}
+		*m = cpuMeter{time.Now(), used, (used - m.used).Seconds() / period.Seconds() / float64(process.Cores)}
 	}
-	return m.high
+	return m.last
 }
