@@ -18,7 +18,7 @@ const (
 	maxCalls = 2048
 	// maxQueueWait lets a burst through, and leaves most of host.Deadline to the replicas.
 	maxQueueWait = 400 * time.Millisecond
-	// busyCalls is how many make background work give way: repair, the polls of waiting reads, and handshakes.
+	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
 )
 

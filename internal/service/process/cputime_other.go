@@ -4,5 +4,5 @@ package process
 
 import "time"
 
-// CPUTime is not measured on this system, where no node runs.
-func CPUTime() time.Duration { return 0 }
+// cpuTime is not measured on this system, where no node runs.
+func cpuTime() time.Duration { return 0 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/process"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
 	"github.com/verdict-project/verdict/internal/service/socket"
 )
@@ -27,12 +28,12 @@ type acceptor struct {
 	stop  context.CancelFunc
 }
 
-func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, busy func() bool, log *slog.Logger) *acceptor {
+func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
 	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
 	if guard != nil {
 		a.tls = guard.ForClients()
-		a.tls.GetConfigForClient = newHandshakeLimit(busy).admit
+		a.tls.GetConfigForClient = newHandshakeLimit(new(process.CPUMeter).Share).admit
 	}
 	return a
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -45,27 +46,30 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 // request that finds no idle connection, so a node that falls behind gets thousands of handshakes, and falls
 // further behind. Yet if it is short of processor, more connections get no more requests served.
 //
-// So handshakes compute a few at a time, in order of arrival, and give way to requests: on a node that is
-// busy and has used over half of its processor, each first waits for handshakePause. A node that is busy
-// because of a slow disk or an outage does need more connections, and has the processor to make them.
+// So handshakes get only time that requests leave idle. Each needs a token, in order of arrival, and a token
+// rests after use: the longer, the busier the processor. A node that is slow because of its disk or an outage
+// does need more connections, and has the idle time to make them.
 type handshakeLimit struct {
 	// Clients that need only one connection have a queue of their own, so that no pool keeps them out.
-	pools, others chan *cpuMeter // the free tokens
-	busy          func() bool    // many calls are at work
-	cpuTime       func() time.Duration
+	pools, others chan struct{} // a token for each handshake that computes or rests
+	cpuShare      func() float64
 }
 
-// handshakePause is some twenty times what a handshake takes, so they get a twentieth of a saturated core.
-const handshakePause = 10 * time.Millisecond
+const (
+	// halfBusyRest is a token's rest when half of the processor is in use. It is a few times what a handshake takes.
+	halfBusyRest = 2 * time.Millisecond
+	// maxRest lets fifty clients a second in, however busy the node.
+	maxRest = 20 * time.Millisecond
+)
 
-func newHandshakeLimit(busy func() bool) *handshakeLimit {
+// rest is in proportion to the processor's busy time over its idle time.
+func rest(busy float64) time.Duration {
+	return time.Duration(min(float64(halfBusyRest)*busy/max(1-busy, 0), float64(maxRest)))
+}
+
+func newHandshakeLimit(cpuShare func() float64) *handshakeLimit {
 	tokens := max(1, process.Cores/2)
-	l := &handshakeLimit{pools: make(chan *cpuMeter, tokens), others: make(chan *cpuMeter, tokens), busy: busy, cpuTime: process.CPUTime}
-	for range tokens {
-		l.pools <- new(cpuMeter)
-		l.others <- new(cpuMeter)
-	}
-	return l
+	return &handshakeLimit{make(chan struct{}, tokens), make(chan struct{}, tokens), cpuShare}
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
@@ -75,21 +79,18 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
 		queue = l.others
 	}
-	var token *cpuMeter
 	select {
-	case token = <-queue:
-		c.endHandshakeWork = func() { queue <- token }
+	case queue <- struct{}{}:
 	case <-time.After(requestTimeout):
-		return nil, errClientLeft
+		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
 	if _, closed := socket.LastHeard(c.Conn); closed {
+		<-queue
 		return nil, errClientLeft
 	}
-	if share := token.share(l.cpuTime); share > 0.8 || share > 0.5 && l.busy() {
-		time.Sleep(handshakePause)
-	}
+	c.endHandshakeWork = func() { time.AfterFunc(rest(l.cpuShare()), func() { <-queue }) }
 	return nil, nil
 }
 
@@ -98,19 +99,4 @@ func (c *conn) yieldHandshake() {
 		c.endHandshakeWork()
 		c.endHandshakeWork = nil
 	}
-}
-
-// cpuMeter measures the process's use of its cores, over periods of at least handshakePause.
-type cpuMeter struct {
-	began time.Time     // the current period
-	used  time.Duration // by then
-	last  float64       // the share used in the period before
-}
-
-func (m *cpuMeter) share(cpuTime func() time.Duration) float64 {
-	if period := time.Since(m.began); period >= handshakePause {
-		used := cpuTime()
-		*m = cpuMeter{time.Now(), used, (used - m.used).Seconds() / period.Seconds() / float64(process.Cores)}
-	}
-	return m.last
 }

@@ -69,7 +69,7 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	}
 	s := Server{Log: slog.New(slog.DiscardHandler)}
 	broken := &Gate{node: new(node.Node)} // a node that was never started panics at its first request
-	clients := newAcceptor(listener, nil, 1, nil, s.Log)
+	clients := newAcceptor(listener, nil, 1, s.Log)
 	go clients.run()
 	go s.newHTTPServer(slotapi.Handler{Backend: broken}).Serve(clients)
 	http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
