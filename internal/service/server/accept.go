@@ -33,7 +33,7 @@ func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *
 	a.open, a.stop = context.WithCancel(context.Background())
 	if guard != nil {
 		a.tls = guard.ForClients()
-		a.tls.GetConfigForClient = newHandshakeLimit(new(process.CPUMeter).Share).admit
+		a.tls.GetConfigForClient = newHandshakeLimit(process.Cores, new(process.CPUMeter).Share).admit
 	}
 	return a
 }

@@ -72,6 +72,8 @@ type conn struct {
 	chain  *access.Chain // nil if the client showed no certificate
 	http1  *http1Conn    // nil if TLS has agreed on HTTP/2
 
+	out atomic.Pointer[coalescer] // set by the first request in HTTP/2
+
 	identified     atomic.Bool  // a request has come with a valid credential
 	received       atomic.Int64 // bytes, since the connection was last idle
 	handshakeBytes atomic.Int64 // received; the certificates among them are kept
@@ -95,7 +97,17 @@ func (c *conn) Read(b []byte) (int, error) {
 	return n, err
 }
 
+func (c *conn) Write(b []byte) (int, error) {
+	if out := c.out.Load(); out != nil {
+		return out.Write(b)
+	}
+	return c.Conn.Write(b)
+}
+
 func (c *conn) Close() error {
+	if out := c.out.Load(); out != nil {
+		out.finish()
+	}
 	c.set.mu.Lock()
 	if _, open := c.set.open[c]; open {
 		delete(c.set.open, c)
@@ -139,6 +151,9 @@ var errFraming = slotapi.BadRequest.Because("send either Content-Length or, in H
 
 // begin notes that a request has reached its handler, and returns its problem if its length is in doubt.
 func (c *conn) begin(w http.ResponseWriter, r *http.Request) *slotapi.Problem {
+	if r.ProtoMajor == 2 && c.out.Load() == nil {
+		c.out.CompareAndSwap(nil, newCoalescer(c.Conn))
+	}
 	h := c.http1
 	if h == nil {
 		return nil

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/process"
 	"github.com/verdict-project/verdict/internal/service/server/slotapi"
 	"github.com/verdict-project/verdict/internal/service/socket"
 	"github.com/verdict-project/verdict/internal/service/stream"
@@ -67,8 +66,8 @@ func rest(busy float64) time.Duration {
 	return time.Duration(min(float64(halfBusyRest)*busy/max(1-busy, 0), float64(maxRest)))
 }
 
-func newHandshakeLimit(cpuShare func() float64) *handshakeLimit {
-	tokens := max(1, process.Cores/2)
+func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
+	tokens := max(1, cores/2)
 	return &handshakeLimit{make(chan struct{}, tokens), make(chan struct{}, tokens), cpuShare}
 }
 
