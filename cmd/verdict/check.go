@@ -38,6 +38,10 @@ It tries smaller sizes first. With no bounds given, it climbs a ladder of small
 scenarios that between them hold every kind of fault, and every pair of kinds. It
 ends by saying what was proved, what was only sampled, and what was not covered.
 
+Five replicas with three proposers and two crashes imply --restarted and --no-joins,
+unless either is given. The report then says RESTRICTED, and the smaller sizes
+that come first are searched without them.
+
 It exits 0 if all is safe and complete within the bounds that it prints, 3 after
 writing the trace of a violation, and 4 if it ran out of time or memory, or only sampled.
 If samples break only a lemma of the proof, the trace says so; that too exits 3,
@@ -59,10 +63,10 @@ unless the bounds that were given are then proved safe.`,
 		}
 	}
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
-	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk)")
+	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk, and for --rehome)")
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
-	flags.DurationVar(&c.plan.Budget, "budget", 10*time.Minute, "stop after this long, and say what was covered")
+	flags.DurationVar(&c.plan.Budget, "budget", 15*time.Minute, "stop after this long, and say what was covered")
 	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
@@ -87,6 +91,9 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	bounded := slices.ContainsFunc(c.scenario.Settings(), func(s model.Setting) bool { return given(s.Name) })
 	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
+	}
+	if s := &c.scenario; ladder.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
+		s.Restarted, s.NoJoins = true, true
 	}
 	switch {
 	case c.stateless:

@@ -88,11 +88,12 @@ type word struct {
 	slot     int
 	ballot   paxos.Ballot
 	proposal paxos.Proposal
+	homes    paxos.HomesID
 }
 
 func wordOf(sent check.Message) any {
 	m, _ := replica.DecodeMessage(0, 0, []byte(sent.Body.(packet))) // its receiver will object
-	return &word{speaker{sent.From, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal}
+	return &word{speaker{sent.From, m.Seat, m.Epoch}, m.Kind, slotIndex(m.Slot), m.Ballot, m.Proposal, m.Homes}
 }
 
 // binds reports whether w is a promise or a vote.

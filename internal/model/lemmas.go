@@ -74,7 +74,7 @@ func (g *group) livesAreKnown(f facts) error {
 }
 
 // wordsAreKept: unless a voter's life is above the one that spoke, its disk holds
-// the promise, the vote and the epoch that were shown.
+// the promise, the vote, the epoch and the homes that were shown.
 func (f facts) wordsAreKept() error {
 	for w := range f.words {
 		m := f.nodes[w.node].(*member)
@@ -84,6 +84,8 @@ func (f facts) wordsAreKept() error {
 			return fmt.Errorf("%s votes in no later life than its reply to ballot %s, which its disk does not hold", nodeName(m.node), ballotText(w.ballot))
 		case w.life() == m.life() && w.epoch != m.epoch && !m.knowsAllOf(&w.epoch):
 			return fmt.Errorf("%s has shown the epoch %s, which its disk does not hold", nodeName(m.node), epochText("", w.epoch))
+		case w.life() == m.life() && w.homes > m.homes:
+			return fmt.Errorf("%s has promised to reject the homes before map %d, and its disk does not say so", nodeName(m.node), w.homes.Version())
 		}
 	}
 	return nil

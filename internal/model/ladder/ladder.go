@@ -47,7 +47,7 @@ type Result struct {
 func (p Plan) Climb(ctx context.Context) (Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, p.Budget)
 	defer cancel()
-	var reports, deciding []check.Report
+	var reports []check.Report
 	var failure error
 	ladder, pursuits := p.rungs(), map[int]int{}
 	for i := 0; i < len(ladder); i++ {
@@ -60,10 +60,6 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 		}
 		reports = append(reports, report)
 		p.Searched(report, len(ladder)-i-1)
-		if rung.mostStates > 0 && report.Outcome == check.Incomplete {
-			continue // no claim rests on it
-		}
-		deciding = append(deciding, report)
 		if report.Outcome == check.Violated {
 			return Result{report, reports}, nil
 		} else if ctx.Err() != nil && report.Outcome != check.Safe {
@@ -74,7 +70,7 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 			pursuits[rung.Replicas]++
 		}
 	}
-	report, err := p.conclude(deciding, failure)
+	report, err := p.conclude(reports, failure)
 	return Result{report, reports}, err
 }
 
@@ -91,26 +87,14 @@ func (p Plan) rungs() []rung {
 	return slices.Insert(ladder, min(1, len(ladder)-1), scouting(*p.Goal)...)
 }
 
-// attempt gives a rung a quarter of the budget, unless it is the last and has to be completed.
+// attempt gives a rung a quarter of the budget, unless it is the last.
 func (p Plan) attempt(ctx context.Context, r rung, last bool) (check.Report, error) {
-	if !last || r.mostStates > 0 {
+	if !last {
 		var stop context.CancelFunc
 		ctx, stop = context.WithTimeout(ctx, p.Budget/4)
 		defer stop()
-		progress := p.Options.Progress
-		p.Options.Progress = func(report check.Report) {
-			if r.mostStates > 0 && report.States > r.mostStates {
-				stop()
-			}
-			if progress != nil {
-				progress(report)
-			}
-		}
 	}
 	report, err := p.search(ctx, r, last)
-	if report.Outcome == check.Incomplete && r.mostStates > 0 && report.States > r.mostStates {
-		report.Stopped = "it is larger than the ladder completes"
-	}
 	if report.Outcome == check.Sampled && report.Runs < r.samples {
 		report.Outcome, report.Stopped = check.Incomplete, "it was stopped before all samples were taken"
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {

@@ -1,6 +1,7 @@
 package ladder
 
 import (
+	"math"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/model"
@@ -10,8 +11,8 @@ import (
 // takes every pair of features together, as thoroughly as the pair's size allows:
 //
 //   - completely with two proposers, if both features are faultless or mild;
-//   - breadth first with three proposers, up to a limit, if both are faultless;
-//   - by sampling with three proposers, whatever they are.
+//   - by long sampling with three proposers, if both are faultless;
+//   - by short sampling with three proposers and rivals that join them, whatever the two are.
 //
 // A feature that is added to one of these lists meets all the others.
 
@@ -63,6 +64,35 @@ func pairs(setting model.Scenario, lists ...[]feature) (scenarios []model.Scenar
 			s := setting
 			first(&s)
 			second(&s)
+			scenarios = append(scenarios, s)
+		}
+	}
+	return scenarios
+}
+
+// triples also brings every two of the features together, in a third of the scenarios: to each
+// pair that has not met, it adds the feature that has met those two least often.
+func triples(setting model.Scenario, lists ...[]feature) (scenarios []model.Scenario) {
+	features := slices.Concat(lists...)
+	met := map[[2]int]int{}
+	for i := range features {
+		for j := range i {
+			if met[[2]int{i, j}] > 0 {
+				continue
+			}
+			third, least := 0, math.MaxInt
+			for k := range features {
+				if n := met[[2]int{i, k}] + met[[2]int{j, k}]; k != i && k != j && n < least {
+					third, least = k, n
+				}
+			}
+			s, three := setting, []int{i, j, third}
+			for _, a := range three {
+				features[a](&s)
+				for _, b := range three {
+					met[[2]int{a, b}]++
+				}
+			}
 			scenarios = append(scenarios, s)
 		}
 	}

@@ -12,28 +12,30 @@ type rung struct {
 	model.Scenario
 	// samples is the number of random runs to make, or 0 for a complete search.
 	samples int64
-	// mostStates, if set, ends a search that is too large for the ladder to complete. It goes breadth
-	// first, so up to there it has tried every short run, and those are what sampling may miss.
-	mostStates int64
+	// narrow is set if a sampled rung mixes so little that many more runs of it are affordable.
+	narrow bool
+	// byCases is set for a complete search that merging would not finish.
+	byCases bool
 }
 
 // The runs of a sampled rung.
 const (
-	calmSamples    = 5000 // each is slow
-	pairSamples    = 15_000
-	swarmSamples   = 40_000
-	pursuitSamples = 400_000
+	calmSamples  = 5000 // each is slow
+	pairSamples  = 10_000
+	swarmSamples = 40_000
+	longSamples  = 400_000
 )
 
-// standard returns the searches of a plain "verdict check", cheapest first.
-// docs/planted-bugs.md shows which rung catches what.
+// standard returns the searches of a plain "verdict check". Those that find the most
+// for their cost come first: docs/planted-bugs.md shows which rung catches what.
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(swarmSamples, swarm(lossOfThree)), rungs(5*swarmSamples, twoRollbacks), rungs(0, medium),
-		rungs(swarmSamples, swarm(slowThree)), rungs(swarmSamples, swarm(lossOfFive)), rungs(0, large),
-		rungs(pairSamples, pairs(threeRivals, faultless, mild, heavy)), begun(pairs(threeAlone, faultless)),
+		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms[:4]),
+		narrow(swarmSamples, swarm(lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(newHomes),
+		narrow(longSamples, pairs(threeAlone, faultless)), rungs(0, medium), narrow(swarmSamples, swarm(slowThree)),
+		narrow(swarmSamples, swarm(lossOfFive)), rungs(calmSamples, wideCalms[4:]),
+		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
 
@@ -46,11 +48,18 @@ func rungs(samples int64, scenarios []model.Scenario) (ladder []rung) {
 	return ladder
 }
 
-// begun returns complete searches that are given up if they grow too large.
-func begun(scenarios []model.Scenario) []rung {
+func narrow(samples int64, scenarios []model.Scenario) []rung {
+	ladder := rungs(samples, scenarios)
+	for i := range ladder {
+		ladder[i].narrow = true
+	}
+	return ladder
+}
+
+func byCases(scenarios []model.Scenario) []rung {
 	ladder := rungs(0, scenarios)
 	for i := range ladder {
-		ladder[i].mostStates = 1_500_000
+		ladder[i].byCases = true
 	}
 	return ladder
 }
@@ -93,7 +102,16 @@ var (
 		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 	}
-	medium = []model.Scenario{
+	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
+	newHomes = withoutJoins([]model.Scenario{
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Retries: 1},                 // the order of two homes' votes
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Forming: true},              // a late founder
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, DiskLosses: 1, Wipes: true}, // a promise lost with its disk
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Crashes: 1},                 // or with its process
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Move: true},                 // a home whose seat changes hands
+	})
+	medium = withoutJoins([]model.Scenario{
 		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
 		{Replicas: 5, Proposers: 2},
 		{Replicas: 3, Proposers: 2, Retries: 1},
@@ -102,25 +120,33 @@ var (
 		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
 		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}, // a restarted proposer's ballot
-	}
-	large = []model.Scenario{
+	})
+	large = withoutJoins([]model.Scenario{
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
 		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
-		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1},                              // a read that meets a vote that lost
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, NoJoins: true}, // an ordinary ballot used twice
-	}
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
+	})
 )
 
-// wideCalms mix too much to be searched completely.
-var wideCalms = []model.Scenario{
+func withoutJoins(scenarios []model.Scenario) []model.Scenario {
+	for i := range scenarios {
+		scenarios[i].NoJoins = true
+	}
+	return scenarios
+}
+
+// wideCalms mix too much to be searched completely. The last three are the slowest.
+var wideCalms = withoutJoins([]model.Scenario{
 	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
 	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Crashes: 1, DiskLosses: 1, Rehome: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
 	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
-}
+})
 
 // twoRollbacks are survived only if a catch-up waits for the one replica that still holds the decision.
 var twoRollbacks = []model.Scenario{
@@ -129,7 +155,7 @@ var twoRollbacks = []model.Scenario{
 
 // troubles are all that the model can do to a group, a kind at a time.
 var troubles = []func(*model.Scenario){
-	func(s *model.Scenario) { s.Proposers, s.Repairs = 3, 1 },
+	func(s *model.Scenario) { s.Proposers, s.Repairs, s.Restarted = 3, 1, true }, // after a restart, a repair renews a life
 	func(s *model.Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
 	func(s *model.Scenario) { s.Retries, s.Cancels = 1, 1 },
 	func(s *model.Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
@@ -143,9 +169,9 @@ var troubles = []func(*model.Scenario){
 
 // The settings in which a swarm meets each trouble.
 var (
-	lossOfThree = model.Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true}
-	slowThree   = model.Scenario{Replicas: 3, Proposers: 2, Reboots: 1}
-	lossOfFive  = model.Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true}
+	lossOfThree = model.Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true, NoJoins: true}
+	slowThree   = model.Scenario{Replicas: 3, Proposers: 2, Reboots: 1, NoJoins: true}
+	lossOfFive  = model.Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true, NoJoins: true}
 )
 
 // swarm adds each trouble in turn to a setting. One scenario with all of them would
@@ -164,10 +190,10 @@ func swarm(setting model.Scenario) (scenarios []model.Scenario) {
 // in r. They add a read, which shows a lost vote at once, and then two more seats,
 // since quorums of three overlap too much for some bugs to show.
 func (r rung) pursuit() []rung {
-	if r.samples != swarmSamples { // the others mix too much, or are pursuits themselves
+	if !r.narrow {
 		return nil
 	}
-	r.Reads, r.samples = max(r.Reads, 1), pursuitSamples
+	r.Reads, r.samples, r.narrow = max(r.Reads, 1), max(longSamples, 5*r.samples), false
 	five := r
 	five.Replicas = 5
 	return slices.Compact([]rung{r, five})
@@ -179,6 +205,11 @@ func scouting(s model.Scenario) []rung {
 		return nil
 	}
 	return []rung{{Scenario: s, samples: 2 * swarmSamples}}
+}
+
+// NeedsRestrictions reports whether s is so large that it has been proved only with Restarted and NoJoins.
+func NeedsRestrictions(s model.Scenario) bool {
+	return s.Replicas == 5 && s.Proposers > 2 && s.Crashes > 1
 }
 
 // approach returns searches that lead up to a complete one of s, and end with it.
@@ -194,6 +225,9 @@ func approach(s model.Scenario) (ladder []rung) {
 		three.Crashes = 0
 	}
 	for _, step := range []model.Scenario{quiet, least, five, three} {
+		if step.Replicas < s.Replicas || step.Proposers < s.Proposers {
+			step.Restarted, step.NoJoins = false, false // so what a restriction hides is searched at the smaller sizes
+		}
 		if r := (rung{Scenario: step}); step != s && step.Validate() == nil && !slices.Contains(ladder, r) {
 			ladder = append(ladder, r)
 		}

@@ -22,9 +22,9 @@ const (
 )
 
 // MethodFor returns the method that is most likely to finish a scenario.
-// The merging search suits all but a lost disk at five replicas, on which it does not end.
+// The merging search suits all but a lost disk at five replicas and a change of home, on which it does not end.
 func MethodFor(s model.Scenario) Method {
-	if s.Replicas == 5 && s.DiskLosses > 0 {
+	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome {
 		return ByCases
 	}
 	return Merging
@@ -46,6 +46,8 @@ func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, erro
 		return report, err
 	case last && p.Certificate != "":
 		return p.certify(ctx, system)
+	case r.byCases:
+		return search.ByCases(ctx, system, opts)
 	default:
 		return p.prove(ctx, system, nil)
 	}

@@ -33,7 +33,7 @@ func (p Plan) Summary(result Result) Summary {
 			tried = append(tried, scenario)
 		}
 	}
-	s.Proved, s.Sampled = describe(proved), describe(tried)
+	s.Proved, s.Sampled = describe(proved, nil), describe(tried, proved)
 
 	all := slices.Concat(proved, tried)
 	var absent []string
@@ -56,21 +56,34 @@ func (p Plan) Summary(result Result) Summary {
 }
 
 // describe gives a line to each size of group, with the most of each event in any of its scenarios.
-func describe(scenarios []model.Scenario) (lines []string) {
+// Of several scenarios it leaves out the events that the earlier ones, described before, have as often.
+func describe(scenarios, earlier []model.Scenario) (lines []string) {
 	for _, size := range []int{3, 5} {
-		sized := slices.DeleteFunc(slices.Clone(scenarios), func(s model.Scenario) bool { return s.Replicas != size })
+		otherSize := func(s model.Scenario) bool { return s.Replicas != size }
+		sized, told := slices.DeleteFunc(slices.Clone(scenarios), otherSize), slices.DeleteFunc(slices.Clone(earlier), otherSize)
+		if len(sized) < 2 {
+			told = nil
+		}
 		var parts []string
 		for _, e := range events {
-			if n := e.most(sized); n == 1 {
+			switch n := e.most(sized); {
+			case n <= e.most(told):
+			case n == 1:
 				parts = append(parts, e.one)
-			} else if n > 1 {
+			default:
 				parts = append(parts, fmt.Sprintf("%d %s", n, e.many))
 			}
 		}
-		if len(sized) == 1 {
-			lines = append(lines, fmt.Sprintf("%d replicas with %s", size, strings.Join(parts, ", ")))
-		} else if len(sized) > 1 {
-			lines = append(lines, fmt.Sprintf("%d replicas, in %d scenarios that each have a few of: up to %s", size, len(sized), strings.Join(parts, ", ")))
+		switch list := strings.Join(parts, ", "); {
+		case len(sized) == 0:
+		case len(sized) == 1:
+			lines = append(lines, fmt.Sprintf("%d replicas with %s", size, list))
+		case len(told) == 0:
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d scenarios that each have a few of: %s", size, len(sized), list))
+		case list == "":
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d larger mixes of the same", size, len(sized)))
+		default:
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d larger mixes of the same, and of %s", size, len(sized), list))
 		}
 	}
 	return lines
