@@ -8,7 +8,6 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"sync"
 	"time"
 )
 
@@ -33,32 +32,6 @@ const (
 	restPeriod    = 5 * time.Second
 	fewGoroutines = 16
 )
-
-// Cores is how many cores the process may use, by its affinity and its container's limit.
-// It is read before TuneRuntime raises GOMAXPROCS.
-var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
-
-// cpuPeriod is several of the kernel's ticks, by which it may count a running thread's time late.
-const cpuPeriod = 50 * time.Millisecond
-
-// A CPUMeter measures how much of its cores the process uses.
-type CPUMeter struct {
-	mu    sync.Mutex
-	began time.Time     // the current period
-	used  time.Duration // by then
-	share float64       // in the period before
-}
-
-// Share is about 1 if no core was idle in the last period. A period ends with the first call after cpuPeriod.
-func (m *CPUMeter) Share() float64 {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if period := time.Since(m.began); period >= cpuPeriod {
-		used := cpuTime()
-		m.began, m.used, m.share = time.Now(), used, (used-m.used).Seconds()/period.Seconds()/float64(Cores)
-	}
-	return m.share
-}
 
 // TuneRuntime sets Go's runtime up for a node, unless the environment does.
 // journal/runtime-settings.md has the measurements.
