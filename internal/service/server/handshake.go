@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -45,51 +46,63 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 // request that finds no idle connection, so a node that falls behind gets thousands of handshakes, and falls
 // further behind. Yet if it is short of processor, more connections get no more requests served.
 //
-// So handshakes get only time that requests leave idle. Each needs a token, in order of arrival, and a token
-// rests after use: the longer, the busier the processor. A node that is slow because of its disk or an outage
-// does need more connections, and has the idle time to make them.
+// So handshakes compute a few at a time, in order of arrival, and in a storm that finds the processor
+// saturated they all but stop. Short of that they are never held back: after a hiccup, or on a slow
+// disk, a pool does need its new connections, and many clients wait for the very one that they dialled.
 type handshakeLimit struct {
 	// Clients that need only one connection have a queue of their own, so that no pool keeps them out.
-	pools, others chan struct{} // a token for each handshake that computes or rests
+	pools, others handshakeQueue
 	cpuShare      func() float64
 }
 
-const (
-	// halfBusyRest is a token's rest when half of the processor is in use. It is a few times what a handshake takes.
-	halfBusyRest = 2 * time.Millisecond
-	// maxRest lets fifty clients a second in, however busy the node.
-	maxRest = 20 * time.Millisecond
-)
-
-// rest is in proportion to the processor's busy time over its idle time.
-func rest(busy float64) time.Duration {
-	return time.Duration(min(float64(halfBusyRest)*busy/max(1-busy, 0), float64(maxRest)))
+type handshakeQueue struct {
+	tokens  chan struct{} // one for each handshake that computes or rests
+	waiting atomic.Int64
 }
 
+const (
+	// A storm is more waiting handshakes than one token gets through in about a second.
+	stormHandshakes = 1000
+	saturatedShare  = 0.9
+	// stormRest is how long a token then rests after use. It is some fifty times what a handshake takes.
+	stormRest = 20 * time.Millisecond
+	// staleHandshake is how long clients are told to wait for a node. One that has waited
+	// longer is closed in its turn, so that a crowd too large to serve does not delay all who follow.
+	staleHandshake = 3 * time.Second
+)
+
 func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
-	tokens := max(1, cores/2)
-	return &handshakeLimit{make(chan struct{}, tokens), make(chan struct{}, tokens), cpuShare}
+	l := &handshakeLimit{cpuShare: cpuShare}
+	l.pools.tokens, l.others.tokens = make(chan struct{}, max(1, cores/2)), make(chan struct{}, max(1, cores/2))
+	return l
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
 // connection gives back when it next reads, so none is held while a client is awaited.
 func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, queue := hello.Conn.(*conn), l.pools
+	c, q, began := hello.Conn.(*conn), &l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
-		queue = l.others
+		q = &l.others
 	}
+	q.waiting.Add(1)
+	defer q.waiting.Add(-1)
 	select {
-	case queue <- struct{}{}:
+	case q.tokens <- struct{}{}:
+		c.endHandshakeWork = func() { <-q.tokens }
 	case <-time.After(requestTimeout):
 		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	if _, closed := socket.LastHeard(c.Conn); closed {
-		<-queue
+	switch _, closed := socket.LastHeard(c.Conn); {
+	case closed:
 		return nil, errClientLeft
+	case l.cpuShare() > saturatedShare && q.waiting.Load() > stormHandshakes*int64(cap(q.tokens)):
+		// Closing the stale ones would only make their pools dial again.
+		c.endHandshakeWork = func() { time.AfterFunc(stormRest, func() { <-q.tokens }) }
+	case time.Since(began) > staleHandshake:
+		return nil, os.ErrDeadlineExceeded
 	}
-	c.endHandshakeWork = func() { time.AfterFunc(rest(l.cpuShare()), func() { <-queue }) }
 	return nil, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,46 +15,67 @@ import (
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
-// storm sends hellos at a node of one core, and returns when the last of each kind had its turn.
-func storm(t *testing.T, cpuShare float64, offers ...[]string) []time.Duration {
-	limit, set := newHandshakeLimit(1, func() float64 { return cpuShare }), newConnSet(slog.New(slog.DiscardHandler))
-	began, last := time.Now(), make([]time.Duration, len(offers))
-	var hellos sync.WaitGroup
-	for kind, offer := range offers {
-		for range map[bool]int{true: 200, false: 1}[kind == 0] {
-			hellos.Go(func() {
-				c := openConn(t, set)
-				if _, err := limit.admit(&tls.ClientHelloInfo{Conn: c, SupportedProtos: offer}); err != nil {
-					t.Error(err)
-				}
-				last[kind] = time.Since(began)
-				c.yieldHandshake()
-			})
-		}
-		synctest.Wait()
-	}
-	hellos.Wait()
-	return last
+// crowd is clients that send their hellos to a node of one core, on which a handshake takes a millisecond.
+type crowd struct {
+	sync.WaitGroup
+	served atomic.Int64
+	took   atomic.Int64 // until the last had its turn
 }
 
-func TestHandshakesGetTheTimeThatRequestsLeaveIdle(t *testing.T) {
+func sendHellos(t *testing.T, limit *handshakeLimit, count int, offer ...string) *crowd {
+	c, set, began := new(crowd), newConnSet(slog.New(slog.DiscardHandler)), time.Now()
+	for range count {
+		c.Go(func() {
+			conn := openConn(t, set)
+			defer conn.yieldHandshake()
+			if _, err := limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: offer}); err == nil {
+				c.served.Add(1)
+				time.Sleep(time.Millisecond)
+			}
+			c.took.Store(int64(time.Since(began)))
+		})
+	}
+	return c
+}
+
+func TestHandshakesAreHeldBackOnlyInAStormOnASaturatedProcessor(t *testing.T) {
+	for _, c := range []struct {
+		name             string
+		hellos           int
+		cpuShare         float64
+		least, most, end int64 // served in the first second; milliseconds until the last is served or closed
+	}{
+		{"a hiccup", 900, 1, 900, 900, 900},
+		{"a crowd at a node with time to spare", 2500, 0.8, 999, 1001, 2500},
+		{"a crowd too large to serve", 9000, 0.8, 999, 1001, 3001},
+		{"a storm", 3500, 1, 45, 50, 10_000},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			crowd := sendHellos(t, newHandshakeLimit(1, func() float64 { return c.cpuShare }), c.hellos, "http/1.1")
+			time.Sleep(time.Second)
+			served := crowd.served.Load()
+			crowd.Wait()
+			if end := crowd.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-1 || end > c.end+1 {
+				t.Errorf("%s: %d were served in a second, and it was over after %d ms", c.name, served, end)
+			}
+			time.Sleep(stormRest)
+		})
+	}
+}
+
+func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for share, want := range map[float64]time.Duration{0: 0, 0.5: 199 * halfBusyRest, 1: 199 * maxRest, 1.1: 199 * maxRest} {
-			if got := storm(t, share, []string{"http/1.1"})[0]; got != want {
-				t.Errorf("with %v of the processor in use, 200 handshakes took %v; want %v", share, got, want)
+		limit := newHandshakeLimit(1, func() float64 { return 1 })
+		pool := sendHellos(t, limit, 3500)
+		time.Sleep(time.Second)
+		for _, offer := range [][]string{{"h2", "http/1.1"}, {"http/1.1", stream.ALPN}} {
+			one := sendHellos(t, limit, 1, offer...)
+			if one.Wait(); one.served.Load() != 1 || one.took.Load() != int64(time.Millisecond) {
+				t.Errorf("a client that offers %v waited %v", offer, time.Duration(one.took.Load()))
 			}
 		}
-		time.Sleep(maxRest)
-	})
-}
-
-func TestAPoolsHandshakesKeepNoOtherClientOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		waits := storm(t, 1, nil, []string{"h2", "http/1.1"}, []string{"http/1.1", stream.ALPN})
-		if waits[1] != 0 || waits[2] != maxRest {
-			t.Errorf("behind a pool's 200 handshakes, HTTP/2 waited %v and the Go client %v", waits[1], waits[2])
-		}
-		time.Sleep(maxRest)
+		pool.Wait()
+		time.Sleep(stormRest)
 	})
 }
 
