@@ -79,7 +79,7 @@ func TestEveryChangeIsNoticedAndCanBeUndone(t *testing.T) {
 	}
 }
 
-func TestEveryChangeToACopySparesTheOriginal(t *testing.T) {
+func TestEveryChangeToACopyChangesItsKeyAndSparesTheOriginal(t *testing.T) {
 	want := snapshot.Key(newSample())
 	for name, change := range changes {
 		original := newSample()
@@ -90,6 +90,15 @@ func TestEveryChangeToACopySparesTheOriginal(t *testing.T) {
 		if change(duplicate); snapshot.Key(original) != want {
 			t.Errorf("%s: the original changed", name)
 		}
+		if snapshot.Key(duplicate) == want && name != "capacity" { // a copy has none to spare
+			t.Errorf("%s: the key did not change", name)
+		}
+	}
+}
+
+func TestATaggedFieldIsNoPartOfTheKey(t *testing.T) {
+	if snapshot.Key(&sample{logger: new(int)}) != snapshot.Key(&sample{}) {
+		t.Error("it was compared")
 	}
 }
 

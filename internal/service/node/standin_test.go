@@ -203,6 +203,34 @@ func TestACallIsPassedOnAsSoonAsItsConnectionBreaks(t *testing.T) {
 	})
 }
 
+// With two more nodes down, suspicion moves no call, so only the break itself can.
+func TestACallIsPassedOnAsSoonAsItsConnectionBreaksInABareMajority(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	c.eventually(func() error {
+		others := map[uint32]*standIn{2: c.standIn(2), 3: c.standIn(3)}
+		c.start(0)
+		defer c.stop(0)
+		for _, s := range others {
+			defer s.Close()
+			s.settle(c, 0)
+		}
+		order := c.members[0].Candidates("slot") // its own replica comes first, and refuses
+		if len(order) != 3 {
+			return fmt.Errorf("a call would ask %v", order)
+		}
+		began := time.Now()
+		c.begin(0, read("slot"))
+		if _, err := others[order[1]].forwarded("slot"); err != nil {
+			return err
+		}
+		others[order[1]].Close()
+		if _, err := others[order[2]].forwarded("slot"); err != nil || time.Since(began) >= host.Patience {
+			return errors.New("the call waited for a request that was lost")
+		}
+		return nil
+	})
+}
+
 func TestACrowdAtANodeWithoutAMajorityIsServedByANeighbourThatHasOne(t *testing.T) {
 	const crowd = 500
 	c := newCluster(t, 5, 1)

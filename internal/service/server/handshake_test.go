@@ -6,12 +6,14 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/service/socket"
 	"github.com/verdict-project/verdict/internal/service/stream"
 )
 
@@ -77,6 +79,51 @@ func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
 		pool.Wait()
 		time.Sleep(stormRest)
 	})
+}
+
+func TestASilentClientHoldsNoToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit, set := newHandshakeLimit(1, func() float64 { return 0 }), newConnSet(slog.New(slog.DiscardHandler))
+		began := time.Now()
+		for range 2 {
+			c := openConn(t, set)
+			if _, err := limit.admit(&tls.ClientHelloInfo{Conn: c}); err != nil || time.Since(began) > 0 {
+				t.Fatalf("behind a client that says no more, the next got %v after %v", err, time.Since(began))
+			}
+			go c.Read(make([]byte, 1))
+		}
+		synctest.Wait()
+	})
+}
+
+func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells that the other end has closed")
+	}
+	check := func(err error) {
+		if t.Helper(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(err)
+	defer listener.Close()
+	limit, set := newHandshakeLimit(1, func() float64 { return 0 }), newConnSet(slog.New(slog.DiscardHandler))
+	for _, want := range []error{errClientLeft, nil} { // the second needs the token of the first
+		client, err := net.Dial("tcp", listener.Addr().String())
+		check(err)
+		defer client.Close()
+		accepted, err := listener.Accept()
+		check(err)
+		defer accepted.Close()
+		if want != nil {
+			client.Close()
+			io.Copy(io.Discard, accepted) // until its end has arrived
+		}
+		if _, err := limit.admit(&tls.ClientHelloInfo{Conn: set.add(socket.Wrap(accepted))}); err != want {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
 }
 
 func TestACoalescerJoinsWritesHoldsFewAndReportsAFailure(t *testing.T) {

@@ -84,3 +84,24 @@ func TestEmptyLinesInAndAfterChunksArePartOfTheValue(t *testing.T) {
 		c.receive().is(201, "\r\n\r\n")
 	}
 }
+
+func TestPipelinedRequestsAreAnsweredInOrder(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c, other := a.dial(), head("GET", "/v1/cluster")
+	for i := range 20 {
+		slot, value := fmt.Sprint("/v1/slots/", i), strings.Repeat("v", 200*i)
+		c.send(other + put(slot, value) + other + other + head("GET", slot))
+		c.receive().has("nodes")
+		c.receive().is(201, value)
+		c.receive().has("nodes")
+		c.receive().has("nodes")
+		c.receive().is(200, value)
+	}
+
+	// A stop must not take a connection that has been used for idle, and close it unanswered.
+	c.send(head("GET", "/v1/slots/owner?wait=1h"))
+	a.read("owner?wait=500ms").isProblem(404, "undecided")
+	a.stop()
+	c.receive().isProblem(503, "unavailable")
+}
