@@ -1,0 +1,78 @@
+# One round trip across regions
+
+## The problem
+
+A hash picks each slot's home, and a call goes there first. With two nodes in region A, two in B and one in C, and round
+trips of 30 ms (A-B), 60 (B-C) and 80 (A-C), two calls in five from A find their home next door. Two go to B and take
+60 ms, and one goes to C and takes 140. `verdict bench regions --deployed --no-homes` gave a p50 of 70 ms and a p99 of 159,
+where the nearest majority is 30 ms away. The aim was a p99 of 1.25 times that, 37.5 ms.
+
+## Three designs
+
+**Home rules** (`108686e`, shipped). The operator says from which zone a prefix is decided.
+
+**Both phases from nearby** (`069ca41`). No rule and no change to the protocol: a proposal goes to the first replica of the
+caller's own region, in the slot's order. That one skips phase one only if it happens to be the home.
+
+**A fast round from nearby** (`918c236`). The same replica sends its proposal to all in a fast round, and needs four of
+five. Rivals of one region meet at that replica, so only two regions can collide. The higher of two ballots starts a
+classic round the moment that it sees the other. Both are removed by `b2aa78f`.
+
+`verdict bench regions --deployed --duration 8s`, and `regions-rivals`, in turn on an idle machine: mutual TLS, one core
+a node, stock HTTP/2. A proposal's p99 in ms, every run shown, with the median wait in brackets.
+
+| | rivals from one region | rivals from two regions | ballots a slot, with two | needs |
+|---|---|---|---|---|
+| home rules | **39.6, 41.2, 40.4** (34) | **51, 52, 53** (34) | 1.00 | a rule |
+| both phases from nearby | 72, 74, 75 (65) | 86, 88, 85 (65) | 1.08 | nothing |
+| a fast round from nearby | 40.8, 43.0, 47.6 (34) | 103, 103, 103 (37) | 1.15 | a new proof |
+
+## The choice
+
+Rules are level with the fast round where it is at its best, and much quicker in the tail when regions compete.
+
+The fast round does win one real case: callers in two regions share a prefix, but seldom a slot. It gives both 30 ms, and
+a rule gives one of them 60. It was not shipped for that, because **it is unsafe once a disk is lost**. Phase one counts
+fast votes, so a replica that catches up can neither copy them nor leave them out ([one-flush.md](one-flush.md)). It also
+needs all four nodes of A and B, so that any slow disk there is in every call.
+
+Both phases from nearby halves the tail for a cluster with no rule, in two lines. But the one rule `=A` gives A 30 ms and B
+60, which is as good or better for both, and without duels. And by arithmetic it makes C slower than with no change (120 ms
+against a measured median of 103), so it would need a model of costs to choose between the ways.
+
+Two more were only thought through. *One fixed fast quorum of three* makes recovery as simple as classic Paxos, since any
+vote of its members may be taken; but then those three disks are in every call. *A home that follows the callers* would
+have to guess prefixes from names. It could be a program that runs `verdict home set`, and needs nothing more of the protocol.
+
+## Making a change of home safe
+
+The home skips phase one, so two replicas that both believe that they are the home could get two values chosen. The three
+rules that prevent it are in `internal/core/replica/home.go`. They make a change of homes one more phase one for all
+slots, as a restart already was.
+
+- *Fencing the old home's replies,* as is done for a replica that lost its disk, was the first idea. It does not fit: that
+  fence strikes the votes of a replica that has forgotten them, and here nobody has forgotten anything. An acceptor's
+  promise is the plain tool. Only pulls and pages carry it, so the messages of a decision did not grow.
+- *Naming an assignment by the map's version* was not enough. Two hand-edited copies of a cluster file both have version 0.
+  The id also holds a digest of the rules and zones.
+- *A founder that starts late* took itself for caught up, as all founders do. If the rules had changed meanwhile, it would
+  have used the new id without copying. Found on paper, while writing the proof into the comment.
+
+The checker drives a change of homes with crashes, lost disks and moves (`--rehome`), the simulation draws such changes,
+and both find the bugs that are planted in these rules ([planted-bugs.md](../docs/planted-bugs.md)).
+
+## On separate machines
+
+[docs/regions.md](../docs/regions.md#measured) has the table. At `8ea9411` the Go client's p99 was 37 to 43 ms in A and B,
+and HTTP/2's 48 to 83. These machines pass every packet through a tunnel, and a stock HTTP/2 client sends several for each
+call, where the Go client sends one for many ([batching](../docs/flow-control.md#one-rule-for-batching)).
+
+## Wrong guesses
+
+- *"A fast round needs four of five, so it must reach farther than a majority."* In a layout of 2 + 2 + 1 the fourth replica
+  is as near as the third.
+- *"etcd with its leader in A will answer A in one round trip."* Its median was 97 to 147 ms. On two cores with TLS, at
+  this rate, the leader is the bottleneck before distance is.
+- *"With rivals from two regions the far one pays 60 ms, so that is the p99."* It was 52, which flatters the rules a
+  little. In that scene every slot has a proposer in its own region, whose round is under way while the far rival travels.
+  A far caller that is alone waits 62 ms at the median, and about 70 at p99 (the healthy seconds of `regions-cut-off`).
