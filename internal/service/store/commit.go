@@ -55,7 +55,6 @@ func (s *Store) write(fill func(*stager)) error {
 
 		st := &s.stager
 		st.store, st.batch = s, s.db.NewBatch()
-		defer st.batch.Close()
 		fill(st)
 		st.stageInventory()
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
