@@ -10,14 +10,17 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/service/proxy"
 )
 
@@ -65,14 +68,21 @@ func (c caller) expect(status int, part, method, path, body string, headers ...s
 	}
 }
 
+var threeNodes = local.Config{Nodes: 3, Groups: 4, TLS: true, Mutual: true}
+
 func start(t *testing.T) (*local.Cluster, *local.Node, caller) {
 	t.Parallel()
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4, TLS: true, Mutual: true})
+	cluster := localtest.Start(t, threeNodes)
+	sidecar, c := startProxy(t, cluster)
+	return cluster, sidecar, c
+}
+
+func startProxy(t *testing.T, cluster *local.Cluster) (*local.Node, caller) {
 	sidecar, err := cluster.StartProxy(t.Context(), localtest.Binary(t))
 	if err != nil {
 		t.Fatal(err)
 	}
-	return cluster, sidecar, plain(t, sidecar.Addr)
+	return sidecar, plain(t, sidecar.Addr)
 }
 
 const key = "Idempotency-Key"
@@ -139,6 +149,73 @@ func TestTheProxyHidesAFrozenNodeAndRefusesWithoutAMajority(t *testing.T) {
 	}
 	localtest.Apply(t, cluster, "resume", 0)
 	c.expect(201, "v", "PUT", "/v1/slots/new", "v", key, "secret")
+}
+
+// The proxy stays connected to the node that is cut off from its peers, and that node goes on answering pings.
+func TestTheProxyHidesANodeThatIsKilledOrCutOffWhileInUse(t *testing.T) {
+	t.Parallel()
+	for _, verb := range []string{"kill", "isolate"} {
+		t.Run(verb, func(t *testing.T) {
+			f := workload.Fault{Do: verb, Nodes: workload.Nodes{Numbers: []int{0}}}
+			cluster := localtest.New(t, threeNodes)
+			rig, err := fault.NewRig(cluster, []workload.Fault{f})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer rig.Close()
+			localtest.StartAll(t, cluster)
+			_, c := startProxy(t, cluster)
+			for i := range 40 {
+				if i == 20 {
+					if err := rig.Apply(t.Context(), f); err != nil {
+						t.Fatal(err)
+					}
+				}
+				c.expect(201, "v", "PUT", fmt.Sprint("/v1/slots/", i), "v", key, "k")
+			}
+		})
+	}
+}
+
+func TestRivalsWhoseProxyIsKilledUnderThemRetryAndExactlyOneWins(t *testing.T) {
+	_, sidecar, c := start(t)
+	const slots, rivals, kills = 100, 4, 3
+	var statuses [slots][rivals]int
+	var answers [slots][rivals]string
+	var callers sync.WaitGroup
+	progress := make(chan struct{}, slots)
+	for rival := range rivals {
+		callers.Go(func() {
+			for slot := range slots {
+				status, answer, own := &statuses[slot][rival], &answers[slot][rival], fmt.Sprint(rival)
+				for t.Context().Err() == nil {
+					*status, *answer = c.ask("PUT", fmt.Sprint("/v1/slots/", slot), own, key, own)
+					if *status != 0 && *status != 429 && *status != 503 && *answer != "" {
+						break
+					}
+					time.Sleep(time.Millisecond)
+				}
+				if rival == 0 && slot%(slots/kills) == 1 {
+					progress <- struct{}{}
+				}
+			}
+		})
+	}
+	for range kills {
+		<-progress
+		if err := errors.Join(sidecar.Kill(), sidecar.Start()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	callers.Wait()
+	for slot := range slots {
+		winner := slices.Index(statuses[slot][:], 201)
+		for rival, answer := range answers[slot] {
+			if answer != fmt.Sprint(winner) || rival != winner && statuses[slot][rival] != 200 {
+				t.Fatalf("the rivals for slot %d were told %v %q", slot, statuses[slot], answers[slot])
+			}
+		}
+	}
 }
 
 func TestAWebPageCannotUseTheProxy(t *testing.T) {
