@@ -52,7 +52,7 @@ type attempt struct {
 
 	since   time.Time // when it was queued, and then when it was sent
 	id      uint64    // zero until it is sent
-	prompt  bool      // its reply is expected soon, so it can be late and counts in the window
+	prompt  bool      // it is no read that waits, so it can be late and counts in the window
 	late    bool
 	refused bool
 
@@ -107,22 +107,9 @@ func (call *call) advance() {
 }
 
 func (call *call) try(l *link, direct bool) {
-	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0}
-	a.prompt = call.request.Wait == 0 && !call.longShot(l)
+	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, prompt: call.request.Wait == 0}
 	call.attempts = append(call.attempts, a)
 	l.enqueue(a)
-}
-
-// longShot reports whether the slot's group seems to have no majority, and l holds no replica of it. Such
-// a node may be slow to refuse, and attempts that wait for that would fill the window that other groups need.
-func (call *call) longShot(l *link) bool {
-	c := call.client
-	refused := slices.ContainsFunc(call.attempts, func(a *attempt) bool { return a.refused })
-	if !refused && len(c.backoffs) > 0 {
-		b := c.backoffs[c.groupOf(call.request.Slot)]
-		refused = b != nil && len(b.calls) > 0
-	}
-	return refused && c.layout != nil && !slices.Contains(call.replicas(nil), l)
 }
 
 func (call *call) inFlight() (n int) {

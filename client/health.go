@@ -39,7 +39,6 @@ type health struct {
 
 	suspect     bool
 	suspectedAt time.Time
-	clearedAt   time.Time
 	probedAt    time.Time // when the last probe ended, or else suspicion began
 	probing     bool
 }
@@ -176,10 +175,7 @@ func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 // markSuspect makes calls pass the node over, those in flight included.
 func (l *link) markSuspect(cause error) {
 	if now := time.Now(); !l.suspect {
-		if now.Sub(l.clearedAt) > retryInterval { // else it is a relapse, and the probes stay as far apart
-			l.suspectedAt = now
-		}
-		l.suspect, l.probedAt = true, now
+		l.suspect, l.suspectedAt, l.probedAt = true, now, now
 	}
 	l.abandon(cause)
 }
@@ -199,8 +195,6 @@ func (l *link) probeIfDue(slot string) {
 		}
 		l.updateDelay()
 		l.probing, l.probedAt = false, time.Now()
-		if l.suspect && reply.Outcome == stream.Undecided && took < l.lateAfter {
-			l.suspect, l.clearedAt = false, l.probedAt
-		}
+		l.suspect = l.suspect && (reply.Outcome != stream.Undecided || took >= l.lateAfter)
 	})
 }

@@ -161,7 +161,7 @@ func (l *link) writeGap() time.Duration {
 
 // cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout.
 func (l *link) cancel(a *attempt) {
-	if a.call.request.Wait > 0 && l.pending[a.id] == a {
+	if !a.prompt && l.pending[a.id] == a {
 		l.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
 	}
 }
