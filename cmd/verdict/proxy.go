@@ -2,9 +2,11 @@ package main
 
 import (
 	"errors"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
+	"github.com/verdict-project/verdict/internal/service/process"
 	"github.com/verdict-project/verdict/internal/service/proxy"
 )
 
@@ -27,6 +29,7 @@ The credential's file is read again for each new connection to a node.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			defer runtime.KeepAlive(process.Ballast())
 			c, err := cluster.client()
 			if err != nil {
 				return err

@@ -34,23 +34,26 @@ const (
 )
 
 // TuneRuntime sets Go's runtime up for a node, unless the environment does.
-// journal/runtime-settings.md has the measurements.
-//
-// The caller keeps the ballast alive. It counts as live heap, but is never
-// touched and so takes no memory. That holds only before the first collection,
-// which reading a large cluster file brings on: Go then clears what it reuses.
+// journal/runtime-settings.md has the measurements. It returns a [Ballast].
 func TuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)
 	}
 	runToCompletion()
-	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		ballast = make([]byte, garbageRoom)
-	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(MemoryLimit)
 	}
-	return ballast
+	return Ballast()
+}
+
+// Ballast makes collections rarer for as long as the caller keeps it alive, unless the environment
+// tunes them. It counts as live heap, but is never touched and so takes no memory. That holds only before
+// the first collection, which reading a large cluster file brings on: Go then clears what it reuses.
+func Ballast() []byte {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return nil
+	}
+	return make([]byte, garbageRoom)
 }
 
 // ShrinkAtRest gives memory back whenever the node comes to rest, until ctx ends.
