@@ -2,6 +2,8 @@ package store
 
 import (
 	"math/rand/v2"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -36,12 +38,16 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	cacheSize := s.cacheSize()
-	for _, u := range updates {
-		u.Group.remember(u.Batch.Writes, cacheSize)
+	var wg sync.WaitGroup
+	for part := range slices.Chunk(updates, 50) {
+		wg.Go(func() {
+			for _, u := range part {
+				u.Group.remember(u.Batch.Writes, cacheSize)
+				u.Group.publish()
+			}
+		})
 	}
-	for _, u := range updates {
-		u.Group.publish()
-	}
+	wg.Wait()
 	return nil
 }
 
