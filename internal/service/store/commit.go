@@ -2,8 +2,6 @@ package store
 
 import (
 	"math/rand/v2"
-	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,16 +36,12 @@ func (s *Store) Commit(updates []Update) error {
 		return err
 	}
 	cacheSize := s.cacheSize()
-	var wg sync.WaitGroup
-	for part := range slices.Chunk(updates, 50) {
-		wg.Go(func() {
-			for _, u := range part {
-				u.Group.remember(u.Batch.Writes, cacheSize)
-				u.Group.publish()
-			}
-		})
+	for _, u := range updates {
+		u.Group.remember(u.Batch.Writes, cacheSize)
 	}
-	wg.Wait()
+	for _, u := range updates {
+		u.Group.publish()
+	}
 	return nil
 }
 
@@ -61,6 +55,7 @@ func (s *Store) write(fill func(*stager)) error {
 
 		st := &s.stager
 		st.store, st.batch = s, s.db.NewBatch()
+		defer st.batch.Close()
 		fill(st)
 		st.stageInventory()
 		set(st.batch, positionKey, s.position.append(st.value[:0]))

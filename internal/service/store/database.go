@@ -143,9 +143,6 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 
 // get calls read with the value of key, if there is one.
 func (s *Store) get(key []byte, read func(value []byte) error) error {
-	if err := s.awaitApplied(); err != nil {
-		return err
-	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -170,9 +167,6 @@ func (s *Store) getUnlikely(key []byte, read func(value []byte) error) error {
 // iterate calls read with a consistent view of the keys in bounds. An error of
 // the iterator is reported, so read may take one for the end of the keys.
 func (s *Store) iterate(bounds *pebble.IterOptions, read func(*pebble.Iterator) error) error {
-	if err := s.awaitApplied(); err != nil {
-		return err
-	}
 	it, err := s.db.NewIter(bounds)
 	if err != nil {
 		return err

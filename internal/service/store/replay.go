@@ -15,52 +15,20 @@ import (
 // So the position in the tables says which commits Open must apply again, and which
 // may be overwritten.
 
-const largeCommitBytes = 32 << 10
-
-// persist makes the commit at s.position durable, applies it, and closes its batch.
-//
-// A large commit is applied in the background, so that its replies leave and the next is
-// staged meanwhile. No read can tell, since each waits for that first (awaitApplied).
+// persist makes the commit at s.position durable, and applies it.
 func (s *Store) persist(batch *pebble.Batch) error {
 	if s.log == nil {
 		// The first commit of a lineage goes to the tables, and all that was replayed
 		// with it. The log can then start afresh, with no torn commit of its lineage in it.
-		if err := applyAndClose(batch); err != nil {
+		if err := batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
 		return s.db.Flush()
 	}
 	if err := s.appendToLog(batch); err != nil {
-		return errors.Join(err, batch.Close())
+		return err
 	}
-	if err := s.awaitApplied(); err != nil {
-		return errors.Join(err, batch.Close())
-	}
-	if batch.Len() <= largeCommitBytes {
-		return applyAndClose(batch)
-	}
-	applied := make(chan struct{})
-	s.applying.Store(&applied)
-	go func() {
-		defer close(applied)
-		if err := applyAndClose(batch); err != nil {
-			s.fuse.Blow(classify(err))
-		}
-	}()
-	return nil
-}
-
-func applyAndClose(batch *pebble.Batch) error {
-	defer batch.Close()
 	return batch.Commit(pebble.NoSync)
-}
-
-// awaitApplied returns once Pebble shows every commit that has returned, or else the store's failure.
-func (s *Store) awaitApplied() error {
-	if applied := s.applying.Load(); applied != nil {
-		<-*applied
-	}
-	return s.fuse.Err()
 }
 
 // appendToLog is the part of a commit that waits for the disk.

@@ -60,10 +60,9 @@ type Store struct {
 	journal  journal
 	stager   stager
 
-	applying   atomic.Pointer[chan struct{}] // closed when the last large commit has been applied
-	tablesGrew atomic.Bool                   // since the log was last told
-	scrubbed   atomic.Bool                   // a scrub has begun since Open
-	committed  atomic.Int64                  // bytes, since Open
+	tablesGrew atomic.Bool  // since the log was last told
+	scrubbed   atomic.Bool  // a scrub has begun since Open
+	committed  atomic.Int64 // bytes, since Open
 	limits     limits
 	filter     slotFilter
 

@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +22,6 @@ const (
 	// fullRetry is how often a full disk is asked whether it has room again.
 	fullRetry = 250 * time.Millisecond
 )
-
-// spareDelay is how long a crowded flusher leaves the seats beyond a majority, so that a vote and its decision are one write.
-const spareDelay = 25 * time.Millisecond
 
 // flusher is the node's one flush stream. A flush takes whatever all replicas
 // have waiting, be it one write or many thousands, and on a sound disk never waits to fill.
@@ -152,11 +148,7 @@ func (f *flusher) flush(ctx context.Context) error {
 	f.took.Store(int64(took))
 	f.began.Store(0)
 
-	var wg sync.WaitGroup
-	for part := range slices.Chunk(groups, 70) {
-		wg.Go(func() { f.release(part) })
-	}
-	wg.Wait()
+	f.release(groups)
 	f.host.metrics.flushSeconds.Observe(took.Seconds())
 	f.host.metrics.flushWrites.Observe(float64(writes))
 	return nil
@@ -171,19 +163,9 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	f.lazy.Stop()
 	f.mu.Unlock()
 
-	now, crowded := time.Now(), len(queue) > 100
 	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
 	for _, g := range queue {
 		if g.enter() {
-			if crowded && g.replica.Header().Seat >= 3 && !g.replica.Gated() && now.Sub(g.flushedAt) < spareDelay {
-				g.mu.Unlock()
-				f.mu.Lock()
-				f.queue = append(f.queue, g)
-				f.mu.Unlock()
-				f.lazy.Reset(time.Millisecond)
-				continue
-			}
-			g.flushedAt = now
 			batch := g.beginFlush()
 			g.mu.Unlock()
 			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/service/node/turn"
@@ -21,12 +20,11 @@ type group struct {
 
 	refusal atomic.Pointer[refusal]
 
-	mu        sync.Mutex
-	replica   *replica.Replica
-	memory    *memory
-	closed    bool
-	flushedAt time.Time
-	queued    replica.Urgency // how it stands in the flusher's queue
+	mu      sync.Mutex
+	replica *replica.Replica
+	memory  *memory
+	closed  bool
+	queued  replica.Urgency // how it stands in the flusher's queue
 	// flushing is the batch of the flush in progress.
 	flushing []replica.Write
 	// epoch is the last that went into a flush, and newEpoch is set until that ends.
