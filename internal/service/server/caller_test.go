@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -153,6 +154,28 @@ func TestAProbeNeedsNoRightAndTellsNothing(t *testing.T) {
 	must(t, err)
 	if got[0].Value != "" || got[0].Outcome != stream.Undecided {
 		t.Errorf("got %+v, want undecided and no value", got)
+	}
+}
+
+func TestAWaitOnAStreamEndsWithItsCallersDeadlineOrCancel(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	root := l.token("root", almighty, tomorrow)
+	l.start()
+	conn, _, err := stream.Dialer{TLS: root.TLS, Token: root.Token}.Dial(t.Context(), l.members[0].addr)
+	must(t, err)
+	defer conn.Close()
+	conn.Send(stream.Call{ID: 1, Kind: stream.Read, Slot: "a", Wait: stream.MaxWait, Timeout: time.Millisecond})
+	conn.Send(stream.Call{ID: 2, Kind: stream.Read, Slot: "a", Wait: stream.MaxWait})
+	conn.Send(stream.Call{ID: 2, Kind: stream.Cancel})
+	for ended := 0; ended < 2; {
+		replies, err := conn.Receive()
+		must(t, err)
+		for _, reply := range replies {
+			if ended++; reply.Outcome != stream.Unavailable { // a wait that runs its course says undecided
+				t.Errorf("got %+v, want the wait given up", reply)
+			}
+		}
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/socket"
@@ -26,6 +27,10 @@ const (
 	revisionHeader  = "Verdict-Revision"
 	clusterHeader   = "Verdict-Cluster"
 	maxProblemBytes = 4 << 10
+
+	// knockGap is how soon a machine that was without power or network is found to be back. TCP
+	// would ask it again only after a second or more.
+	knockGap = 250 * time.Millisecond
 )
 
 // ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
@@ -67,7 +72,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster str
 }
 
 func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
-	tcp, err := d.Connect(ctx, "tcp", address)
+	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -87,6 +92,33 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 		conn = firstRevision{conn}
 	}
 	return conn, header.Get(clusterHeader), nil
+}
+
+// knock returns what comes first of the dials that it begins, one in every knockGap.
+func knock(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		conn net.Conn
+		err  error
+	}
+	first := make(chan result, 1)
+	var once sync.Once
+	for {
+		go func() {
+			conn, err := dial(ctx)
+			spare := err == nil
+			once.Do(func() { first <- result{conn, err}; spare = false })
+			if spare {
+				conn.Close()
+			}
+		}()
+		select {
+		case r := <-first:
+			return r.conn, r.err
+		case <-time.After(knockGap):
+		}
+	}
 }
 
 // firstRevision keeps from an older node what would make it close the stream.
