@@ -79,6 +79,8 @@ type conn struct {
 	handshakeBytes atomic.Int64 // received; the certificates among them are kept
 	reserved       int          // bytes, under the budget's lock
 
+	backpressure backpressure
+
 	handshaking      bool
 	endHandshakeWork func() // set while the connection holds a place in the handshake limit
 }
@@ -87,7 +89,11 @@ func (c *conn) Read(b []byte) (int, error) {
 	if c.endHandshakeWork != nil {
 		c.yieldHandshake()
 	}
-	n, err := c.Conn.Read(b)
+	most, ok := c.backpressure.await(c.closed)
+	if !ok {
+		return 0, errFlooding
+	}
+	n, err := c.Conn.Read(b[:min(len(b), most)])
 	if c.received.Add(int64(n)) > maxHandshakeBytes && c.handshaking {
 		return 0, errHandshakeTooLarge
 	}

@@ -40,6 +40,9 @@ func (g *Gate) Do(ctx context.Context, req node.Request) (node.Result, *slotapi.
 func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Result, *slotapi.Problem) {
 	began, result := time.Now(), node.Result{Outcome: node.Unavailable}
 	tenant, hold, p := g.admit(from, &req)
+	if p == errRateLimited {
+		exchangeOf(ctx).conn.backpressure.pause(tenant.refusals.Reserve().Delay())
+	}
 	if sleep(ctx, hold); p != nil {
 		return node.Result{}, p
 	}

@@ -2,8 +2,11 @@ package server
 
 import (
 	"context"
+	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,11 +21,15 @@ import (
 // An identity's rate limit follows the node's own rule of admission: a call waits for its turn,
 // and a refusal comes late. Refusing costs the node nearly as much as answering, so a flood that
 // was refused at once would come back at once, and take as much of the processor as before.
+// A caller with thousands of requests open outruns even that, and meets [backpressure].
 const (
 	// maxTurnWait is the longest that a call waits for its turn. It is also how much of its rate an idle identity saves up.
 	maxTurnWait = 250 * time.Millisecond
 	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
 	maxRefusalHold = 1800 * time.Millisecond
+
+	// refusalsPerSecond is how many of an identity's requests a node reads only to refuse them.
+	refusalsPerSecond = 250
 
 	// A proposal counts as one call more for each bytesPerCall of its value, so the limit also bounds how fast
 	// the disks fill. A listing counts as one more for each recordsPerCall that it reads.
@@ -38,6 +45,7 @@ var errRateLimited = slotapi.Overloaded.Because(
 // a reload of the access file. The nil tenant is everybody on a node without TLS.
 type tenant struct {
 	limiter  *rate.Limiter
+	refusals *rate.Limiter
 	registry *prometheus.Registry
 
 	outcomes           [node.Conflict + 1]prometheus.Counter
@@ -71,7 +79,7 @@ func (ts *tenants) metricsFor(caller *access.Identity) (visible prometheus.Gathe
 }
 
 func newTenant(name string) *tenant {
-	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), registry: prometheus.NewRegistry()}
+	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -124,6 +132,51 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 	if req.Wait == 0 && outcome != node.Overloaded {
 		t.duration.Observe(took.Seconds())
 	}
+}
+
+// backpressure leaves a flood in its sender's socket, where it costs the node nothing.
+type backpressure struct {
+	caller atomic.Pointer[string] // the first identity seen on the connection
+	shared atomic.Bool            // there has been another, as behind a load balancer, who must not suffer
+	until  atomic.Pointer[time.Time]
+	since  time.Time // when the present run of pauses began; only the reader uses it
+}
+
+var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
+
+func (b *backpressure) noteCaller(id *access.Identity) {
+	if id != nil && !b.caller.CompareAndSwap(nil, &id.Name) && *b.caller.Load() != id.Name {
+		b.shared.Store(true)
+	}
+}
+
+func (b *backpressure) pause(delay time.Duration) {
+	if delay > 0 && !b.shared.Load() {
+		b.until.Store(new(time.Now().Add(delay)))
+	}
+}
+
+// await waits out a pause, and returns how many bytes may be read: so few that the requests come evenly.
+// It gives a connection up after requestTimeout of this, since by then it holds a backlog
+// that its callers have abandoned, and that would keep them waiting long after the flood.
+func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
+	const sip, calm = 1 << 10, time.Second
+	until := b.until.Load()
+	if until == nil || time.Since(*until) > calm {
+		b.since = time.Time{}
+		return math.MaxInt, true
+	}
+	if b.since.IsZero() {
+		b.since = time.Now()
+	}
+	if until.Sub(b.since) > requestTimeout {
+		return 0, false
+	}
+	select {
+	case <-time.After(time.Until(*until)):
+	case <-closed:
+	}
+	return sip, true
 }
 
 // sleep returns after the delay, or sooner if ctx ends.
