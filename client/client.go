@@ -27,7 +27,8 @@ const defaultMaxConnections = 1000
 // program needs only one.
 type Client struct {
 	options
-	dial func(ctx context.Context, address string) (_ stream.Caller, cluster string, _ error)
+	dial   func(ctx context.Context, address string) (_ stream.Caller, cluster string, _ error)
+	lister *lister
 
 	open    context.Context // ends with Close
 	close   context.CancelFunc
@@ -51,7 +52,6 @@ type Option func(*options)
 type options struct {
 	dialer         stream.Dialer
 	maxConnections int
-	lister         *lister // made from the dialer
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
@@ -94,11 +94,10 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	for _, opt := range opts {
 		opt(&c.options)
 	}
-	c.lister = newLister(c.dialer, endpoints)
 	if c.dialer.Token != nil && c.dialer.TLS == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
-	c.dial = c.dialer.Dial
+	c.dial, c.lister = c.dialer.Dial, newLister(c.dialer, endpoints)
 	for _, i := range rand.Perm(len(endpoints)) {
 		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
 	}

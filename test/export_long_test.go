@@ -10,7 +10,13 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
-func TestEveryExportIsCompleteWhileNodesFailAndForget(t *testing.T) {
+func TestEveryExportIsCompleteWhileNodesFailAndForget(t *testing.T) { checkWhileNodesFail(t, "export") }
+
+func TestEveryListingIsCompleteWhileNodesFailAndForget(t *testing.T) {
+	checkWhileNodesFail(t, "list", "")
+}
+
+func checkWhileNodesFail(t *testing.T, command ...string) {
 	c := startCluster(t)
 	tr := c.startTraffic(time.Minute)
 	steps := []struct {
@@ -32,7 +38,7 @@ func TestEveryExportIsCompleteWhileNodesFailAndForget(t *testing.T) {
 			for fault := range strings.FieldsSeq(step.faults) {
 				localtest.Apply(t, c.Cluster, fault, step.nodes...)
 			}
-			t.Logf("after %s of %v: all %d decisions", step.faults, step.nodes, c.expectExport(tr))
+			t.Logf("after %s of %v: all %d decisions", step.faults, step.nodes, c.expectAll(tr, command...))
 			if strings.HasSuffix(step.faults, "start") {
 				c.until("status")
 			}

@@ -90,10 +90,16 @@ func (tr *traffic) agrees(slot, value string) bool {
 // expectExport checks that an export has all that was told before it, each once.
 func (c *cluster) expectExport(tr *traffic) (decisions int) {
 	c.t.Helper()
+	return c.expectAll(tr, "export")
+}
+
+// expectAll is expectExport for any command that prints such lines.
+func (c *cluster) expectAll(tr *traffic, command ...string) (decisions int) {
+	c.t.Helper()
 	tr.mu.Lock()
 	owed := maps.Clone(tr.told)
 	tr.mu.Unlock()
-	out, err := c.verdict("export")
+	out, err := c.verdict(command...)
 	if err != nil {
 		c.t.Fatal(err)
 	}

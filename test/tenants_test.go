@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,25 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
+
+func TestTheAuditLogCanHaveAFileOfItsOwn(t *testing.T) {
+	c, file := localtest.New(t, local.Config{Nodes: 3, Groups: 4}), filepath.Join(t.TempDir(), "audit")
+	n := c.Nodes[0]
+	n.Command = append(n.Command, "--audit-log", file, "--log-level", "error")
+	for range 2 { // a restart must not empty it
+		localtest.StartAll(t, c)
+		response, err := c.Client.Do(t.Context(), "POST", n.Addr, "/v1/import", strings.NewReader(`[{"slot": "a", "value": "v", "key": "k"}]`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		localtest.Apply(t, c, "stop", 0)
+	}
+	got, err := os.ReadFile(file)
+	if want := `"msg":"audit","node":"n0","event":"imported","identity":"","action":"POST /v1/import","slots":["a"]}`; strings.Count(string(got), want) != 2 {
+		t.Errorf("%v\n%s", err, got)
+	}
+}
 
 // BenchmarkFloodingTenant is behind "Rate limits" in docs/security.md, for -benchtime 1x on 12 cores. Five nodes have a core
 // each and mutual TLS. One tenant runs the peak's mix at 1,000 decisions a second, first alone and then beside each flood,
