@@ -4,7 +4,7 @@ global:
 rule_files: [alerts.yaml]
 scrape_configs:
   - job_name: verdict
-    # For nodes with --tls, after `verdict certs --client prometheus --token`:
+    # For nodes with --tls, after `verdict certs --client prometheus --token --observe`:
     #   scheme: https
     #   tls_config: {ca_file: ca.pem}
     #   authorization: {credentials_file: client-prometheus.token}

@@ -10,7 +10,8 @@ image:
   pullSecrets: []
 
 # Identities and their rights, as in access.yaml. Each gets a Secret RELEASE-client-NAME with its certificate.
-#   billing: {propose: [payment/]}
+#   billing: {propose: [payment/], rate: 500}
+#   viewer: {observe: true}
 clients: {}
 revoked: [] # serial numbers of certificates
 
