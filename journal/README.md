@@ -56,7 +56,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Hiding a failing node](hiding-a-failing-node.md) (*partly superseded*) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
+| [Hiding a failing node](hiding-a-failing-node.md) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
 | [A node that talks but does not hear](a-node-that-does-not-hear.md) | A node that sends but does not receive is passed over like a dead one: no refusal over slow links, where there were 17 | The slow calls are duels. |
 | [Waiting only for what can still come](waiting-for-the-right-things.md) (*partly superseded*) | Abandoned rounds are finished sooner, and a second round no longer undoes the first: on slow disks 2 to 4 calls over 1.2 s, down from 16 to 21 | The needless rivals came from reads of the disk. |
 | [Room before the deadline](room-before-the-deadline.md) | A replica remembers which rounds have lately asked it: after an outage over slow links the longest call took 640 ms, down from a refusal. The promise gets its bounds for slow disks | A note for every vote would cost too much. |
@@ -69,7 +69,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [Slow is not overloaded](slow-is-not-overloaded.md) (*partly superseded*) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
 | [At twice capacity](twice-capacity.md) (*partly superseded*) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
 | [Shedding sooner](shedding-sooner.md) | A line that still grows under strain is shed at once, and then kept short; plain HTTP keeps about 90%. TLS needs other rules | What holds in plain text holds with TLS. |
-| [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, and each node gets only as many as it answers in 80 ms | A link can tell by itself whether more calls at once are slower. |
+| [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
 | [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
@@ -129,7 +129,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | in turn | The builds that are compared ran alternately on the same machines, whose speed drifts. |
 | a call | A request, while a node or the Go client works on it. |
 | rivals | Proposals for the same slot. A *rival round* is a second round of Paxos, which undoes the first. In a *duel* that repeats. |
-| to hedge | To send a late call to a second replica as well. The Go client's one trial hedge is a *scout*. |
+| to hedge | To send a late call to a second replica as well. |
 | to shed | To refuse a call as overloaded, with `429`. |
 | the door | Admission: the part of a node that admits or sheds calls. A *line* is the calls of one kind that are in flight or queued. |
 | strain | How long a flush spends computing, apart from its sync. It shows that a node's processor is behind. |

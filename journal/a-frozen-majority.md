@@ -2,7 +2,7 @@
 
 ## The problem
 
-A majority frozen for 6 s kept promise 4 and one frozen for 8 s [did not](the-go-clients-backlog.md#what-is-left), in
+A majority frozen for 6 s kept promise 4 and one frozen for 8 s [did not](the-go-clients-backlog.md#what-was-left), in
 trials whose recorders ran out of sockets. And [two collapses](coming-back.md#where-it-stands) of over a minute had
 never been traced. **Three causes are mended here, and the promise is still not kept after a long freeze at the peak.**
 

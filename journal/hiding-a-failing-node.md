@@ -1,21 +1,18 @@
 # Hiding a failing node from the Go client's callers
 
-> **Superseded in part.** The way that the client finds a failing node stands. What it does in an [overload](#overload)
-> has [been replaced](the-go-clients-backlog.md).
-
 Four replicas of five can decide a slot without the fifth, so only the client stands between a failure and its callers.
 The first client (f97ba65) gave each node a second, and then shunned it for five. That hid a killed node, whose port
 refuses. But a node that is frozen, or cut off from its peers, made p99 a whole second; and since the client found out
 whether it had recovered by sending it callers again, it did so every five seconds.
 
-## One scout, then a verdict
+## One hedge, then a verdict
 
 The usual cure is to hedge every late call, within a budget. We did not build that, because the two cases that matter
 need opposite budgets. When one node freezes, all of its calls must move. When all nodes are slow, almost none may,
 since each hedge is a rival ballot. So the client first finds out which case it is in (40fc70d):
 
 1. A link reports one late call in each hedge delay, and that call also asks the next replica.
-2. If the scout is answered in less than half the time that the first node has had, that node is a suspect, and all of
+2. If the hedge is answered in less than half the time that the first node has had, that node is a suspect, and all of
    its calls move at once. The rule compares two nodes, so it has no constant that suits only one network.
 3. A suspect is cleared by a probe, never by a caller. The probe is a read of an unused slot, which takes a majority;
    a node that is cut off would answer a ping.
@@ -73,47 +70,13 @@ That race also had single waits of 64 to 83 ms in half the runs. A client that w
 the first was taken on a cold connection, and the estimate moved by 3% a sample. Its first steps are now long (22226ff),
 and in three more runs the longest wait was 8.7 ms.
 
-## Overload
-
-**Wrong guess:** that with no storm of hedges, and nodes that shed load, overload was dealt with. At twice the rate
-that a cluster could serve, and with a timeout of 1 s, useful answers fell to between a fifth and a third of its best.
-Counters in the client showed no suspects and no hedges, but 2,000 to 5,000 calls on their way to each node, many of
-them in sockets where the node's admission could not see them. The nodes were deciding for callers who had given up.
-
-Now at most 1,024 calls are on their way to a node (22226ff). The rest queue in the client, and one that has too little
-time left is never sent. We chose first-in first-out, because newest-first would starve callers in a closed loop.
-
-Five nodes on two cores, and the load on ten others: a closed loop for 3 s, and then twice its rate for 6 s, with
-`verdict bench no-racers --go-client --rate R --timeout 1s`. In thousands of decisions a second, alternately, on later
-and faster nodes than above:
-
-| | closed loop | useful at twice that |
-|---|---|---|
-| no limit | 27.3, 28.4, 26.3 | 14.7, 15.7, 21.7 |
-| 1,024 on their way | 24.9, 22.6, 24.7 | 26.1, 24.3, 23.3 |
-
-The closed loop never reaches the limit, so we cannot explain why it was slower in the second row. Even against
-the first row's closed loop, the limit keeps 86 to 96%.
-
-**Rationing retries** while a node refuses (aaea937) did less than we hoped. It raised useful answers in that overload
-from 4,800-7,400 a second to 6,400-10,400, of a possible 33,000. After six seconds without a majority, the backlog
-drained no sooner: the oldest proposals waited 6.8-7.2 s with it and 6.7-7.1 s without. It stays because it bounds what
-many clients together can send to a node that is in trouble, and it took the client from 3.1 cores to 2.3 in that
-outage.
-
-**Found by the fault runs:** every failed dial woke every paused call, and each then looked at every link under its
-lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now
-wakes one call, and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000
-dead endpoints it went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the
-whole cluster.
-
 ## A suspect that is also frozen
 
 On five one-core machines near their limit, one run of `peak-pause` in three had calls that waited 3.0 s, which is
 exactly when a silent connection is given up. By reading: a busy cluster makes suspects of healthy nodes too, calls then
-go to a suspect as a last resort, and a scout cannot convict a node twice. So those calls left one at a time. Now all
-late calls leave a node that has been silent for a second while others answer. A unit test shows the old behaviour and
-the new; the run was not repeated.
+go to a suspect as a last resort, and a hedge cannot convict a node twice. So those calls left one at a time. The first mend
+moved all late calls from a node that had been silent for a second while others answered; the run was not repeated. Since
+`fdcbd46` a suspect can be convicted again, which needs no rule of its own.
 
 ## Nodes that are only half sick
 
@@ -134,3 +97,30 @@ and then the longest wait.
 The client hides them all. Plain HTTP cannot: a fifth of its requests enter by the sick node itself. With slow links,
 steering the other nodes' requests away from that home might halve the 22 ms. We did not build it, because rivals would
 then disagree about the home wherever replicas are far apart by design.
+
+## Distance, and the rules that went
+
+The [rewrite](the-go-clients-backlog.md#the-rewrite) kept this design, and added a ping a second. The least of 16 pings is
+a node's distance, so load does not pass for it. It ranks the replicas, and no answer is late within three such round trips.
+
+`verdict bench SCENE --deployed --go-client`, just after `7dd2454`, three clusters at once on ten cores each; proposals, in ms:
+
+| | p99 | longest wait | |
+|---|---|---|---|
+| `regions`, 9 s; the nearest majority is 30 ms away | 35.5, 36.7, 35.2 | 44, 44, 44 | 1.000 ballots a slot |
+| `regions-power-loss`, 18 s: the five seconds after it | 219, 234, 222 | 502, 407, 398 | |
+| `regions-cut-off`, 24 s, one run alone: the same | 624 | 696 | the client before: 1,545 and 1,674 |
+
+After that a caller in the second region waits 125 ms, which is two round trips to its nearest majority.
+
+Each rule was switched off in turn, against the simulated nodes of the client's tests or, where they showed nothing, real ones.
+
+| without | |
+|---|---|
+| hedging | two frozen nodes cost 2.1 s, against under 30 ms |
+| sparing a replica that is itself stalled | when all disks turn slow, 631 of 10,000 calls leave their home and need two phases, against none |
+| sparing a node that has won a later call | one slow slot makes a suspect; shown only by a unit test |
+| keeping probes far apart for a node that relapses | `peak-bad-link`: p99 of 13.2, 13.5 and 5.9 ms, against 13.5, 13.5 and 13.1 with it. **Dropped** in `96321bc`. |
+
+**Found by the simulator:** after an outage the median is that of the calls that sat it out, so a node that then froze held
+calls for 2.8 s. The hedge delay is now 500 ms at most, plus the distance (`92c58c0`).

@@ -1,6 +1,43 @@
 # The Go client's backlog
 
-## The problem
+How many calls may be in flight to a node, and what the rest do meanwhile, was decided three times: a fixed bound, a window
+measured in time, and [today's](#the-rewrite).
+
+## The first bound
+
+**Wrong guess:** that with no storm of hedges, and nodes that shed load, overload was dealt with. At twice the rate
+that a cluster could serve, and with a timeout of 1 s, useful answers fell to between a fifth and a third of its best.
+Counters in the client showed no suspects and no hedges, but 2,000 to 5,000 calls on their way to each node, many of
+them in sockets where the node's admission could not see them. The nodes were deciding for callers who had given up.
+
+So at most 1,024 calls could be on their way to a node (22226ff). The rest queue in the client, and one that has too
+little time left is never sent. We chose first-in first-out, because newest-first would starve callers in a closed loop.
+
+Five nodes on two cores, and the load on ten others: a closed loop for 3 s, and then twice its rate for 6 s, with
+`verdict bench no-racers --go-client --rate R --timeout 1s`. In thousands of decisions a second, alternately, on later
+and faster nodes than above:
+
+| | closed loop | useful at twice that |
+|---|---|---|
+| no limit | 27.3, 28.4, 26.3 | 14.7, 15.7, 21.7 |
+| 1,024 on their way | 24.9, 22.6, 24.7 | 26.1, 24.3, 23.3 |
+
+The closed loop never reaches the limit, so we cannot explain why it was slower in the second row. Even against
+the first row's closed loop, the limit keeps 86 to 96%.
+
+**Rationing retries** while a node refuses (aaea937) did less than we hoped. It raised useful answers in that overload
+from 4,800-7,400 a second to 6,400-10,400, of a possible 33,000. After six seconds without a majority, the backlog
+drained no sooner: the oldest proposals waited 6.8-7.2 s with it and 6.7-7.1 s without. It stayed for a while because it bounded what
+many clients together can send to a node that is in trouble, and it took the client from 3.1 cores to 2.3 in that
+outage.
+
+**Found by the fault runs:** every failed dial woke every paused call, and each then looked at every link under its
+lock. With 50,000 calls waiting and 24 dead endpoints the client used 1.9-3.8 cores of a busy machine. A failed dial now
+wakes one call, and the look takes no lock (6e6bfc4, 51b4d88): 1.5-1.6 cores, which is the calls' own timers. With 1,000
+dead endpoints it went from 5.1-7.8 cores to 2.7-3.6. That is still too much, so list a handful of endpoints and not the
+whole cluster.
+
+## After an outage
 
 In two [audits](auditing.md), calls through the Go client took up to 10 s after a majority had returned, while HTTP
 callers were served in time. And at twice a cluster's capacity, the client got only 56 to 86% of that capacity out of
@@ -24,13 +61,13 @@ times a second, and the course of late calls.
 By reading, too: a call that was refused, shed or moved went to the back, or drew lots for one of 100 retries a second.
 Nothing favoured the old.
 
-## The design
+## The second design
 
-- **One order.** Each link has a line, sorted by when the calls began (`line.go`). A call keeps that rank wherever it
+- **One order.** Each link has a line, sorted by when the calls began. A call keeps that rank wherever it
   goes. A line sends calls home when their home is back, and hands its oldest to any replica with room.
 - **No retries of their own.** A call that all nodes refuse waits with its group until some call shows that the group is
-  back (`outage.go`). The pauses and the ration of retries are gone.
-- **A window in time, not in calls** (`window.go`): what the node answers in 80 ms, and 128 more. So a backlog of any
+  back. The pauses and the ration of retries are gone.
+- **A window in time, not in calls**: what the node answers in 80 ms, and 128 more. So a backlog of any
   size delays other callers by about that much.
 - A client with many calls waiting dials a node that hangs up every 20 ms, and a machine that is silent every 250 ms.
 
@@ -112,10 +149,43 @@ With no overload we could not tell the clients apart, on a machine whose speed w
 57 thousand against 74, 86 and 50; p99 with a node frozen was 4.2, 4.7 and 5.6 ms against 3.9, 5.3 and 10.3, and with
 one killed 9.5, 6.1 and 6.1 against 5.4, 4.9 and 11.3.
 
-## What is left
+## What was left
 
 - **Three of five frozen for 8 s, with TLS, broke promise 4 with either client,** over HTTP too. The recorders ran out
   of sockets, so the runs prove little. One trace did show that the client, which gives up a silent connection after 3
   s, needed 6 s to get a new one through the crowd at the woken nodes. Keeping the old one until then should help, and
   was [built later](a-frozen-majority.md).
 - The design is not smaller. Pauses, the ration and two modes of the window went; the line and the outage came.
+
+## The rewrite
+
+By then timing and overload took 1,647 lines and 37 constants in twelve files of the client, with timers for
+each call, and a lock for each link. `fdcbd46` put all state under one lock, and lets whichever goroutine has an event move the
+calls on. It now has 1,061 lines and 17 constants in five files. **We wanted half the lines and a third of the constants, and
+missed both:** what remains is in the table below, and the tests of the second design all pass unchanged.
+
+**Wrong guess: the node can be the only judge of overload.** The first version had only a congestion window, which shrank when
+the node shed a call (`fdcbd46`). But a node sheds after 400 ms in its queue, with 2,048 calls at work, and by then the harm is
+done: the first row below. So `aeabe0f` bounds the window at 256, or by Little's law at what 3,200 calls a second need where a
+win is slow even without a queue.
+
+**Wrong guess: the quickest win shows that time.** `verdict chaos regions-cut-off --tls --pin --go-client` then broke promise 4,
+with waits of 2.4 s. A winner's retry is answered from memory, so the quickest win took no time, and the window stayed at 256
+while each call needed 120 ms. Now a win that overtakes much older calls is ignored, and a full window is probed for the round
+trip to a majority (`7dd2454`). In the five seconds after the cut the median wait fell from 196 ms to 125.
+
+Each rule was switched off in turn. The figures are from the simulated nodes of `client/backlog_test.go`, `health_test.go` and
+`overload_test.go`; in brackets is what the test allows, and the whole client meets.
+
+| without | |
+|---|---|
+| any bound but the node's shedding | a backlog delays the node's other callers by 972 ms (200); at twice capacity 9,994 calls are answered in time (at least 12,500) |
+| widening beyond 256 | on disks of 700 ms a call waits 4.3 s (1), and a backlog takes 14.7 s (3) |
+| the probe of a full window | 60 ms from a majority, a call waits 721 ms (300) |
+| ignoring quick retries | on slow disks, 2.0 s (1) |
+| not widening for a node that is late with its ping | a starved node gets a queue of 1.9 s (1.5) |
+| sending last what has too little time left | at twice capacity, 9,994 again |
+| choosing anew when a call leaves the queue | a second's backlog takes 4.5 s (1.5) |
+| growing slowly after a shed | 9,740 sheds in 10,000 calls (1,500) |
+| spacing the writes | nothing among five nodes, but [a fifth of the throughput of fifty](fifty-machines.md); not measured again |
+| leaving a group without a majority out of the window | nothing. On real nodes, `some-groups-down` had a median of 2.9, 2.5 and 2.3 ms, against 3.0, 2.6 and 2.4 with it. **Dropped** in `96321bc`. |

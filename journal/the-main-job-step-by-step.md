@@ -98,7 +98,30 @@ Tried, after the store had been halved:
 What is left is a store that appends records in order and keeps only a hash of each name in an index. That replaces
 Pebble's part, and its recovery with it.
 
+### A second attempt
+
+Just after `7dd2454` the profile was as flat, at 20 to 25 µs a decision on each node, with two of the twelve cores idle. A node
+makes 1.95 writes for each decision: the vote, and then the decision over it. Four times etcd needs about half as much again.
+So we bounded each idea before building it. `verdict bench flat-out --go-client --duration 6s` on 12 cores, in turn:
+
+| | thousand decisions a second | |
+|---|---|---|
+| *On a quiet machine* | 72.7, 80.0, 69.5 | |
+| Pebble applies a commit in the background (`5052c9f`), and goroutines share the rest of a flush (`272fbc3`) | 79.6, 75.1, 75.1 | 3% more |
+| mock-up: a vote goes to the log alone, and only its decision to Pebble, the change log and the sketch | 85.8, 94.6, 79.4 | 17% |
+| mock-up: only a majority is asked for votes | 84.2, 89.0, 88.2 | 18% |
+| all of those, and no note of rival rounds | 102.8, 86.1, 101.3 | 31% |
+| *On a busy machine* | 78.1, 77.0, 92.6 | |
+| two seats of each group flush at most every 25 ms, so that vote and decision are one write (`272fbc3`) | 82.5, 78.9, 98.6 | 5% |
+| *On a busy machine* | 83.9, 81.4, 78.8 | |
+| huge pages for the heap | 73.1, 77.5, 76.2 | worse |
+
+Single runs with 20 groups, four threads, `GOGC=400` or 4,096 callers gave 77 to 80, against 69 and 79; data in memory gave 89.
+**Everything together stays short of the aim, so nothing was kept** (`330987b`). The two that count are dear. A vote that is
+only in the log is missing from digests and copies, on which a catch-up's safety rests, and the checker does not run the store.
+Asking only a majority gives up the two votes that hide a failing machine, which is what Verdict is for.
+
 ## Wrong guesses
 
 - *Asking only a majority will give 15% more.* It gave nothing, and a slow disk then showed in the p99.
-- *The one flusher is the limit.* The processors are.
+- *The one flusher is the limit.* The processors are. We guessed so twice, since it is busy 80% of the time.
