@@ -120,9 +120,11 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 			client.Close()
 			io.Copy(io.Discard, accepted) // until its end has arrived
 		}
-		if _, err := limit.admit(&tls.ClientHelloInfo{Conn: set.add(socket.Wrap(accepted))}); err != want {
+		c := set.add(socket.Wrap(accepted))
+		if _, err := limit.admit(&tls.ClientHelloInfo{Conn: c}); err != want {
 			t.Errorf("got %v, want %v", err, want)
 		}
+		c.yieldHandshake() // as every handshake does at its end
 	}
 }
 
