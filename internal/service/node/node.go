@@ -218,6 +218,9 @@ func (n *Node) Records() *records.Reader { return n.records }
 // Inquiries returns the node's way to put questions to the others.
 func (n *Node) Inquiries() *inquiry.Desk { return n.inquiries }
 
+// BatchGap returns how often this node can afford a packet on one connection: see [turn.Outbox].
+func (n *Node) BatchGap() time.Duration { return n.outbox.Gap() }
+
 // DropLapsedPeers ends the connections to nodes whose certificates no longer hold.
 func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
 

@@ -12,9 +12,12 @@ const maxQueued = 16 << 10
 
 // coalescer joins the writes of an HTTP/2 connection. net/http flushes an answer's headers, its body and a
 // window update one by one, and each flush would be a system call and a packet. Here they are queued, and
-// sent together once the goroutines that were ready have run. No timer holds them.
+// sent together once the goroutines that were ready have run. Like the packets between nodes, small ones
+// are at least a gap apart on a busy connection.
 type coalescer struct {
 	socket net.Conn
+	gap    func() time.Duration
+	next   time.Time // when drain may send again
 
 	mu       sync.Mutex
 	taken    sync.Cond // the queue has been emptied
@@ -25,8 +28,8 @@ type coalescer struct {
 	err      error
 }
 
-func newCoalescer(socket net.Conn) *coalescer {
-	c := &coalescer{socket: socket}
+func newCoalescer(socket net.Conn, gap func() time.Duration) *coalescer {
+	c := &coalescer{socket: socket, gap: gap}
 	c.taken.L = &c.mu
 	return c
 }
@@ -51,8 +54,14 @@ func (c *coalescer) Write(b []byte) (int, error) {
 
 func (c *coalescer) drain() {
 	for more := true; more; {
+		time.Sleep(time.Until(c.next))
 		runtime.Gosched()
 		c.mu.Lock()
+		if len(c.queue) < maxQueued/4 {
+			gap := c.gap()
+			// After a quiet spell two may go at once: an answer's headers, and its body.
+			c.next = time.Now().Add(max(time.Until(c.next), -gap) + gap)
+		}
 		c.send()
 		more = len(c.queue) > 0 && c.err == nil
 		c.draining = more

@@ -23,6 +23,7 @@ type connSet struct {
 	log    *slog.Logger
 	budget budget
 
+	batchGap      func() time.Duration
 	memoryIsShort func() bool
 	unchecked     atomic.Int64 // bytes received since the last check of memory
 
@@ -158,7 +159,7 @@ var errFraming = slotapi.BadRequest.Because("send either Content-Length or, in H
 // begin notes that a request has reached its handler, and returns its problem if its length is in doubt.
 func (c *conn) begin(w http.ResponseWriter, r *http.Request) *slotapi.Problem {
 	if r.ProtoMajor == 2 && c.out.Load() == nil {
-		c.out.CompareAndSwap(nil, newCoalescer(c.Conn))
+		c.out.CompareAndSwap(nil, newCoalescer(c.Conn, c.set.batchGap))
 	}
 	h := c.http1
 	if h == nil {

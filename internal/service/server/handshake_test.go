@@ -131,7 +131,7 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 func TestACoalescerJoinsWritesHoldsFewAndReportsAFailure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		near, far := net.Pipe()
-		c, sent := newCoalescer(near), []byte{}
+		c, sent := newCoalescer(near, func() time.Duration { return 0 }), []byte{}
 		var failure error
 		go func() {
 			for i := 0; failure == nil; i++ {
@@ -154,6 +154,33 @@ func TestACoalescerJoinsWritesHoldsFewAndReportsAFailure(t *testing.T) {
 		far.Close()
 		if synctest.Wait(); failure == nil {
 			t.Error("the writer was not told that the client has gone")
+		}
+	})
+}
+
+func TestACoalescerSpacesItsPacketsOnlyOnABusyConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, far := net.Pipe()
+		defer far.Close()
+		c, packets := newCoalescer(near, func() time.Duration { return 2 * time.Millisecond }), make(chan int, 1000)
+		go func() {
+			for n, err := 0, error(nil); err == nil; packets <- n {
+				n, err = far.Read(make([]byte, maxQueued))
+			}
+		}()
+		write := func(times int, apart time.Duration) {
+			for range times {
+				c.Write([]byte("frame"))
+				time.Sleep(apart)
+				synctest.Wait()
+			}
+		}
+		if write(2, 0); len(packets) != 2 {
+			t.Errorf("%d of the two frames of a lone answer left at once", len(packets))
+		}
+		write(200, 100*time.Microsecond)
+		if time.Sleep(time.Second); len(packets) > 14 {
+			t.Errorf("20 ms of answers took %d packets", len(packets))
 		}
 	})
 }

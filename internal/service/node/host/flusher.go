@@ -179,7 +179,6 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 func (f *flusher) release(groups []*group) {
 	t := f.host.node.Outbox.Begin()
 	defer t.End()
-	t.AfterFlush()
 	for _, g := range groups {
 		if g.enter() {
 			g.endFlush()

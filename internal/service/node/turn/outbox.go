@@ -46,22 +46,23 @@ func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
 // Connect gives the outbox its network.
 func (o *Outbox) Connect(network Network) { o.network = network }
 
+// Gap returns the least time between two batches.
+func (o *Outbox) Gap() time.Duration { return min(o.network.Nearest(), maxGap) }
+
 // release lets t's output go, with whatever was held, or else holds it too.
 func (o *Outbox) release(t *Turn) {
 	now := time.Since(o.began)
 	var flusher Flusher
 	o.mu.Lock()
 	o.collect(t)
-	due := now >= o.next
-	if due || t.flushed { // replies that have waited for a flush wait no longer
-		t.peers, o.peers = o.peers, t.peers
-	}
-	if due && (len(t.peers) > 0 || o.flusher != nil) {
-		gap := min(o.network.Nearest(), maxGap)
+	switch {
+	case len(o.peers) == 0 && o.flusher == nil:
+	case now >= o.next:
+		gap := o.Gap()
 		o.next = max(o.next, now-burst*gap) + gap
+		t.peers, o.peers = o.peers, t.peers
 		flusher, o.flusher = o.flusher, nil
-	}
-	if !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
+	case !o.holding:
 		o.hold(o.next - now)
 	}
 	o.mu.Unlock()

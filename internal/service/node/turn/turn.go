@@ -21,7 +21,6 @@ type Turn struct {
 	peers   []uint32 // those with messages queued
 	answers []answer
 	flusher Flusher // set if it has urgent work
-	flushed bool    // this is the turn that ends a flush
 }
 
 // An Asker waits for a replica's answer: a local call, or another node.
@@ -69,9 +68,6 @@ func (t *Turn) Answer(to Asker, outcome replica.Outcome, value string) {
 // NeedFlush has f woken after the turn.
 func (t *Turn) NeedFlush(f Flusher) { t.flusher = f }
 
-// AfterFlush says that the turn's output has waited for a flush, and must wait no longer.
-func (t *Turn) AfterFlush() { t.flushed = true }
-
 // End lets the turn's output go. It must be called with no lock held.
 func (t *Turn) End() {
 	// A refusal makes its call try elsewhere, which may add to t.answers.
@@ -79,7 +75,7 @@ func (t *Turn) End() {
 		a := t.answers[i]
 		a.to.Answered(t, a.outcome, a.value)
 	}
-	if len(t.peers) > 0 || t.flusher != nil || t.flushed {
+	if len(t.peers) > 0 || t.flusher != nil {
 		t.outbox.release(t)
 	}
 	clear(t.answers)
