@@ -236,6 +236,7 @@ func (g *group) noteRival(m *replica.Message) {
 	case replica.Reject:
 		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
 			s.rejectedFor = m.Other
+			s.timer.Reset(g.nextLook(0)) // the back-off was for replies that will now not come
 		}
 	}
 }
