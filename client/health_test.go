@@ -149,3 +149,35 @@ func TestQuickRetriesDoNotKeepTheWindowNarrowWhereDecisionsAreSlow(t *testing.T)
 		})
 	}
 }
+
+func TestTheCallsThatSatOutAnOutageDoNotDelayTheNextHedge(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.set(behaviour{sync: 1400 * time.Millisecond})
+		s.offer(100, time.Second, forever).Wait()
+		s.set(usual)
+		s.freeze(0)
+		calls := s.offer(10, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 1100*time.Millisecond)
+	})
+}
+
+func TestAClientWithNoMapGetsPastDeadEndpointsToOnesThatHaveReturned(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.Close()
+		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"})
+		s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+			time.Sleep(time.Millisecond)
+			return s.accept(ctx, address)
+		}
+		s.set(behaviour{down: true})
+		var returning []int
+		for _, l := range s.endpoints[2:] {
+			returning = append(returning, int(l.address[0]-'0'))
+		}
+		time.AfterFunc(time.Second, func() { s.set(usual, returning...) })
+		calls := s.offer(1, time.Second, time.Minute)
+		calls.Wait()
+		atMost(t, "the wait", calls.longest, 2*time.Second)
+	})
+}

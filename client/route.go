@@ -69,7 +69,23 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 			detour, sick = true, sick || tried || l.suspect
 		}
 	}
+	if opening == nil {
+		call.client.dialLongestFailed(slot)
+	}
 	return cmp.Or(suspect, opening), suspect != nil
+}
+
+// dialLongestFailed gives each endpoint its turn. Two dead ones at the head of the list would otherwise take every dial.
+func (c *Client) dialLongestFailed(slot string) {
+	var longest *link
+	for _, l := range c.endpoints {
+		if l.fault != nil && !l.dialling && !l.connected() && (longest == nil || l.failedAt.Before(longest.failedAt)) {
+			longest = l
+		}
+	}
+	if longest != nil {
+		longest.want(slot, true)
+	}
 }
 
 // history reports whether the call has tried l, and whether l still has it or has refused it.
