@@ -132,7 +132,12 @@ func (m *File) load(opts Options) (err error) {
 		return err
 	}
 	n, err := m.file.ReadAt(m.buf[:], 0)
-	if err != nil && err != io.EOF {
+	if err == nil || err == io.EOF {
+		// The store notes which mark it was judged against. If a loss of power then brought
+		// back an earlier one, a sound disk would pass for an old copy.
+		err = m.file.Sync()
+	}
+	if err != nil {
 		return errors.Join(err, m.file.Close())
 	}
 	m.Found = decodeMark(m.buf[:n])
