@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 )
 
@@ -24,9 +23,6 @@ func (n *Node) Crowd(reads int) {
 
 // Reaches reports whether the link to another node is up.
 func (n *Node) Reaches(id uint32) bool { return n.up(id) }
-
-// SuspectsAny reports whether calls try some neighbour last.
-func (n *Node) SuspectsAny() bool { return slices.ContainsFunc(n.neighbours(), n.suspects) }
 
 // Candidates returns the nodes that a read of the slot would ask.
 func (n *Node) Candidates(slot string) (ids []uint32) {

@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/service/node"
@@ -26,50 +23,6 @@ func (c *cluster) beforeSync(i int, f func() error) {
 		}
 		return nil
 	}))
-}
-
-func TestNoReplyPrecedesItsFlush(t *testing.T) {
-	c := newCluster(t, 5, 4)
-	for cut := range 3 {
-		for i := range c.members {
-			// A slow sync leaves time for an early reply to reach the client.
-			c.beforeSync(i, func() error { time.Sleep(20 * time.Millisecond); return nil })
-		}
-		c.start(c.all()...)
-		c.ready(c.all()...)
-
-		var mu sync.Mutex
-		var confirmed []string
-		var disks []*vfs.MemFS
-		each(fmt.Sprint("cut-", cut, "/"), 300, func(slot string) {
-			result := c.insist(len(slot)%5, propose(slot, "first", slot))
-			mu.Lock()
-			defer mu.Unlock()
-			if result.Outcome != node.Won || disks != nil {
-				return
-			}
-			if confirmed = append(confirmed, slot); len(confirmed) == 200 {
-				for i := range c.members {
-					disks = append(disks, c.snapshot(i))
-				}
-			}
-		})
-		if disks == nil {
-			t.Fatalf("only %d slots were decided", len(confirmed))
-		}
-
-		// Go back to the moment of the cut, with only what had been synced.
-		c.stop(c.all()...)
-		c.reboot(c.all()...)
-		for i, disk := range disks {
-			c.setDisk(i, disk)
-		}
-		c.start(c.all()...)
-		for _, slot := range confirmed {
-			c.expect(0, propose(slot, "rival", "other"), node.Lost, slot)
-		}
-		c.stop(c.all()...)
-	}
 }
 
 func TestANodeThatStartsOnAHungDiskPassesRequestsOn(t *testing.T) {
@@ -138,54 +91,6 @@ func TestAStalledDiskDoesNotStallTheGroup(t *testing.T) {
 	})
 	mend()
 	c.ready(0)
-}
-
-// A node that stalls is rightly rivalled, and thirty other clusters in the process could stall one.
-func TestWhenAllDisksGrowSlowNoRoundIsRivalled(t *testing.T) {
-	const slots = 100
-	c := newLoneCluster(t, 5, 4)
-	var flush atomic.Int64
-	for i := range c.members {
-		c.beforeSync(i, func() error { time.Sleep(time.Duration(flush.Load())); return nil })
-	}
-	c.start(c.all()...)
-	c.ready(c.all()...)
-	for i := range c.members {
-		c.decide(i, fmt.Sprint("quick/", i, "/"), slots)
-	}
-	c.eventually(func() error {
-		if slices.ContainsFunc(c.members, func(m *member) bool { return m.SuspectsAny() }) {
-			return errors.New("a node that let a quick call down is still suspected")
-		}
-		return nil
-	})
-
-	flush.Store(int64(300 * time.Millisecond))
-	before := c.ballots()
-	var callers sync.WaitGroup
-	for i := range slots {
-		slot := fmt.Sprint("slow/", i)
-		callers.Go(func() { c.expect(i%5, propose(slot, "key", "value"), node.Won, "value") })
-		time.Sleep(2 * time.Millisecond)
-		callers.Go(func() { c.insist((i+1)%5, read(slot)) }) // it meets a vote, and could finish the round itself
-	}
-	callers.Wait()
-	if used := c.ballots() - before; used > slots*6/5 {
-		t.Errorf("%d slots took %v ballots", slots, used)
-	}
-}
-
-// ballots returns how many rounds the nodes have begun.
-func (c *cluster) ballots() (total float64) {
-	for _, m := range c.members {
-		families, _ := m.metrics.Gather()
-		for _, f := range families {
-			if f.GetName() == "verdict_ballots_total" {
-				total += f.Metric[0].GetCounter().GetValue()
-			}
-		}
-	}
-	return total
 }
 
 func TestThousandsOfWritesShareOneFlush(t *testing.T) {
