@@ -103,6 +103,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Testing the running system with faults](fault-testing.md) | Aimed episodes caught a planted bug in 6 runs of 16, and scattered faults in 3 | The refusals while members change come from admission. |
+| [Simulating whole nodes](simulating-whole-nodes.md) | The shipped nodes run on a seeded scheduler, clock, network and disk, at 0.2 s a seed; 29 of 45 blind bugs were found at first sight | Only the world outside the process has to be simulated. |
 | [Auditing the promises](auditing.md) | Reading found the two winners that 204 seeds had not | The bugs will be in the hand-written HTTP. |
 | [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Following the docs found faults: of 60,000 waiting reads, 44,000 were refused, and now 1,000 | A documented limit need not be tested. |
 | [Making the folders show the architecture](making-it-readable.md) | Packages split by role, at no cost in allocations; 14 of 24 deliberate bugs had passed the tests | Coverage will show what is untested. |

@@ -63,8 +63,9 @@ func (s Simulator) Run(ctx context.Context, order hook.Order) (*Run, error) {
 		return nil, cmp.Or(ctx.Err(), err)
 	}
 	run := &Run{Order: order, Log: stderr.Bytes(), CPU: cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()}
-	if err == nil {
-		return run, json.Unmarshal(stdout.Bytes(), &run.Result)
+	lines := bytes.Split(bytes.TrimSpace(stdout.Bytes()), []byte("\n"))
+	if unread := json.Unmarshal(lines[len(lines)-1], &run.Result); err == nil {
+		return run, unread
 	}
 	if !cmd.ProcessState.Exited() {
 		return nil, fmt.Errorf("seed %d was ended from outside: %w", order.Seed, err)

@@ -125,5 +125,5 @@ func Step() {
 }
 
 // Watcher is called by each function that package overlay lists as watched, with pointers to
-// its receiver, its parameters and, on return, its result.
-var Watcher func(function string, arguments ...any)
+// its receiver, parameters and results. What it returns is called when the function returns.
+var Watcher func(function string, arguments ...any) (onReturn func())

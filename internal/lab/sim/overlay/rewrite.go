@@ -30,11 +30,11 @@ const constantsFile = "internal/lab/sim/overlay/constants.txt"
 // The product is every package below these folders, but for those that test it.
 var productFolders, testingFolders = []string{"client", "internal"}, []string{"internal/lab", "internal/model"}
 
-// watched lists the functions that package world watches, on entry unless it says otherwise. Like
-// the constants they are found by name, in whichever package, with PACKAGE. in front if two have the name.
+// watched lists the functions that package world watches. Like the constants they are
+// found by name, in whichever package, with PACKAGE. in front if two have the name.
 var watched = []string{
-	"replica.Start", "replica.Start returns", "Replica.BeginFlush returns", "Replica.EndFlush",
-	"Message.Append", "host.startReplica", "newMemory", "mark.Open", "processMemoryIsShort returns",
+	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Replica.SetUnreachable", "Message.Append",
+	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "mark.Open", "admission.enter", "processMemoryIsShort",
 }
 
 // Branch is a function's body, or a place that an if, a switch or a select leads to.
@@ -140,7 +140,7 @@ func simBranch(i int) { simReached[i] = 1; simhook.Step() }
 
 func simStep() { simhook.Step() }
 
-func simWatch(function string, arguments ...any) { simhook.Watcher(function, arguments...) }
+func simWatch(function string, arguments ...any) func() { return simhook.Watcher(function, arguments...) }
 
 func simConstant[T simhook.Integer](name string, shipped T, others ...int64) T {
 	return simhook.Constant(name, shipped, others...)
@@ -295,20 +295,29 @@ func (r *rewriter) watch(f *file) {
 		if fn.Recv != nil {
 			name, fields = strings.TrimPrefix(f.source(fn.Recv.List[0].Type), "*")+"."+name, slices.Concat(fn.Recv.List, fields)
 		}
+		form, listed := r.listedAs(name)
+		if !listed {
+			continue
+		}
 		arguments := ""
-		for _, field := range fields {
-			for _, argument := range field.Names {
-				arguments += ", &" + argument.Name
+		if results := fn.Type.Results; results != nil {
+			fields = slices.Concat(fields, results.List)
+			if !results.Opening.IsValid() {
+				f.edits = append(f.edits, edit{results.Pos(), 0, "("}, edit{results.End(), 0, ")"})
 			}
 		}
-		if form, listed := r.listedAs(name); listed {
-			f.edits = append(f.edits, edit{fn.Body.Lbrace + 1, 0, fmt.Sprintf(" simWatch(%q%s);", form, arguments)})
+		for i, field := range fields {
+			if len(field.Names) == 0 {
+				f.edits = append(f.edits, edit{field.Pos(), 0, fmt.Sprint("simResult", i, " ")})
+				arguments += fmt.Sprint(", &simResult", i)
+			}
+			for _, argument := range field.Names {
+				if argument.Name != "_" {
+					arguments += ", &" + argument.Name
+				}
+			}
 		}
-		if form, listed := r.listedAs(name + " returns"); listed {
-			result := fn.Type.Results.List[0].Type
-			f.edits = append(f.edits, edit{result.Pos(), 0, "(simResult "}, edit{result.End(), 0, ")"},
-				edit{fn.Body.Lbrace + 1, 0, fmt.Sprintf(" defer simWatch(%q%s, &simResult);", form, arguments)})
-		}
+		f.edits = append(f.edits, edit{fn.Body.Lbrace + 1, 0, fmt.Sprintf(" defer simWatch(%q%s)();", form, arguments)})
 	}
 }
 

@@ -115,18 +115,7 @@ func (a action) rollBackBlind() {
 
 // goOnWithout waits for the other nodes, helping each that is not ready, and then has rivals propose for the excused slots.
 func (w *world) goOnWithout(away []*machine, help func(*machine)) {
-	var trouble string
-	ready := w.await(time.Second, func() bool {
-		trouble = ""
-		for _, m := range w.allBut(away) {
-			if why := w.notReady(m); why != "" {
-				trouble = "node " + m.name + " is not ready: " + why
-				help(m)
-			}
-		}
-		return trouble == ""
-	})
-	w.judge(history.Recovers, ready, "", "%s", trouble)
+	w.awaitAllBut(away, help)
 	for _, s := range w.slots {
 		if s.excused {
 			w.crowd(1, time.Second, func() { w.question(w.anyone(), s) })

@@ -2,10 +2,12 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
@@ -72,10 +74,30 @@ func (w *world) crowd(callers int, over time.Duration, do func()) {
 }
 
 func (w *world) visit() {
-	if w.random.IntN(3) == 0 {
+	switch w.random.IntN(12) {
+	case 0:
+		w.hurry()
+	case 1:
+		if w.random.IntN(10+len(w.slots)) < 5 { // each takes as long as there are slots
+			w.readMany()
+		}
+	case 2, 3, 4, 5:
 		w.revisit(w.anyone())
-	} else {
+	default:
 		w.propose()
+	}
+}
+
+// hurry proposes through the Go client, and soon gives up. If that says that the proposal had no effect, it counts as never made.
+func (w *world) hurry() {
+	s := w.newSlot()
+	ctx, cancel := context.WithTimeout(context.Background(), time.Duration(w.random.Int64N(int64(pick(w.random, 8*w.setup.Latency, time.Second)))))
+	defer cancel()
+	r := history.Request{Node: operator, Slot: s.name, Propose: true, Key: "hurried", Value: []byte("hurried"), Start: time.Now(), Outcome: history.NoAnswer}
+	_, err := w.record.GoClient().Propose(ctx, r.Slot, r.Value, client.WithKey(r.Key))
+	if _, unknown := errors.AsType[*client.UnknownOutcomeError](err); unknown || err == nil || errors.Is(err, client.ErrConflict) {
+		r.End = time.Now()
+		w.record.History().Add(r)
 	}
 }
 

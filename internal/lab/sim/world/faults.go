@@ -26,7 +26,7 @@ var verbs = []verb{
 	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
 	{2, action.slowDisk}, {1, action.slowAllDisks}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
-	{2, action.burst}, {2, action.export}, {1, action.list}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {3, action.changeHome},
+	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {3, action.changeHome},
 	{2, action.loseMajority}, {1, action.rollBackBlind},
 }
 
@@ -47,6 +47,7 @@ func (a action) say(nodes []*machine, kind string, details ...any) bool {
 	a.log.Warn("STEP "+a.name, "does", what)
 	a.result.Faults[kind]++
 	a.result.Ingredients[len(a.result.Ingredients)-1].What = fmt.Sprintf("at %.3fs %s", time.Since(a.origin).Seconds(), what)
+	a.report()
 	a.lastHit, a.everyHit = nodes, append(a.everyHit, nodes...)
 	return true
 }
@@ -76,6 +77,7 @@ func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
 	}
 	f.Nodes.Numbers = numbers(machines)
 	w.record.Strike(f)
+	w.noteLinks(those(machines, func(*machine) bool { return f.Do == "reset" }))
 	for _, m := range machines {
 		m.data.setCondition(w.record.State()[m.number].Disk)
 	}
@@ -110,18 +112,46 @@ func (w *world) hangUp(m *machine) {
 // perhapsStart brings machines back at once, half of the time.
 func (a action) perhapsStart(machines []*machine) {
 	if a.r.IntN(2) == 0 {
-		a.startAll(machines)
+		a.startShakily(machines)
 	}
+}
+
+// startShakily may have the first of some machines fail again while it starts, or just after.
+func (a action) startShakily(machines []*machine) {
+	if a.startAll(machines); len(machines) == 0 || a.r.IntN(2) == 0 {
+		return
+	}
+	first, how := machines[:1], "kill"
+	if a.r.IntN(4) == 0 && a.awaitOpen(first) {
+		a.crowd(3, 0, a.propose)
+		time.Sleep(time.Duration(a.r.IntN(500)) * time.Millisecond)
+	} else {
+		a.catchCall(first[0], a.r.IntN(60))
+	}
+	if a.r.IntN(2) == 0 && len(a.harming(first, harm{rebooted: true})) > 0 {
+		how = "power-loss"
+		a.world.reboot(first[0], true)
+	}
+	a.log.Warn("and fails again as it starts", "node", first[0].name, "by", how)
+	a.world.kill(first[0])
+	a.strike(how, first...)
+	a.startAll(first)
 }
 
 // awaitCall lets the first of some nodes run on until it is about to make one of its next
 // calls to its disk, so that crashes fall between any two calls.
 func (a action) awaitCall(machines []*machine) {
-	if len(machines) == 0 || machines[0].data.trap != nil || a.r.IntN(3) == 0 {
+	if len(machines) > 0 && a.r.IntN(3) > 0 {
+		a.catchCall(machines[0], a.r.IntN(pick(a.r, 4, 12, 60)))
+	}
+}
+
+func (a action) catchCall(m *machine, after int) {
+	d, p, caught := m.data, m.process, make(chan bool, 1)
+	if d.trap != nil {
 		return
 	}
-	d, p, caught := machines[0].data, machines[0].process, make(chan bool, 1)
-	d.trapAfter, d.trapped = a.r.IntN(pick(a.r, 4, 12, 60)), func(kind call) bool { return kind != reading }
+	d.trapAfter, d.trapped = after, func(kind call) bool { return kind != reading }
 	d.trap = func() error {
 		if caught <- true; a.caller() == p {
 			select {}
@@ -145,7 +175,7 @@ func (a action) restart() {
 	a.awaitCall(a.nodes)
 	a.say(a.nodes, "restart")
 	a.killAll(a.nodes)
-	a.startAll(a.nodes)
+	a.startShakily(a.nodes)
 }
 
 // stopPatience is how long a node with a sound disk may take to end after SIGTERM.
@@ -213,13 +243,19 @@ func (a action) goDown(how string) {
 
 // What is stored.
 
-func (m *machine) snapshot() { m.snapshots = append(m.snapshots, m.data.root.copy(true)) }
+// snapshot is a copy of a machine's devices.
+type snapshot struct{ data, mark *inode }
+
+func (m *machine) snapshot() {
+	m.snapshots = append(m.snapshots, snapshot{m.data.root.copy(true), m.mark.root.copy(true)})
+}
 
 func (a action) wipe() {
 	nodes := a.harming(a.nodes, harm{lossy: true})
 	a.say(nodes, "wipe")
 	a.killAll(nodes)
 	for _, m := range nodes {
+		m.snapshot()
 		if m.data.root = newDirectory(); a.r.IntN(2) == 0 {
 			m.mark.root = newDirectory() // a new machine
 		}
@@ -229,7 +265,7 @@ func (a action) wipe() {
 }
 
 // goBack puts an earlier copy in place of each data directory: one that is moments old, or of the start of some round.
-func (a action) goBack(nodes []*machine) {
+func (a action) goBack(nodes []*machine, withMark bool) {
 	recent := a.r.IntN(3) == 0
 	if recent {
 		for _, m := range nodes {
@@ -240,12 +276,15 @@ func (a action) goBack(nodes []*machine) {
 	}
 	a.killAll(nodes)
 	for _, m := range nodes {
-		if m.data.root = newDirectory(); len(m.snapshots) > 0 {
-			earlier := m.snapshots[len(m.snapshots)-1]
-			if !recent && a.r.IntN(3) == 0 {
+		earlier := snapshot{newDirectory(), newDirectory()}
+		if len(m.snapshots) > 0 {
+			if earlier = m.snapshots[len(m.snapshots)-1]; !recent && a.r.IntN(3) == 0 {
 				earlier = pick(a.r, m.snapshots...)
 			}
-			m.data.root = earlier.copy(true)
+		}
+		m.snapshot() // a later step may bring this branch of its history back
+		if m.data.root = earlier.data.copy(true); withMark {
+			m.mark.root = earlier.mark.copy(true)
 		}
 	}
 	a.strike("restore", nodes...)
@@ -255,7 +294,7 @@ func (a action) goBack(nodes []*machine) {
 func (a action) restore() {
 	nodes := a.harming(a.nodes, harm{lossy: true, silently: true})
 	if a.say(nodes, "restore") {
-		a.goBack(nodes)
+		a.goBack(nodes, false)
 		a.perhapsStart(nodes)
 	}
 }
@@ -264,10 +303,11 @@ func (a action) restore() {
 var wholeMachine = harm{lossy: true, silently: true, rebooted: true}
 
 func (a action) putBack(nodes []*machine) {
-	a.goBack(nodes)
+	a.goBack(nodes, true)
 	for _, m := range nodes {
-		a.world.reboot(m, false)
-		m.mark.root = newDirectory()
+		if a.world.reboot(m, false); a.setup.Mark == syncedMark {
+			m.mark.root = newDirectory() // nothing could detect a synced mark that is restored too
+		}
 	}
 	a.strike("reboot", nodes...)
 }
@@ -332,7 +372,10 @@ func (a action) move() {
 		m.data.find(dataDir + "/..").rename(renaming{to: "verdict", inode: dir.copy(false)})
 	}
 	a.restoreService(a.nodes[:1])
-	a.awaitOpen(a.nodes[:1])
+	if a.awaitOpen(a.nodes[:1]); a.r.IntN(2) == 0 {
+		a.nodes = a.nodes[:1]
+		a.losePower()
+	}
 }
 
 // truncate cuts a file short, or deletes it.
@@ -395,7 +438,11 @@ func (a action) slowAllDisks() {
 	}
 	a.say(a.members(), "slow-all-disks")
 	time.Sleep(history.Settling)
-	a.strikeWith(workload.Fault{Do: "slow-disk", Ms: 150}, a.members()...)
+	slow := workload.Fault{Do: "slow-disk", Ms: 300}
+	if a.setup.Latency+a.setup.Far+a.setup.Sync > 5*time.Millisecond {
+		slow.Ms = 150
+	}
+	a.strikeWith(slow, a.members()...)
 	var slots []*slot
 	a.crowd(10, 20*time.Millisecond, func() {
 		s := a.newSlot()

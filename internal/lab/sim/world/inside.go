@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/service/admin"
 	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/store/mark"
+	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // The checks from inside. They stand where the core trusts the code around it, and so see a
@@ -36,35 +38,64 @@ type shadow struct {
 	savedAtFlush int // how many writes the disk had saved when that began
 }
 
+// argument returns the first of a watched function's arguments and results that has some type.
+func argument[T any](args []any) *T {
+	for _, arg := range args {
+		if found, is := arg.(*T); is {
+			return found
+		}
+	}
+	panic(fmt.Sprintf("a watched function no longer has an argument or a result of type %T", *new(T)))
+}
+
 // watch is called by each function that package overlay lists as watched.
-func (w *world) watch(function string, args ...any) {
+func (w *world) watch(function string, args ...any) (onReturn func()) {
 	p := w.caller()
 	defer p.uninterrupted()()
+	m, after := p.machine, func() {}
 	switch function {
 	case "mark.Open":
-		args[0].(*mark.Options).Boot = p.machine.bootID()
-	case "processMemoryIsShort returns":
-		*args[0].(*bool) = false // that process is all the nodes, and what it holds depends on the collector
+		argument[mark.Options](args).Boot = m.bootID()
+	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
+		after = func() { *argument[bool](args) = false }
+	case "admission.enter":
+		p.admission = reflect.ValueOf(args[0]).Elem().Elem()
+	case "Store.SetMeta":
+		after = func() {
+			if layout, err := topology.Parse(*argument[[]byte](args)); err == nil && *argument[error](args) == nil {
+				m.storedMap = layout.Version
+			}
+		}
 	case "host.startReplica":
-		p.starting = &shadow{machine: p.machine, group: *args[2].(*uint32), records: map[string]paxos.Record{}}
+		p.starting = &shadow{machine: m, group: *argument[uint32](args), records: map[string]paxos.Record{}}
+		if version := (*argument[*topology.Map](args)).Version; !m.harm.lossy && *argument[bool](args) {
+			w.judge(history.Remembers, version >= m.storedMap, "", "node %s starts with version %d of the map, and had stored %d", m.name, version, m.storedMap)
+		} else if m.harm.lossy {
+			m.storedMap = 0
+		}
 	case "newMemory":
-		p.starting.disk = *args[0].(**store.Group)
+		p.starting.disk = *argument[*store.Group](args)
 	case "replica.Start":
-		disk := args[1].(*replica.Disk)
+		disk := argument[replica.Disk](args)
 		*disk = watchedDisk{*disk, w, p.starting}
-		w.replicaStarts(p.starting, *args[0].(*replica.Config), *args[2].(*replica.Header), *args[3].(*replica.Standing))
-	case "replica.Start returns":
-		w.shadows[*args[len(args)-1].(**replica.Replica)] = p.starting
-	case "Replica.BeginFlush returns":
-		s, d := w.shadows[*args[0].(**replica.Replica)], p.machine.data
-		s.flushing, s.savedAtFlush = *args[1].(*replica.Batch), d.savedBefore+len(d.saved)
-		w.flushBegins(s)
+		w.replicaStarts(p.starting, *argument[replica.Config](args), *argument[replica.Header](args), *argument[replica.Standing](args))
+		after = func() { w.shadows[*argument[*replica.Replica](args)] = p.starting }
+	case "Replica.BeginFlush":
+		after = func() { w.flushBegins(w.shadows[*argument[*replica.Replica](args)], *argument[replica.Batch](args)) }
 	case "Replica.EndFlush":
-		w.flushEnds(w.shadows[*args[0].(**replica.Replica)])
+		w.flushEnds(w.shadows[*argument[*replica.Replica](args)])
+	case "Replica.SetUnreachable":
+		w.seatsAreGivenUp(m, *argument[*replica.Replica](args), *argument[paxos.Seats](args))
 	case "Message.Append":
-		w.messageLeaves(p.machine, *args[0].(**replica.Message))
+		w.messageLeaves(m, *argument[*replica.Message](args))
+	case "Group.Changes":
+		after = w.pageIsRead(m, *argument[*store.Group](args), argument[replica.Changes](args))
 	default:
 		panic("nothing watches " + function)
+	}
+	return func() {
+		defer p.uninterrupted()()
+		after()
 	}
 }
 
@@ -134,12 +165,19 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 		} else {
 			d.world.judge(history.Remembers, false, slot, "node %s shows its replica %+v, and has flushed %+v", d.shadow.machine.name, record, was)
 		}
+	} else if err == nil && d.shadow.whole && record != (paxos.Record{}) && !slices.ContainsFunc(d.shadow.flushing.Writes, func(w replica.Write) bool { return w.Slot == slot }) {
+		d.world.judge(history.Remembers, false, slot, "node %s shows its replica %+v, and has written nothing", d.shadow.machine.name, record)
 	}
 	return record, err
 }
 
 // flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
-func (w *world) flushBegins(s *shadow) {
+func (w *world) flushBegins(s *shadow, batch replica.Batch) {
+	d := s.machine.data
+	s.flushing, s.savedAtFlush = batch, d.savedBefore+len(d.saved)
+	if h := batch.Header; h != nil && h.Joined {
+		s.machine.seated[s.group] = true
+	}
 	for _, write := range s.flushing.Writes {
 		slot, vote := w.slotNamed[write.Slot], write.Now
 		if slot != nil && !vote.Promised.IsZero() {
@@ -178,11 +216,59 @@ func (w *world) flushEnds(s *shadow) {
 		s.records[write.Slot] = write.Now
 	}
 	if h := s.flushing.Header; h != nil {
+		w.cursorsMove(s, h)
 		if s.header = *h; h.Joined && h.Standing == replica.Current && !s.forgot.IsZero() {
 			w.caughtUp(s)
 		}
 	}
 	s.flushing = replica.Batch{}
+}
+
+// copyEnd names the end of a copy, by the cursor that a replica keeps for it.
+type copyEnd struct {
+	group  uint32
+	cursor replica.Cursor
+}
+
+// pageIsRead notes what a source held when it began to read a page that ends a copy.
+func (w *world) pageIsRead(m *machine, disk *store.Group, page *replica.Changes) (onReturn func()) {
+	for _, s := range m.replicas {
+		if s.disk == disk && len(s.records) <= 100 { // more would take too long
+			held := maps.Clone(s.records)
+			return func() {
+				if end := (copyEnd{s.group, page.Next}); page.End && w.copyEnds[end] == nil {
+					w.copyEnds[end] = held
+				}
+			}
+		}
+	}
+	return func() {}
+}
+
+// cursorsMove requires all that the source held of a replica that stores the end of a copy. The other sources would hide a gap.
+func (w *world) cursorsMove(s *shadow, h *replica.Header) {
+	for seat, cursor := range h.Cursors {
+		if cursor == s.header.Cursors[seat] || !s.whole {
+			continue
+		}
+		for slot, was := range w.copyEnds[copyEnd{s.group, cursor}] {
+			if !covers(s.records[slot], was) {
+				w.judge(history.CopiesAll, false, slot, "node %s has copied seat %d to its end and holds %+v, where that held %+v", s.machine.name, seat, s.records[slot], was)
+			}
+		}
+	}
+}
+
+// seatsAreGivenUp checks the one verdict of the links that an answer can rest on.
+func (w *world) seatsAreGivenUp(m *machine, r *replica.Replica, seats paxos.Seats) {
+	const least = 3 * time.Second // docs/failures.md
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		if seats.Has(seat) && !w.reseated { // new neighbours may never have been connected
+			other := w.machines[r.Header().Epoch[seat].Holder-1]
+			ago := time.Since(m.links[other.number].lastSound())
+			w.judge(history.CopiesAll, ago >= least, "", "node %s takes %s for unreachable, and their link was sound %v ago", m.name, other.name, ago)
+		}
+	}
 }
 
 // caughtUp requires the decision, or a vote for it, of each slot that was confirmed before the copy began.
@@ -212,10 +298,27 @@ func (w *world) messageLeaves(m *machine, message *replica.Message) {
 func (w *world) converge() bool {
 	var slot, what string
 	agreed := w.await(time.Second, func() bool {
-		slot, what = w.disagreement()
+		if slot, what = w.disagreement(); what == "" {
+			what = w.leak()
+		}
 		return what == ""
 	})
 	return w.judge(history.Converges, agreed, slot, "%s", what)
+}
+
+// leak names a count of calls that has not come back to zero. In time it would refuse every call.
+func (w *world) leak() string {
+	for _, m := range w.members() {
+		if a := m.process.admission; a.IsValid() && a.FieldByName("working").Int() != 0 {
+			return "node " + m.name + " still counts calls that have ended"
+		}
+	}
+	for _, link := range reflect.ValueOf(w.record.GoClient()).Elem().FieldByName("links").Seq2() {
+		if link.Elem().FieldByName("inFlight").Int() != 0 {
+			return "the Go client still counts calls that have ended"
+		}
+	}
+	return ""
 }
 
 // disagreement reads the disks of each group's members, and names a slot on whose decision they do not agree.

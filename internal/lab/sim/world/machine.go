@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"reflect"
 	"runtime"
 	"time"
 
@@ -27,10 +28,13 @@ type machine struct {
 	boots      int
 	off        bool
 	process    *process // nil while the node is down
-	snapshots  []*inode // of its data device
+	snapshots  []snapshot
 
-	harm     harm
-	replicas map[uint32]*shadow // by group
+	harm      harm
+	replicas  map[uint32]*shadow // by group
+	seated    map[uint32]bool    // the groups that it has ever joined
+	storedMap uint32             // the last version
+	links     []soundness        // to each machine
 }
 
 // harm is what a machine has been through since the cluster was last whole.
@@ -59,11 +63,12 @@ type process struct {
 	inspector bool // see world.inspect
 	checking  int  // how many of its goroutines are in the world's own code
 
-	stop     context.CancelFunc // as SIGTERM
-	stopping bool               // it has been told to
-	leaving  bool               // it is on its way out, for that or for a failed call
-	exited   chan struct{}
-	starting *shadow // of the last replica that it began to start
+	stop      context.CancelFunc // as SIGTERM
+	stopping  bool               // it has been told to
+	leaving   bool               // it is on its way out, for that or for a failed call
+	exited    chan struct{}
+	admission reflect.Value
+	starting  *shadow // of the last replica that it began to start
 }
 
 func (w *world) newProcess(m *machine) *process {

@@ -24,6 +24,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/fault"
@@ -104,6 +105,7 @@ type world struct {
 	processes        []*process    // by id
 	inspectors       []*process    // by machine
 	clients          *process
+	copyEnds         map[copyEnd]map[string]paxos.Record // what its source held
 	shadows          map[*replica.Replica]*shadow
 
 	record   *chaos.Record // nil until the cluster has formed
@@ -132,9 +134,10 @@ func main() {
 	}
 	hook.Runtime.Run(hook.Ordered.Seed, func() {
 		w := newWorld()
+		time.AfterFunc(3*time.Hour, func() { panic("the run does not end") })
 		w.run()
 		hook.Countdown = 1 << 30
-		check(json.NewEncoder(os.Stdout).Encode(w.finish()))
+		w.finish()
 		os.Exit(0) // the goroutines of dead nodes never end
 	})
 }
@@ -143,9 +146,11 @@ func newWorld() *world {
 	w := &world{
 		setup: drawSetup(), random: hook.Random("world"), origin: time.Now(),
 		slotNamed: map[string]*slot{}, shadows: map[*replica.Replica]*shadow{}, findings: history.NewFindings(),
-		result: hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
+		copyEnds: map[copyEnd]map[string]paxos.Record{},
+		result:   hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
 	}
-	w.log = w.newLog()
+	w.log, w.result.Setup = w.newLog(), fmt.Sprintf("%+v", w.setup)
+	w.report()
 	w.newProcess(nil) // 0 stands for none
 	w.newProcess(nil) // the caller's
 	w.clients = w.newProcess(nil)
@@ -157,7 +162,8 @@ func newWorld() *world {
 
 	var founders []topology.Node
 	for i := range w.setup.Nodes + spares {
-		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), mark: newDevice(w), replicas: map[uint32]*shadow{}}
+		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), mark: newDevice(w), replicas: map[uint32]*shadow{},
+			seated: map[uint32]bool{}, links: make([]soundness, w.setup.Nodes+spares)}
 		inspector := w.newProcess(m)
 		inspector.inspector = true
 		w.machines, w.inspectors = append(w.machines, m), append(w.inspectors, inspector)
@@ -196,6 +202,7 @@ func (w *world) run() {
 		return
 	}
 	w.origin = time.Now()
+	w.noteLinks(nil)
 	w.log.Info("the cluster has formed, and times count from here")
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
@@ -213,7 +220,10 @@ func (w *world) run() {
 	}
 }
 
-func (w *world) finish() hook.Result {
+// report writes the result so far as one line. The last counts, so that a run which panics can be shrunk too.
+func (w *world) report() { check(json.NewEncoder(os.Stdout).Encode(w.result)) }
+
+func (w *world) finish() {
 	layout := w.founding
 	if w.reseated {
 		layout = nil
@@ -224,16 +234,16 @@ func (w *world) finish() hook.Result {
 	if hook.Starved {
 		delete(report.Findings, history.Progress)
 	}
-	r := w.result
+	r := &w.result
 	r.History, r.Report, r.Seconds, r.Requests = hash, report.String(), report.Seconds, report.Requests
-	r.Setup, r.Reached = fmt.Sprintf("%+v", w.setup), hook.Reached
+	r.Reached = hook.Reached
 	for _, promise := range report.Findings.Broken() {
 		r.Broken = append(r.Broken, string(promise))
 	}
 	if hook.Ordered.Verbose {
 		r.Timeline = timeline()
 	}
-	return r
+	w.report()
 }
 
 // judge counts one test of a promise that the record of requests cannot show.

@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/netfault"
 )
 
@@ -31,6 +33,36 @@ func (w *world) link(from, to *machine) netfault.Link {
 
 func (w *world) passes(from, to *machine) bool {
 	return !w.link(from, to).Cut && (to == nil || !to.off) && (from == nil || !from.off)
+}
+
+// soundness says when a link, and the nodes at its ends, have had nothing wrong for long enough to be connected.
+type soundness struct{ since, last time.Time }
+
+func (s soundness) lastSound() time.Time {
+	if !s.since.IsZero() && time.Since(s.since) >= history.Settling {
+		return time.Now()
+	}
+	return s.last
+}
+
+// noteLinks follows each fault. The links of machines that it has reset begin anew.
+func (w *world) noteLinks(reset []*machine) {
+	state := w.record.State()
+	for _, a := range w.machines {
+		for _, b := range w.machines {
+			s := &a.links[b.number]
+			sound := w.link(a, b) == netfault.Link{} && w.link(b, a) == netfault.Link{}
+			for _, end := range []*machine{a, b} {
+				sound = sound && state[end.number].Process == fault.Running && state[end.number].Role == fault.Member
+			}
+			if !sound || slices.Contains(reset, a) || slices.Contains(reset, b) {
+				s.last, s.since = s.lastSound(), time.Time{}
+			}
+			if sound && s.since.IsZero() {
+				s.since = time.Now()
+			}
+		}
+	}
 }
 
 // transit draws how long a segment is under way.
@@ -122,7 +154,11 @@ func (c *conn) Write(b []byte) (int, error) {
 		default:
 			c.world.note(b)
 			c.unread += len(b)
-			c.send(segment{data: slices.Clone(b)})
+			data := slices.Clone(b)
+			if loss := c.world.link(c.process.machine, c.peer.process.machine).Loss; loss > 0 && len(b) > 0 && c.world.random.Float64() < loss {
+				data[c.world.random.IntN(len(b))] ^= 1 << c.world.random.IntN(8) // a bad link also garbles what TCP's checksum misses
+			}
+			c.send(segment{data: data})
 			return len(b), nil
 		}
 	}

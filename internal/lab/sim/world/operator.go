@@ -40,7 +40,7 @@ func (w *world) admin() *admin.Client {
 func (w *world) await(every time.Duration, holds func() bool) bool {
 	limit := fault.RecoveryTime
 	if len(hook.Constants) > 0 {
-		limit *= 15
+		limit *= 5
 	}
 	for began := time.Now(); !holds(); time.Sleep(every + time.Since(began)/20) {
 		if time.Since(began) > limit {
@@ -59,6 +59,12 @@ func (w *world) mend() bool {
 	if c := w.change; c != nil && c.leaving != nil && !running(c.leaving) && w.random.IntN(2) == 0 {
 		c.leaving.file = nil // it is gone for good
 	}
+	w.crowd(w.random.IntN(2), 500*time.Millisecond, w.readMany) // while the copies differ most
+	if down := those(w.members(), func(m *machine) bool { return !running(m) }); len(down) > 0 && w.canDoWithout(down[0]) {
+		rest := w.allBut(down[:1])
+		w.restoreService(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == down[0] }))
+		w.awaitAllBut(down[:1], func(*machine) { w.startAll(those(rest, func(m *machine) bool { return m.harm.mayExit })) })
+	}
 	w.restoreService(w.machines)
 	if rotten := those(w.members(), func(m *machine) bool { return m.harm.rotten }); len(rotten) > 0 {
 		// Damage must not lie hidden until a later round adds to it. A start and its first scrub find it.
@@ -74,6 +80,28 @@ func (w *world) mend() bool {
 		m.harm = harm{}
 	}
 	return true
+}
+
+// canDoWithout reports whether docs/failures.md has all the others vote again while one machine stays down.
+func (w *world) canDoWithout(down *machine) bool {
+	doubted := those(w.allBut([]*machine{down}), func(m *machine) bool { return m.harm.lossy || m.harm.rebooted })
+	return w.change == nil && (len(doubted) < w.tolerance() || w.tolerance() == 2 && !slices.ContainsFunc(doubted, func(m *machine) bool { return m.harm.lossy }))
+}
+
+// awaitAllBut waits until the members are ready but for some that are away, and helps each that is not.
+func (w *world) awaitAllBut(away []*machine, help func(*machine)) {
+	var trouble string
+	ready := w.await(500*time.Millisecond, func() bool {
+		trouble = ""
+		for _, m := range w.allBut(away) {
+			if why := w.notReady(m); why != "" {
+				trouble = fmt.Sprint("without ", names(away), ", node ", m.name, " is not ready: ", why)
+				help(m)
+			}
+		}
+		return trouble == ""
+	})
+	w.judge(history.Recovers, ready, "", "%s", trouble)
 }
 
 // awaitReady waits until every member is ready, and any change of members has ended.
@@ -145,60 +173,56 @@ func (w *world) vouchFor(m *machine) {
 	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", nil) // the node may be down
 }
 
-// operator stands for the caller of an export or import, in the record of requests. No deadline is owed to it.
+// operator stands for the caller of an export or import, or one in a hurry, in the record of requests. No deadline is owed to it.
 const operator = history.AnyNode - 1
 
-// export and list run beside the faults. One that ends counts as a read of every slot that has its prefix.
-func (a action) export() {
-	a.readMany("export", func(prefix string, found func(slot, value string)) error {
-		var out bytes.Buffer
-		e := archive.Exporter{Map: a.layout, Prefix: prefix, Fetch: a.admin().Export, Progress: func(archive.Position) {}}
-		_, err := e.Export(context.Background(), archive.Position{}, &out)
-		for line := range bytes.Lines(out.Bytes()) {
-			var d archive.Decision
-			if err := json.Unmarshal(line, &d); err != nil {
-				var split struct{ Slot string }
-				check(json.Unmarshal(line, &split))
-				a.judge(history.OneDecision, a.excused(split.Slot), split.Slot, "an export cannot be read: %v", err)
-				continue
-			}
-			found(d.Slot, d.Value)
-		}
-		return err
+// readMany exports or lists. One that ends counts as a read of every slot that has its prefix.
+func (w *world) readMany() {
+	prefix, kind, scan := pick(w.random, append(prefixes, "", "", "", "")...), "export", w.export
+	if w.random.IntN(2) == 0 {
+		kind, scan = "list", w.list
+	}
+	w.result.Faults[kind]++
+	began, slots, listed := time.Now(), w.slots, map[string]bool{}
+	read := func(slot string, outcome history.Outcome, value string) {
+		w.record.History().Add(history.Request{Node: operator, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
+	}
+	err := scan(prefix, func(slot, value string) {
+		listed[slot] = true
+		read(slot, history.Decided, value)
 	})
+	for _, s := range slots {
+		if err == nil && !listed[s.name] && strings.HasPrefix(s.name, prefix) {
+			read(s.name, history.Undecided, "")
+		}
+	}
 }
 
-func (a action) list() {
-	limit := pick(a.r, 0, 1, 3)
-	a.readMany("list", func(prefix string, found func(slot, value string)) error {
-		for d, err := range a.record.GoClient().List(context.Background(), client.ListQuery{Prefix: prefix, Limit: limit}) {
-			if err != nil {
-				return err
-			}
-			found(d.Slot, string(d.Value))
+func (w *world) export(prefix string, found func(slot, value string)) error {
+	var out bytes.Buffer
+	e := archive.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(archive.Position) {}}
+	_, err := e.Export(context.Background(), archive.Position{}, &out)
+	for line := range bytes.Lines(out.Bytes()) {
+		var d archive.Decision
+		if err := json.Unmarshal(line, &d); err != nil {
+			var split struct{ Slot string }
+			check(json.Unmarshal(line, &split))
+			w.judge(history.OneDecision, w.excused(split.Slot), split.Slot, "an export cannot be read: %v", err)
+			continue
 		}
-		return nil
-	})
+		found(d.Slot, d.Value)
+	}
+	return err
 }
 
-func (a action) readMany(kind string, scan func(prefix string, found func(slot, value string)) error) {
-	prefix := pick(a.r, append(prefixes, "", "", "")...)
-	a.say(a.nodes[:1], kind, prefix)
-	a.call(func() {
-		began, slots, listed := time.Now(), a.slots, map[string]bool{}
-		read := func(slot string, outcome history.Outcome, value string) {
-			a.record.History().Add(history.Request{Node: operator, Slot: slot, Start: began, End: time.Now(), Outcome: outcome, Answer: []byte(value)})
+func (w *world) list(prefix string, found func(slot, value string)) error {
+	for d, err := range w.record.GoClient().List(context.Background(), client.ListQuery{Prefix: prefix, Limit: pick(w.random, 0, 0, 2)}) {
+		if err != nil {
+			return err
 		}
-		err := scan(prefix, func(slot, value string) {
-			listed[slot] = true
-			read(slot, history.Decided, value)
-		})
-		for _, s := range slots {
-			if err == nil && !listed[s.name] && strings.HasPrefix(s.name, prefix) {
-				read(s.name, history.Undecided, "")
-			}
-		}
-	})
+		found(d.Slot, string(d.Value))
+	}
+	return nil
 }
 
 // importSome imports new slots, which others race for. An import that meets no conflict has won them all.
@@ -291,11 +315,21 @@ func (w *world) pursue(command *admin.Client, c *change, request topology.Change
 		c.joining.file = layout
 		w.startAll([]*machine{c.joining})
 	}
-	c.done = progress.Done
+	if c.done = progress.Done; c.done && c.joining != nil {
+		for _, group := range layout.GroupsOf(uint32(c.joining.number + 1)) {
+			w.judge(history.Recovers, c.joining.seated[group], "", "a change is said to be done, and node %s has not joined group %d", c.joining.name, group)
+		}
+	}
 }
 
 // changeHome sets or removes a home rule. The command is repeated until it has ended or been refused.
 func (a action) changeHome() {
+	for range pick(a.r, 1, 1, 2, 3) { // operators who race for the next version of the map
+		a.setHome()
+	}
+}
+
+func (a action) setHome() {
 	rule := topology.HomeRule{Prefix: pick(a.r, prefixes...), Zone: pick(a.r, "", zoneOf(0), zoneOf(1), zoneOf(2))}
 	a.say(a.nodes[:1], "home", rule.Prefix+"="+rule.Zone)
 	a.rehomed = true

@@ -54,6 +54,11 @@ func drawSchedule(s setup) (rounds [][]step) {
 				verb: pick(r, urn...), count: pick(r, 1, 1, 1, 2, 2, 2, 3, s.Nodes), among: preference(r.IntN(3)), seed: r.Uint64(),
 			})
 		}
+		if r.IntN(3) == 0 {
+			// What a disk forgets matters most if only a bare majority had it. So a minority is often away from the start.
+			steps[0].verb, steps[0].count = &verb{do: pick(r, action.kill, action.cut)}, min(s.Nodes-1, 4)/2
+			steps[1].gap, steps[1].count, steps[1].among = steps[1].gap+300*ms, steps[0].count, freshNodes
+		}
 		steps = slices.DeleteFunc(steps, func(s step) bool { return slices.Contains(hook.Ordered.Without, s.name) })
 		rounds = append(rounds, steps)
 	}
@@ -75,6 +80,7 @@ func (w *world) play(round []step) bool {
 		moment := min(s.gap, 4*(w.setup.Latency+w.setup.Sync))
 		time.Sleep(s.gap - moment)
 		w.crowd(min(4, w.setup.Slots/2), moment, w.visit)
+		w.crowd(w.random.IntN(2), moment, w.hurry)
 		time.Sleep(moment)
 
 		if w.change != nil && w.change.done {
