@@ -41,6 +41,9 @@ A seed replays only on the commit before its fix. None of these gave a wrong ans
 | 4768, 52170 | Promise 4: the Go client waited 2.8 s for one frozen node. | It hedged after three times the median, which after an outage is that of the calls that sat it out. The delay is now bounded. |
 | 105852 | Promise 4: the Go client reached nobody for 15 s, with a majority up. | With no map yet, each retry dialled only the first endpoint that was due, and two dead ones took every turn. It now also dials the one that failed longest ago. |
 | 871 | A sound disk started as an old copy. On three nodes at once that would need `accept-loss`. | A start noted the mark that it had found, a loss of power during that start brought an earlier mark back, and the next start saw a stranger's. A start now syncs the mark that it finds. |
+| 334 (*) | Promise 4: a node with a quick majority refused two proposals. | They waited for a rival's round at a node 850 ms away, which distance never makes a suspect. No replica now waits for a round that cannot end in time. |
+
+(*) At `8ea9411`, in the order of events that the planted `client-says-never-sent` happened to give.
 
 ## Planted bugs
 

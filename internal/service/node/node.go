@@ -157,6 +157,7 @@ func (n *Node) openReplicas() (*host.Replicas, error) {
 		LastUp:         func(id uint32) time.Time { return n.peers.LastUp(id) },
 		Suspects:       n.suspects,
 		BrokeWithin:    func(id uint32, while time.Duration) bool { return n.peers.BrokeWithin(id, while) },
+		RoundTrip:      func(id uint32) time.Duration { return n.peers.RoundTrip(id) },
 		LongestTimeout: func() time.Duration { return n.peers.LongestTimeout() },
 		Answering:      n.answering,
 		FullCopies:     n.fullCopies,

@@ -50,9 +50,10 @@ type Node struct {
 	Up, Down  func(node uint32) bool
 	LastUp    func(node uint32) time.Time
 	Answering func(ctx context.Context, nodes []uint32) []uint32
-	// Suspects, BrokeWithin and LongestTimeout are those of the failure detector: see package peer.
+	// Suspects, BrokeWithin, RoundTrip and LongestTimeout are those of the failure detector: see package peer.
 	Suspects       func(node uint32) bool
 	BrokeWithin    func(node uint32, while time.Duration) bool
+	RoundTrip      func(node uint32) time.Duration
 	LongestTimeout func() time.Duration
 	// FullCopies asks nodes of which groups they have a full copy, by the given map.
 	FullCopies func(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32

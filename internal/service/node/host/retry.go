@@ -249,5 +249,7 @@ func (g *group) rivalAtWork(slot string) bool {
 		return false
 	}
 	silence := time.Since(r.heard)
-	return silence < roundLasts && !g.node.Suspects(r.node) && !g.node.BrokeWithin(r.node, silence)
+	// A round over a link that no distance explains would outlast the calls that wait for it.
+	inTime := g.node.RoundTrip(r.node) < Deadline/4
+	return inTime && silence < roundLasts && !g.node.Suspects(r.node) && !g.node.BrokeWithin(r.node, silence)
 }

@@ -22,6 +22,7 @@ import (
 func votingReplica(t *testing.T, fs vfs.FS) *group {
 	g := loneReplica(t, fs)
 	g.node.LongestTimeout = func() time.Duration { return 2 * roundTrip }
+	g.node.RoundTrip = func(uint32) time.Duration { return roundTrip }
 	g.node.Suspects = func(uint32) bool { return false }
 	g.node.BrokeWithin = func(uint32, time.Duration) bool { return false }
 	header := g.replica.Header()
@@ -179,6 +180,10 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 		"for a node that has restarted": func(r distantReplica) {
 			r.hear(accept)
 			r.event(func(*turn.Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+		},
+		"over a link too slow for it to end in time": func(r distantReplica) {
+			r.hear(accept)
+			r.event(func(*turn.Turn) { r.node.RoundTrip = func(uint32) time.Duration { return 800 * time.Millisecond } })
 		},
 		"for a node that has just died": func(r distantReplica) {
 			r.hear(accept)
