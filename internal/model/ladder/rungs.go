@@ -31,10 +31,11 @@ const (
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), rungs(0, calms[2:]), rungs(calmSamples, wideCalms[:4]),
-		narrow(swarmSamples, swarm(lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(newHomes),
-		narrow(longSamples, pairs(threeAlone, faultless)), rungs(0, medium), narrow(swarmSamples, swarm(slowThree)),
-		narrow(swarmSamples, swarm(lossOfFive)), rungs(calmSamples, wideCalms[4:]),
+		rungs(0, small), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		byCases(newHomes), narrow(longSamples, pairs(threeAlone, faultless)),
+		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]),
+		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
+		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
@@ -84,7 +85,8 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                                // a reply taken for a later read's
 		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                              // counting, where two are no majority
 		{Replicas: 3, Proposers: 3, Prompt: true},                                                                        // three values
-		{Replicas: 3, Proposers: 2, Retries: 1, Prompt: true},                                                            // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 2, Retries: 2, Prompt: true},                                                            // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                 // an ordinary ballot used twice
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                                // catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                                // a change of members
 		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the witnesses of an export
@@ -103,6 +105,12 @@ var (
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 	}
 	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
+	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
+	fences = withoutJoins([]model.Scenario{
+		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
+		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended life
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
+	})
 	newHomes = withoutJoins([]model.Scenario{
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Retries: 1},                 // the order of two homes' votes
@@ -117,12 +125,10 @@ var (
 		{Replicas: 3, Proposers: 2, Retries: 1},
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
-		// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
-		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true, Wipes: true},
-		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1}, // a restarted proposer's ballot
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                             // a restarted proposer's ballot
 	})
 	large = withoutJoins([]model.Scenario{
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1}, // an ordinary ballot used twice
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1},
 		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
 		{Replicas: 3, Proposers: 3},
@@ -137,12 +143,16 @@ func withoutJoins(scenarios []model.Scenario) []model.Scenario {
 	return scenarios
 }
 
-// wideCalms mix too much to be searched completely. The last three are the slowest.
+// wideCalms mix too much to be searched completely.
 var wideCalms = withoutJoins([]model.Scenario{
 	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
 	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Forming: true, Prompt: true, Progress: true},
+})
+
+var costlyCalms = withoutJoins([]model.Scenario{
 	{Replicas: 3, Proposers: 2, Crashes: 1, DiskLosses: 1, Rehome: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
 	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
@@ -153,18 +163,21 @@ var twoRollbacks = []model.Scenario{
 	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, InReach: true, Prompt: true},
 }
 
-// troubles are all that the model can do to a group, a kind at a time.
-var troubles = []func(*model.Scenario){
+// troubles and costlyTroubles are all that the model can do to a group, a kind at a time.
+var troubles = []feature{
 	func(s *model.Scenario) { s.Proposers, s.Repairs, s.Restarted = 3, 1, true }, // after a restart, a repair renews a life
 	func(s *model.Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
 	func(s *model.Scenario) { s.Retries, s.Cancels = 1, 1 },
 	func(s *model.Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
 	func(s *model.Scenario) { s.Reboots, s.Vouches, s.Wipes, s.Paged = 1, true, true, true },
 	func(s *model.Scenario) { s.DiskLosses++ },
-	func(s *model.Scenario) { s.Slots, s.Paged = 2, true },
-	func(s *model.Scenario) { s.Move, s.Crashes = true, 1 },
 	func(s *model.Scenario) { s.Forming = true },
+}
+
+var costlyTroubles = []feature{
 	func(s *model.Scenario) { s.Rehome, s.Crashes = true, 1 },
+	func(s *model.Scenario) { s.Move, s.Crashes = true, 1 },
+	func(s *model.Scenario) { s.Slots, s.Paged = 2, true },
 }
 
 // The settings in which a swarm meets each trouble.
@@ -174,14 +187,16 @@ var (
 	lossOfFive  = model.Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true, NoJoins: true}
 )
 
-// swarm adds each trouble in turn to a setting. One scenario with all of them would
+// swarm adds each trouble in turn to each setting. One scenario with all of them would
 // seldom repeat a state, and sampling lives on that.
-func swarm(setting model.Scenario) (scenarios []model.Scenario) {
-	for _, trouble := range troubles {
-		s := setting
-		trouble(&s)
-		s.AcceptLoss = s.DiskLosses == 0 && !s.Move && !s.Forming // where it must be harmless
-		scenarios = append(scenarios, s)
+func swarm(troubles []feature, settings ...model.Scenario) (scenarios []model.Scenario) {
+	for _, setting := range settings {
+		for _, trouble := range troubles {
+			s := setting
+			trouble(&s)
+			s.AcceptLoss = s.DiskLosses == 0 && !s.Move && !s.Forming // where it must be harmless
+			scenarios = append(scenarios, s)
+		}
 	}
 	return scenarios
 }
@@ -195,7 +210,7 @@ func (r rung) pursuit() []rung {
 	}
 	r.Reads, r.samples, r.narrow = max(r.Reads, 1), max(longSamples, 5*r.samples), false
 	five := r
-	five.Replicas = 5
+	five.Replicas, five.samples = 5, longSamples
 	return slices.Compact([]rung{r, five})
 }
 

@@ -62,7 +62,7 @@ func TestTheSummaryTellsProofsFromSamples(t *testing.T) {
 	summary := Plan{}.Summary(result)
 	t.Log("\n", summary)
 	proved, sampled := strings.Join(summary.Proved, "\n"), strings.Join(summary.Sampled, "\n")
-	if !strings.Contains(proved, "2 crashes") || strings.Contains(proved, "2 lost disks") || !strings.Contains(sampled, "2 lost disks") {
-		t.Errorf("two crashes are proved, and two lost disks only sampled:\n%v", summary)
+	if !strings.Contains(proved, "2 crashes") || strings.Contains(proved, "3 reboots") || !strings.Contains(sampled, "3 reboots") {
+		t.Errorf("two crashes are proved, and three reboots only sampled:\n%v", summary)
 	}
 }
