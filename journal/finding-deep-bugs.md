@@ -167,6 +167,78 @@ group anew, although the old holder still has its data
 of all disks being emptied, reached with one disk fewer. We first listed it as undetectable. That was wrong, and it has
 [since been fixed](fences-instead-of-sealed-epochs.md#a-group-that-formed-twice).
 
+## Claims that said less than they seemed to
+
+A review from outside found three gaps. Times here are processor time on a crowded machine, from single runs.
+
+**Every replica but the home was restarted before a search began,** so that its crashes led back to known states. But
+only a first process may skip phase one, so a build in which *every* seat skipped it was "safe, and complete" at 5 x 3
+with two crashes. It now falls to `replicas=3 proposers=2` in 14 steps. **A second proposal never joined an open round**
+without `--twins`, though that is how rivals meet at a home. Now one may join wherever a proposal waits. It spends no
+budget, and its request id is derived from the last one, so that a node that has answered both is in a state that it
+could have reached without the rival. That is why joins add local states and no boxes:
+
+| 5 x 2 with two crashes | boxes | local states | time |
+|---|--:|--:|--:|
+| as before: `--restarted --no-joins` | 10,976 | 12,434 | 7 s |
+| `--restarted` | 10,976 | 22,631 | 8 s |
+| neither | 19,443 | 43,988 | 16 s |
+
+At 5 x 3 with one crash, the unrestricted proof already has the 5 million boxes that two crashes had before. So the
+proof with two crashes keeps both restrictions, prints them, and first searches 3 x 2 and 5 x 2 without them.
+
+We took the restart for a pure loss, and were wrong. With it gone, the rung that had found `restart-outranks-fence`, the
+one real bug, found nothing, not even a broken lemma: that rung has no crash, and had its restarted replicas for free. It
+asks for `--restarted` now.
+
+**The ladder had no rung with three proposers, a retry and a read,** and so passed a read that trusts equal votes from
+different ballots. Its rungs had each been picked for a bug. The rule now is that every two of 18 features meet
+([pairs.go](../internal/model/ladder/pairs.go)), and a test fails if the model gains a setting that meets no others.
+
+| way to fill the ladder | result |
+|---|---|
+| A sampled rung for each of the 153 pairs (f9c1d3e) | 1 to 7 s each for 10,000 runs, most of it spent on warming the cache of handler calls. |
+| Three features to a rung | The same pairs in 59 rungs, and 600 s. Kept. Broader rungs seldom repeat a state. |
+| For pairs without faults, a complete search that gives up at 1.5 million boxes (f9c1d3e) | Had not found the read bug after 120 s and 546,000 boxes. |
+| For those, 400,000 samples | Finds it at run 303,745, in 18 s: without faults the cache soon holds everything. Kept. |
+
+That run is late, so a ninth lemma, that a decision has a majority of votes in one ballot, shows the bug within 60,000
+runs, and a broken lemma earns five times as many. The whole ladder grew from an estimated 1,300 s to 2,600 s. The rungs
+that no planted bug needs come last, so a bug that is found earlier does not pay for them.
+
+Then a change to the hash that orders a node's outputs gave the sampler other schedules, and four planted bugs slipped
+through the rungs that had always found them. Luck had carried them. Complete searches do now, mostly the proof by cases,
+which we had kept for large claims: 5 x 1 with a read and a lost disk takes it 4 s, and shows three weak fences.
+
+The published proofs were run again without restrictions. Five were too long to repeat, and are no longer claimed: 5 x 2
+with a lost disk and a crash (two rows) or `--any-boot`, and 3 x 2 with a crash and a lost disk or a second slot.
+
+## A change of home
+
+The argument in `replica/home.go` was attacked on paper by someone who did not write it: a promise to the new home that
+is lost with a disk, at three seats and at five; an heir and an old holder under different maps; a catch-up that counts
+disks of unknown standing; a late founder; two maps of one version. Nothing gave. In each case either the fence carries
+the promise to the later life, or the new home hears of that life and copies again.
+
+`--rehome` starts with the second seat as the home, and lets each process learn of the new map at any time, and forget
+it in a restart. The old home is the *higher* seat, so that only the maps' ids can order the two ballots. The searches
+found no flaw either, and seven planted ones. We expected merging or sampling to do that job:
+
+| 3 x 2, `--rehome --prompt`, and | merging | by cases |
+|---|--:|--:|
+| a retry | 89 s | 3 s, without joins |
+| a crash | unfinished at 120 s | 30 s |
+| a group that forms | unfinished at 120 s | 21 s |
+| a seat that changes hands | unfinished at 120 s | 19 s |
+| a lost disk | unfinished at 150 s, with wipes only | 60 s |
+
+Ten sampled rungs (84 s) missed two of the planted bugs, a stale page and a late founder. Six proofs by cases (80 s) find
+each of five within 8 s, so those are on the ladder. Five replicas with a lost disk did not finish in 200 s, and are
+only sampled. A second change of home is not modelled.
+
+One wrong guess, for the second time: the lemma about superseded ballots counted a *copied* vote as one that was cast,
+and accused the real code within 40,000 runs.
+
 ## etcd's Raft
 
 The same sampler, with nothing fitted to it, finds the stale read of etcd's Raft v3.6.0 from two elections and two

@@ -10,14 +10,18 @@ certify() { check "$@" --certificate "$out/$$.cert" && "$out/verdict" verify "$o
 export out
 export -f check certify
 
+# Without these restrictions a proof costs two or three times as much. The first takes them by itself.
+cheaper='--restarted --no-joins'
+
 # One search alone leaves many cores idle, but each needs gigabytes.
 .ci/together $(($(nproc) / 10)) <<-END
 	certify --replicas 5 --proposers 3 --crashes 2
-	certify --replicas 5 --proposers 2 --retries 1 --crashes 1
-	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1
+	certify --replicas 5 --proposers 2 --retries 1 --crashes 1 $cheaper
+	certify --replicas 5 --proposers 2 --crashes 0 --disk-losses 1 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1
+	check --replicas 3 --proposers 2 --crashes 0 --disk-losses 1 --rehome --prompt
 	check --replicas 3 --proposers 2 --crashes 0 --move
-	check --replicas 3 --proposers 2 --crashes 0 --slots 2
+	check --replicas 3 --proposers 2 --crashes 0 --slots 2 $cheaper
 	check --replicas 3 --proposers 2 --crashes 0 --forming
 	check --replicas 3 --proposers 2 --crashes 1 --stateless
 END

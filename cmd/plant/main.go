@@ -69,14 +69,14 @@ func show(ctx context.Context, name string, flags []string, dir string) error {
 }
 
 func table(ctx context.Context, bugs []plant.Bug, dir string) (missed error) {
-	fmt.Println("| Bug | Breaks | Found in | Steps | Seconds |\n|---|---|---|--:|--:|")
+	fmt.Println("| Bug | Breaks | Found in | Steps |\n|---|---|---|--:|")
 	for _, bug := range bugs {
 		caught, err := bug.Hunt(ctx, dir)
 		if missed = errors.Join(missed, err); ctx.Err() != nil {
 			break
 		} else if err == nil {
-			fmt.Printf("| **%s**: %s | %s | `%s` | %d | %.1f |\n",
-				bug.Name, bug.Story, caught.Trace.Property, caught.Trace.System, len(caught.Trace.Steps), caught.Elapsed.Seconds())
+			fmt.Printf("| **%s**: %s | %s | `%s` | %d |\n",
+				bug.Name, bug.Story, caught.Trace.Property, caught.Trace.System, len(caught.Trace.Steps))
 		}
 	}
 	return missed

@@ -66,7 +66,7 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk, and for --rehome)")
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
-	flags.DurationVar(&c.plan.Budget, "budget", 15*time.Minute, "stop after this long, and say what was covered")
+	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered")
 	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
