@@ -48,3 +48,5 @@ func (n *Node) Occupy(places int) (release func()) {
 		}
 	}
 }
+
+func (req *Request) DeadlineFrom(now time.Time) time.Time { return req.deadlineFrom(now) }

@@ -148,3 +148,14 @@ func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T)
 		return nil
 	})
 }
+
+func TestACallThatHasQueuedOutsideTheNodeIsGivenUpSooner(t *testing.T) {
+	for queued, want := range map[time.Duration]time.Duration{0: host.Deadline, host.Patience: 2 * host.Patience, time.Minute: host.Patience} {
+		req := read("slot")
+		req.Queued = queued
+		now := time.Now()
+		if got := req.DeadlineFrom(now).Sub(now); got != want {
+			t.Errorf("after queueing for %v, a call is given %v, want %v", queued, got, want)
+		}
+	}
+}

@@ -26,6 +26,8 @@ type Request struct {
 	Direct bool
 	// Deadline, unless zero, is when the caller stops waiting. No more is done for it after that.
 	Deadline time.Time
+	// Queued is how long the node has already kept the caller waiting. It counts towards the node's own deadline.
+	Queued time.Duration
 }
 
 // Outcome is how a Request ended.
@@ -116,14 +118,20 @@ func (n *Node) submit(caller context.Context, t *turn.Turn, req Request, done fu
 	if req.Propose && req.Proposal.At == 0 {
 		req.Proposal.At = uint64(now.UnixMilli())
 	}
-	if limit := now.Add(host.Deadline); req.Deadline.IsZero() || req.Deadline.After(limit) {
-		req.Deadline = limit
-	}
 	c := &call{
 		node: n, req: host.Request{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.replicasFor(&req), caller: caller, deadline: req.Deadline, direct: req.Direct, done: done,
+		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
 	}
 	c.start(t)
+}
+
+// deadlineFrom returns when a call that begins now is given up. However long it has queued, one replica gets its time.
+func (req *Request) deadlineFrom(now time.Time) time.Time {
+	limit := now.Add(max(host.Deadline-req.Queued, host.Patience))
+	if req.Deadline.IsZero() || req.Deadline.After(limit) {
+		return limit
+	}
+	return req.Deadline
 }
 
 // randomKey draws on a generator that the runtime seeds from the system.

@@ -77,6 +77,7 @@ type conn struct {
 
 	identified     atomic.Bool  // a request has come with a valid credential
 	received       atomic.Int64 // bytes, since the connection was last idle
+	queued         atomic.Int64 // how long its handshake waited for a token, until the first request is charged with that
 	handshakeBytes atomic.Int64 // received; the certificates among them are kept
 	reserved       int          // bytes, under the budget's lock
 

@@ -49,6 +49,7 @@ func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Res
 	switch {
 	case ctx.Err() != nil:
 	case req.Wait == 0:
+		req.Queued = time.Duration(exchangeOf(ctx).conn.queued.Swap(0))
 		result = g.node.Do(ctx, req)
 	default:
 		result = g.wait(ctx, req)

@@ -89,6 +89,7 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	select {
 	case q.tokens <- struct{}{}:
 		c.endHandshakeWork = func() { <-q.tokens }
+		c.queued.Store(int64(time.Since(began)))
 	case <-time.After(requestTimeout):
 		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
