@@ -47,9 +47,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
 | [Serving plain HTTP](serving-http.md) | A fast path saves 6 to 8% of a node's time | HTTP is a large part of the wait. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
-| [Packets on small machines](packets-on-small-machines.md) (*partly superseded*) | Merging packets once a node sends too many took the p99 on one core from 72 ms to about 25 | The flush is what is expensive there. |
-| [Two cores at the peak](two-cores-at-the-peak.md) | A tenth less work under mixed traffic; the rest is packets, and fewer of them cost waiting | A third of the messages is a third of the packets. |
-| [Room to spare](room-to-spare.md) | The filter is stored, which takes a quarter off a node after a start; packets merge as cores run short. The ceiling did not move | The collector runs all the time. |
+| [Batching](batching.md) | One batch for each round trip, and threads that do not preempt each other, in place of a budget of writes | HTTP/2 needs fewer packets than HTTP/1.1. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
 
 ## Answering in time while a node fails
@@ -57,18 +55,13 @@ present design and figures. To go from a file to its reasons, use the tables in
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Hiding a failing node](hiding-a-failing-node.md) | The client tries one late call elsewhere before moving all: a frozen node costs a p99 of 3.4 ms, down from 1,004 | The client must detect slow disks. |
-| [A node that talks but does not hear](a-node-that-does-not-hear.md) | A node that sends but does not receive is passed over like a dead one: no refusal over slow links, where there were 17 | The slow calls are duels. |
-| [Waiting only for what can still come](waiting-for-the-right-things.md) (*partly superseded*) | Abandoned rounds are finished sooner, and a second round no longer undoes the first: on slow disks 2 to 4 calls over 1.2 s, down from 16 to 21 | The needless rivals came from reads of the disk. |
-| [Room before the deadline](room-before-the-deadline.md) | A replica remembers which rounds have lately asked it: after an outage over slow links the longest call took 640 ms, down from a refusal. The promise gets its bounds for slow disks | A note for every vote would cost too much. |
+| [When to try again](retrying.md) | Only a late probe or a broken connection is a reason; no timer learns how long decisions take | A call that takes longer than usual has met a failure. |
 
 ## Overload, and the return from an outage
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Shedding load](shedding-load.md) (*superseded*) | An overloaded node admits only as many calls as it can answer in time (Little's law) | The shortest wait ever seen is a fair baseline. |
-| [Slow is not overloaded](slow-is-not-overloaded.md) (*partly superseded*) | Slow disks cause no rival rounds and no refusals; a restarted node takes few connections at first | A backlog is best served without refusing any of it. |
-| [At twice capacity](twice-capacity.md) (*partly superseded*) | A node sheds by how long its flushes compute; the Go client keeps all of its capacity, and HTTP about half | Rival rounds are what an overload wastes. |
-| [Shedding sooner](shedding-sooner.md) | A line that still grows under strain is shed at once, and then kept short; plain HTTP keeps about 90%. TLS needs other rules | What holds in plain text holds with TLS. |
+| [Admission](admission.md) | One fixed limit and a queue, in place of four designs that measured the overload | A node must tell slow from overloaded, and refuse early. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
 | [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |

@@ -52,7 +52,7 @@ With no floor, calls ran out of time after they had been paid for.
 ## What is kept
 
 - **The higher floor, with TLS only** (`9911ace`). In that trial the limit jumped to it, and now it grows there by
-  steps. It harms an ordinary overload, so it now holds [only for 10 s](shedding-sooner.md#with-tls-it-was-a-step-back)
+  steps. It harms an ordinary overload, so it now holds [only for 10 s](admission.md#with-tls-it-was-a-step-back)
   after a start, a pause or an outage. The price is that in a lasting overload a call waits for 1,024 others, which on a
   slow node is long.
 - **The Go client shelves a silent connection** (`dcd0dc0`). It dials as before, and uses whichever speaks first.

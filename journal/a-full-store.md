@@ -1,6 +1,6 @@
 # What a full store costs
 
-> **Superseded in part.** The filter is [now stored](room-to-spare.md#the-filter-is-stored), and needs no quick scrub
+> **Superseded in part.** The filter is [now stored](batching.md#the-filter-is-stored), and needs no quick scrub
 > after a restart. [A later entry](full-against-empty.md) times a full store against an empty one.
 
 On [fifty machines](fifty-machines.md) a full store had decided 272,000 slots a second, against 640,000 when empty. Its
@@ -26,7 +26,7 @@ scrubbed 32 times as fast.
 
 **Wrong guess:** that Pebble's own filters were missing its cache. A node that had not restarted hardly asks them. We
 did not store the filter, since a kill would lose it anyway, and wrote no second scan for keys alone, since the scrub is
-also what shows that none was missed. We [found a way to store it](room-to-spare.md#the-filter-is-stored) later.
+also what shows that none was missed. We [found a way to store it](batching.md#the-filter-is-stored) later.
 
 The other quarter is compaction, and stays. Tables of 16 MiB did not help it (69 and 72), and let the disk in use swing
 between 85 and 157 bytes a record during a flood. They were adopted for another reason, slow disks.

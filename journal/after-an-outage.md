@@ -2,7 +2,7 @@
 
 > **Superseded in part.** A node without a majority still refuses at once, and handshakes still take turns. Their order
 > [has changed](handshake-storms.md), and so have
-> [the time that a call waits](waiting-for-the-right-things.md#a-majority-that-is-known-to-be-missing) and
+> [the time that a call waits](retrying.md#a-majority-that-is-known-to-be-missing) and
 > [admission after an outage](coming-back.md).
 
 ## The problem
@@ -53,7 +53,7 @@ stopped closing its idle connections when a request timed out, which had added h
 - **After a stall, admission doubles its limit** in each period without a time-out. It had allowed as many calls as were
   answered in the last 100 ms, which on slow disks is hardly more than were let in. One node thus shed for 2 s after it
   was well again. A Go client narrowed its window to that node, and 2,966 of its calls queued there while the other
-  replicas were idle. [Both rules have since been replaced](slow-is-not-overloaded.md).
+  replicas were idle. [Both rules have since been replaced](admission.md#the-second-slow-is-not-overloaded).
 
 ## Wrong guesses
 

@@ -168,12 +168,12 @@ file](../audit/round/schedule). Every round is here, and no commit had two.
 | `26da93d` | 2,635,866 | 0 | 4,675 of 24.2M | 5 | 0 | 68 to 80% |
 **The fall from 52,836 to 262 is presumably the machines', since the service was the same.** These had more to spare than the second audit's, and how much
 varied by the hour: the last column is of four servers, which were the same four throughout, over the same 30 s of each round. So the clean rounds
-do not show that the fixes suffice on slower machines. The [trials on starved ones](slow-is-not-overloaded.md#where-it-stands) say more about that.
+do not show that the fixes suffice on slower machines. The [trials on starved ones](admission.md#three-trials-none-clean) say more about that.
 In the first round everything from the first cut on came 2 s late, and in the second 8 s. In the last the nodes first started 5 s late, just before the load.
 
 Of the 262, 219 came while all five disks were held to 20 operations a second. Most proposals then took 0.2 to 0.6 s,
 but a few slots were refused at 1.5 s at every node, and with them their reads. See [slow is not
-overloaded](slow-is-not-overloaded.md) and [the cheapest flush](the-cheapest-flush.md).
+overloaded](admission.md#the-second-slow-is-not-overloaded) and [the cheapest flush](the-cheapest-flush.md).
 
 The other 43 were held by one node at the instant that it lost power. Their connections vanished without a reset, and
 the recorder waited 10 s on them, by when the node had been back for seven. No server can answer those, so the recorder

@@ -19,7 +19,7 @@ Five local nodes and the load on one 8-core virtual machine, the `peak` workload
 The plan for those ten seconds holds 2,989 a second; a whole run of 30 s gave 3,007, with no wrong answer and no miss.
 
 On five one-core machines it did not hold the peak at all: 34 to 668 decisions a second. See
-[packets-on-small-machines.md](packets-on-small-machines.md).
+[batching.md#earlier-a-budget-of-writes](batching.md#earlier-a-budget-of-writes).
 
 ## One choice made here: no central loop
 

@@ -103,7 +103,7 @@ possible 31,000. The door is now left alone while any group decides (`780c474`).
 ## Where it stands
 
 `6a7f34e` against `780c474`, in turn, each with its own Go client. The later commit also has a
-[cheaper start](room-to-spare.md), new admission and a new client, so the gain is not this entry's alone. Seconds from
+[cheaper start](batching.md#earlier-room-to-spare), new admission and a new client, so the gain is not this entry's alone. Seconds from
 the return until the last refusal, broken connection or late answer; a late answer counts from 2 s before it came. The
 limit is 5. Each figure is one return, by the worse recorder.
 

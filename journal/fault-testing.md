@@ -20,7 +20,7 @@ Each local run had an 8-core virtual machine for its nodes, proxies and load; th
 | `rolled-back-machine`, `blackout`, `split`, `long-cut`, `deaf`, `three-return`, `hung-at-start`, `hung-reads`, `slow-reads`, `bad-blocks`, `slow-disks` | 3629457, d0cc3f8 | once on each | no promise broken |
 | `some-groups-down --tls`, over HTTP and through the Go client | d0cc3f8 | once each | no promise broken |
 | `far-outage` | 3629457 | twice | no promise broken |
-| the same | d0cc3f8 | eight times, 7.2 million requests | **one run broken**: [a read was refused](waiting-for-the-right-things.md#what-is-left) |
+| the same | d0cc3f8 | eight times, 7.2 million requests | **one run broken**: [a read was refused](retrying.md#three-ways-that-were-left) |
 | the same | 4112180 | 24 times, 21.7 million requests | no promise broken |
 
 The long runs are `--duration 30m --rate 3000`, odd seeds over plain HTTP and even ones through the Go client. Every one
@@ -65,7 +65,7 @@ deadlines in [the audit](auditing.md), which has TLS, smaller machines and slow 
 `far-outage`.
 
 Other seeds at the peak were for exploring. Most were stopped as soon as there was a newer commit to try, so only their
-deadlines were judged. Those marked hard had their episodes [drawn harder](a-node-that-does-not-hear.md#how-we-knew).
+deadlines were judged. Those marked hard had their episodes [drawn harder](retrying.md#how-we-knew).
 
 | seeds | commit | minutes | broken |
 |---|---|---|---|
@@ -117,14 +117,14 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A blackout just after a wiped node had caught up took 78 s, at 4.7 million records | Two nodes copied over a million records each, and the others 30,000: probably a full scan for want of cursors, slowed by the client above. | None but the client's. Such a return still costs what is stored. |
 | A node wiped at 5.6 million records took 61 s, with links of 18 ms each way | 16 fetches of 256 records a round trip: 105,000 a second. | 48 fetches (4afe1ac). A million records then took 8 s, not 15, in one run each. |
 | `429` within 2 ms under a settled majority, during a change of members | A node that was handing a seat over let the Go client's calls time out, until they filled its admission. See below. | c364069 |
-| `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](shedding-load.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
+| `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](admission.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
 | A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
 | A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
 | A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up held its group's lock. `bad-blocks` shows the same in 20 s. | [Reads are made aside](a-disk-that-hangs.md) (a8a19a6). |
 | A new node exited, as its cluster file did not name it | `verdict node map`, straight after `verdict node add`, had asked a node that had not heard of the change yet. | A node looks for a newer map before it gives one out (66e2ac1). |
-| `503` under a majority, just after a one-way cut over slow links | [A deaf node was not taken for silent](a-node-that-does-not-hear.md), and the wait for it lengthened every timer. | 31288a2, 7948626 |
+| `503` under a majority, just after a one-way cut over slow links | [A deaf node was not taken for silent](retrying.md#earlier-a-node-that-talks-but-does-not-hear), and the wait for it lengthened every timer. | 31288a2, 7948626 |
 | 11 refused at a node that was catching up, seed 1001 | For over a second no echo came back between it and one other node. **Why is not established**; eight returns of wiped nodes with three million records did not show it again. | None of its own. Such a link is now passed over like a deaf node's. |
-| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](a-node-that-does-not-hear.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](waiting-for-the-right-things.md#a-round-that-nobody-works-on). adb9f96 removed [the one that was left](room-before-the-deadline.md#a-replicas-own-vote). |
+| One in 900,000 refused by a bare majority 50 ms apart, in `far-outage` | A restarted replica's new life [struck its votes](retrying.md#a-vote-struck-out) from the rounds under way. | 2ed046e made it rarer, and 6afede9 removed [another of its waits](retrying.md#a-round-that-nobody-works-on). adb9f96 removed [the one that was left](retrying.md#a-replicas-own-vote). |
 
 For the replica that never caught up, reading the store's paging three times over found nothing. The run had kept its
 data, and replaying the one episode on it with each page logged showed the cause at the first try.

@@ -14,7 +14,7 @@ at the slowest one, here 20,480 of them. **Wrong guess:** that an island cannot 
 20,480, it held a steady 29,000. Two other things were wrong.
 
 **Packets again.** The node's process had a third of each machine, and tunnels and the hypervisor most of the rest. The
-[budget of writes](packets-on-small-machines.md) is fixed, and generous enough not to touch the peak. But a call that
+[budget of writes](batching.md#earlier-a-budget-of-writes) is fixed, and generous enough not to touch the peak. But a call that
 queues for 30 ms loses little by waiting another. So a write now costs the budget a 32nd of the time that calls have
 lately spent queueing, if that is more than its usual price (`e763e14`). Queueing is the mean wait less the best mean
 wait, so distance does not count, and it is zero with fewer than 64 calls in flight.

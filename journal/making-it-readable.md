@@ -110,7 +110,7 @@ and nor did a list of the names that no product code uses. The imports showed mo
 The walk in [docs/architecture.md](../docs/architecture.md) now names its functions, and a test finds each in its file.
 
 **Left as it is.** A connection passes from the fast path to `net/http` and is lent back, which is the one true doubling
-back; [it saves work](two-cores-at-the-peak.md). A batch over HTTP goes through the gRPC service, so that there is one
+back; [it saves work](batching.md#earlier-two-cores-at-the-peak). A batch over HTTP goes through the gRPC service, so that there is one
 implementation.
 
 ## Wrong guesses

@@ -57,7 +57,7 @@ a read, against 26-28 µs and 38 through net/http.
 The own path. It is no faster than fasthttp, but it need not be a whole server: `parsePlain` takes only a valid PUT or
 GET of a slot with ordinary framing, refuses nothing, and passes any other connection to net/http with its bytes unread.
 A fuzz test holds the two parsers to the same meaning. At first such a connection stayed with net/http, at about 10 µs a
-request; now it [comes back](two-cores-at-the-peak.md).
+request; now it [comes back](batching.md#earlier-two-cores-at-the-peak).
 
 Whoever learns the result writes the answer. That too measured no better than waiting. It is kept because the
 connection's goroutine is then free to notice a hang-up.

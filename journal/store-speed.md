@@ -1,7 +1,7 @@
 # Making the store cheap
 
 > **Superseded in part.** Pebble's log has [been replaced](the-cheapest-flush.md), and the filter is
-> [now stored](room-to-spare.md#the-filter-is-stored), so a restart no longer loses it.
+> [now stored](batching.md#the-filter-is-stored), so a restart no longer loses it.
 
 Flat out, the store was about 65% of a node's processor time. All figures are from one 32-core virtual machine with much
 else running on it, so we compared processor time, and ran rivals side by side. Waits from it are given only in such

@@ -34,7 +34,7 @@ So we looked for the others under far worse conditions.
 A second reader checked each change to a story about faults. These we did not touch. [A later hunt](tests-that-fail-by-chance.md) took some up.
 
 - `TestWhenAllDisksGrowSlowNoRoundIsRivalled` failed with freezes of up to 0.6 and 1 s, and never with up to 0.4. A frozen node is rightly rivalled.
-- On the slow disk, `slow-reads` once refused 3 of 58,633 requests that were [owed an answer](waiting-for-the-right-things.md#what-is-left).
+- On the slow disk, `slow-reads` once refused 3 of 58,633 requests that were [owed an answer](retrying.md#three-ways-that-were-left).
 - `deaf`, `slow-disks` and `three-return` each held alone with 40% stolen. Side by side, as the job `chaos` would run them, all three missed deadlines, so it does not.
 - `TestAPausedNodeIsDownToOthersButBlamesNobody` once never saw its neighbour return. That was on a machine that others shared, and it did not recur in 4,000 runs. The cause is unknown. It now prints the log.
 - Most tests of the server ask once, so a stall of 1.5 s fails them with a 503.

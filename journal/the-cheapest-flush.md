@@ -67,7 +67,7 @@ each; a miss is a wait of 5 s.
 **The log alone was not enough.** In the middle rows any flush of 400 to 700 ms set off rival rounds, from which the
 cluster took ten seconds or more to recover. We cannot say why large tables did worse in their one run. Two earlier
 runs, of about 2,600 a second, are left out because our script restarted the nodes out of step. The last two rows also
-have the [new timers](slow-is-not-overloaded.md), and logs that had grown before the disks slowed, so they do not show
+have the [new timers](admission.md#the-second-slow-is-not-overloaded), and logs that had grown before the disks slowed, so they do not show
 what each change is worth.
 
 In those two rows, 86% of the five nodes' 1,991 flushes took 100 to 200 ms, 12% took 300 to 400 (while a table was

@@ -53,7 +53,7 @@ times a second, and the course of late calls.
   back at 1,024. After a return that window began at 64 and grew by four in a round trip, so none ever was. In another
   return, two links had queues of 3,398 and 2,002 behind windows of about 50, and three were idle.
 - **The client lost the race to connect.** A node that has just started
-  [hangs up on most of its crowd](slow-is-not-overloaded.md#three-of-five). HTTP pools dial thousands of times a second,
+  [hangs up on most of its crowd](admission.md#three-of-five). HTTP pools dial thousands of times a second,
   and the client five times. It reached some nodes two seconds after they had begun to serve.
 - **In an overload the window was far too wide.** Calls spent 300 to 600 ms of their one second inside the nodes, and a
   slot took 1.17 ballots.
@@ -131,7 +131,7 @@ backlog then went in about a second. Against nodes without that rule, six return
 3.0 s. The rule has since been [replaced](coming-back.md).
 
 **At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two
-of them and [their new admission](twice-capacity.md), in thousands a second:
+of them and [their new admission](admission.md#the-third-shedding-by-processor-delay), in thousands a second:
 
 | | closed loop | then twice that, with 1 s to wait |
 |---|---|---|

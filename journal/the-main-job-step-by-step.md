@@ -8,7 +8,7 @@ compare within a block.
 | commit | what it added | peak p99, HTTP (ms) | peak p99, Go client | flat out, HTTP (thousands a second) | flat out, Go client |
 |---|---|---|---|---|---|
 | `1b129bd` | the [baseline](baseline.md) | 7.4, 7.3, 6.0 | 8.0, 7.2, 7.0 | 21, 23, 24 | |
-| `b6352d3` | [one flush](one-flush.md), [the stream](client-stream.md), [lean HTTP](serving-http.md), [fewer packets](packets-on-small-machines.md) | 3.0, 2.9, 2.6 | 2.3, 2.3, 2.1 | 37, 47, 43 | |
+| `b6352d3` | [one flush](one-flush.md), [the stream](client-stream.md), [lean HTTP](serving-http.md), [fewer packets](batching.md#earlier-a-budget-of-writes) | 3.0, 2.9, 2.6 | 2.3, 2.3, 2.1 | 37, 47, 43 | |
 | | | | | | |
 | `b6352d3` | | 3.8, 3.5, 2.9 | | 35, 36, 41 | 49, 52, 57 |
 | `dec74ba` | [a cheaper store](store-speed.md), messages off the heap | 3.4, 3.2, 2.9 | | 44, 46, 50 | 74, 80, 87 |
@@ -38,7 +38,7 @@ compare within a block.
 | `12a4785` | etcd had 11.1, 9.3, 10.2 and 27, 30, 31 | 2.7, 2.5, 2.7 | 2.2, 2.2, 2.1 | 46, 57, 59 | 73, 83, 84 |
 | | | | | | |
 | `1b129bd` | | 8.8, 9.5, 8.2 | | 19, 21, 20 | |
-| `3629457` | a new Go client, shedding by strain, [room to spare](room-to-spare.md); etcd had 10.1, 8.4, 9.5 and 26, 28, 29 | 2.9, 2.6, 2.6 | 2.4, 2.3, 2.4 | 49, 56, 56 | 78, 80, 86 |
+| `3629457` | a new Go client, shedding by strain, [room to spare](batching.md#earlier-room-to-spare); etcd had 10.1, 8.4, 9.5 and 26, 28, 29 | 2.9, 2.6, 2.6 | 2.4, 2.3, 2.4 | 49, 56, 56 | 78, 80, 86 |
 | | | | | | |
 | `1b129bd` | | 7.9, 6.2, 6.9 | | 19, 23, 21 | |
 | `d0cc3f8` | etcd had 9.7, 8.7, 8.3 and 30, 31, 27 | 2.5, 2.4, 2.6 | 2.3, 2.6, 2.2 | 54, 55, 56 | 84, 82, 77 |
@@ -47,7 +47,7 @@ compare within a block.
 | `d0cc3f8` | no faster and no slower here | 3.1, 3.0, 3.5, 2.5, 2.6 | 2.5, 3.0, 2.7, 2.3, 2.3 | 45, 43, 60, 53, 52 | 73, 56, 86, 81, 76 |
 | | | | | | |
 | `1b129bd` | | 7.4, 7.0, 7.5 | | 21, 20, 22 | |
-| `611dcb3` | [shedding sooner](shedding-sooner.md), [new deadlines](room-before-the-deadline.md), [a frozen majority](a-frozen-majority.md); etcd had 10.2, 8.8, 9.1 and 28, 34, 33 | 2.5, 2.5, 2.8 | 2.4, 2.4, 2.5 | 56, 58, 59 | 90, 88, 88 |
+| `611dcb3` | [shedding sooner](admission.md#the-fourth-shedding-sooner), [new deadlines](retrying.md#earlier-room-before-the-deadline), [a frozen majority](a-frozen-majority.md); etcd had 10.2, 8.8, 9.1 and 28, 34, 33 | 2.5, 2.5, 2.8 | 2.4, 2.4, 2.5 | 56, 58, 59 | 90, 88, 88 |
 | | | | | | |
 | `241a7a3` | before those three changes | 3.2, 2.6, 2.8, 2.5 | 2.6, 2.5, 2.3, 2.4 | 56, 57, 58, 44 | 85, 83, 85, 71 |
 | `611dcb3` | | 3.0, 2.8, 2.8, 2.8 | 2.6, 2.6, 2.4, 2.5 | 57, 58, 47, 50 | 85, 86, 71, 67 |

@@ -1,5 +1,5 @@
 # Two outages at the planned peak. Each keeps three or four cores busy, and is given ten. The other
-# scenes at that rate come too near a deadline on a busy machine: see journal/room-before-the-deadline.md.
+# scenes at that rate come too near a deadline on a busy machine: see journal/retrying.md.
 # A failure names a directory that holds its timeline, logs and data.
 # cores: 8
 out=$(mktemp -d)
