@@ -27,6 +27,7 @@ type shadow struct {
 	group   uint32
 	seat    paxos.Seat
 	disk    *store.Group
+	host    reflect.Value // what runs it
 	header  replica.Header
 	records map[string]paxos.Record
 	// whole says that the disk was read at the start, so that records are all that it holds.
@@ -75,6 +76,9 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		}
 	case "newMemory":
 		p.starting.disk = *argument[*store.Group](args)
+	case "newGroup":
+		s := p.starting
+		after = func() { s.host = reflect.ValueOf(args[len(args)-1]).Elem().Elem() }
 	case "replica.Start":
 		disk := argument[replica.Disk](args)
 		*disk = watchedDisk{*disk, w, p.starting}
@@ -311,6 +315,11 @@ func (w *world) leak() string {
 	for _, m := range w.members() {
 		if a := m.process.admission; a.IsValid() && a.FieldByName("working").Int() != 0 {
 			return "node " + m.name + " still counts calls that have ended"
+		}
+		for _, group := range w.layout.GroupsOf(uint32(m.number + 1)) {
+			if m.replicas[group].host.FieldByName("open").Len() > 0 {
+				return "node " + m.name + " keeps a slot open for which nobody waits"
+			}
 		}
 	}
 	for _, link := range reflect.ValueOf(w.record.GoClient()).Elem().FieldByName("links").Seq2() {
