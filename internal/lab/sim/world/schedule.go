@@ -81,6 +81,9 @@ func (w *world) play(round []step) bool {
 		time.Sleep(s.gap - moment)
 		w.crowd(min(4, w.setup.Slots/2), moment, w.visit)
 		w.crowd(w.random.IntN(2), moment, w.hurry)
+		if len(w.slots) < 30 && len(w.everyHit) > w.tolerance() { // so many may have lost their notes of the latest decisions
+			w.crowd(2, 2*moment, w.readMany)
+		}
 		time.Sleep(moment)
 
 		if w.change != nil && w.change.done {
