@@ -63,10 +63,12 @@ slightly later commit and before anything was mended for them, found 27.
 | `abandoned-call-keeps-place`, `client-window-leaks` | A leak needs thousands of calls to bite. In the end every count of calls must be zero. |
 | `client-says-never-sent` | Callers in a hurry. A proposal that is said to have had no effect must never win. |
 | `losing-map-adopted` | Operators race for the next version of the map. |
-| `listing-drops-unresolved` | Exports and listings run all the time, and no longer as a rare step. |
-| `parked-slot-loses-timer`, `reset-link-never-dials` | Nothing in particular: the busier schedules found them. |
+| `listing-drops-unresolved` | Exports and listings run all the time, and most around a fault that follows others. |
+| `parked-slot-loses-timer` | A hedge hides it, so it took 2,810 seeds. In the end no slot may be open: 134. |
+| `reset-link-never-dials` | Nothing in particular: the busier schedules found it. |
 
-Now it finds all 45, and CI requires that. The mends were made with these bugs in view, so 29 in 45 is the better guess
+Now it finds all 45, and CI requires that. Most fall to one of the first 250 seeds. The slowest are
+`fetch-waits-for-dead-source` (about 1,500), `log-released-by-memtable` (1,000) and `listing-drops-unresolved` (800). The mends were made with these bugs in view, so 29 in 45 is the better guess
 at what a minute's search does with the next one. A check from inside usually beat a sharper schedule: it turns a bug
 that needs three more faults into one that needs none.
 
@@ -78,4 +80,6 @@ that needs three more faults into one that needs none.
   minority that still had that node's vote. Real runs had never been exact enough to show it.
 - *A bound on the hedge delay is one line.* The same figure orders the client's queue in an overload, and the bound cost
   a third of the answers there. They are now two figures.
+- *No size of memtable can break a promise.* Four seeds in 12,000 missed promise 4, because memtables of 4 to 32 KiB
+  filled faster than tables could be synced, and a flush took most of a second or more. Such a run now owes no answers in time.
 - *Beyond the edge, the group always goes on.* The others sometimes see through a rollback, and then rightly wait.

@@ -79,6 +79,7 @@ func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
 	w.record.Strike(f)
 	w.noteLinks(those(machines, func(*machine) bool { return f.Do == "reset" }))
 	for _, m := range machines {
+		m.struck = time.Now()
 		m.data.setCondition(w.record.State()[m.number].Disk)
 	}
 }
@@ -433,7 +434,7 @@ func (a action) slowDisk() {
 // slowAllDisks makes a cluster that is otherwise well as slow as docs/failures.md allows. That time
 // passes is no reason for a second ballot, though a reader meets each vote, or for a refusal.
 func (a action) slowAllDisks() {
-	if len(a.everyHit) > 0 || hook.Starved {
+	if len(a.everyHit) > 0 || hook.Starved || hook.Drawn("memTableBytes") { // each small memtable would cost slow syncs of its own
 		return
 	}
 	a.say(a.members(), "slow-all-disks")

@@ -11,7 +11,9 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/lab/diskfault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/service/admin"
 	"github.com/verdict-project/verdict/internal/service/store"
 	"github.com/verdict-project/verdict/internal/service/store/mark"
@@ -36,6 +38,7 @@ type shadow struct {
 	forgot time.Time
 
 	flushing     replica.Batch
+	flushBegan   time.Time
 	savedAtFlush int // how many writes the disk had saved when that began
 }
 
@@ -178,7 +181,7 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 // flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
 func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 	d := s.machine.data
-	s.flushing, s.savedAtFlush = batch, d.savedBefore+len(d.saved)
+	s.flushing, s.flushBegan, s.savedAtFlush = batch, time.Now(), d.savedBefore+len(d.saved)
 	if h := batch.Header; h != nil && h.Joined {
 		s.machine.seated[s.group] = true
 	}
@@ -204,9 +207,19 @@ func (w *world) decisionIsTold(s *slot) {
 	w.judge(history.Chosen, voters > w.tolerance(), s.name, "a caller is told %.40q, for which only %d seats have written a vote", s.value, voters)
 }
 
+// slowestFlush is the longest with which docs/failures.md promises answers in time.
+const slowestFlush = 250 * time.Millisecond
+
 // flushEnds requires that each slot's name has reached the device since the flush began.
 func (w *world) flushEnds(s *shadow) {
 	m := s.machine
+	took := time.Since(s.flushBegan)
+	if took > slowestFlush && hook.Drawn("memTableBytes") && !hook.Starved && m.struck.Before(s.flushBegan) && m.data.condition == (diskfault.Condition{}) {
+		hook.Starved = true
+		w.kernel(func() {
+			w.log.Warn("small memtables have stalled a sound disk, so no answers are owed in time", "node", m.name, "flush", took)
+		})
+	}
 	for _, write := range s.flushing.Writes {
 		if write.Was != write.Now && !m.harm.rotten {
 			w.judge(history.FlushedFirst, m.data.hasSaved(write.Slot, s.savedAtFlush), write.Slot, "node %s ends a flush whose write is not durable", m.name)

@@ -30,6 +30,7 @@ type machine struct {
 	process    *process // nil while the node is down
 	snapshots  []snapshot
 
+	struck    time.Time // by the latest fault
 	harm      harm
 	replicas  map[uint32]*shadow // by group
 	seated    map[uint32]bool    // the groups that it has ever joined
