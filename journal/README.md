@@ -45,7 +45,7 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [The main job, step by step](the-main-job-step-by-step.md) | Every step from the baseline, in one table | Asking only a majority gives 15% more. |
 | [How we measure](measuring.md) | Waits count from when a request was due, not sent; the client's retries can move etcd's figure sixfold | Retrying after 250 ms is fair to both systems. |
 | [How the Go client's calls travel](client-stream.md) | Plain frames decide 10 to 24% more than a gRPC stream | The transport holds throughput down. |
-| [Serving plain HTTP](serving-http.md) | A fast path saves 6 to 8% of a node's time | HTTP is a large part of the wait. |
+| [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
 | [Batching](batching.md) | One batch for each round trip, and threads that do not preempt each other, in place of a budget of writes | HTTP/2 needs fewer packets than HTTP/1.1. |
 | [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
@@ -63,10 +63,10 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Admission](admission.md) | One fixed limit and a queue, in place of four designs that measured the overload | A node must tell slow from overloaded, and refuse early. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
-| [The crowd after an outage](after-an-outage.md) (*partly superseded*) | Calls are refused at once during an outage, and TLS handshakes queue; before, 1.6 million answers were late | One handshake at a time will use half of two cores. |
 | [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
+| [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, and each node gets only as many as it answers in 80 ms | A link can tell by itself whether more calls at once are slower. |
+| [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 they all but stop while a storm meets a saturated processor | A node that uses 80% of its core is nearly full. |
 | [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
-| [A frozen majority](a-frozen-majority.md) | With TLS a node that is recovering lets 1,024 calls in even while overloaded, and the Go client keeps a silent connection; a long freeze at the peak still misses the times | In an overload, a narrower door is the safe side. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size

@@ -493,7 +493,7 @@ pools have their connections. We offered that for 12 s to callers that wait 3 s,
 |---|---|---|
 | `241a7a3` | 87, 75, 82, 97% | 4 of 4 |
 | the rules above (`185cede`) | 18, 25, 20% | 0 of 3; its parent's door 2 of 3 |
-| and [a floor of 1,024 calls](a-frozen-majority.md#the-collapse) (`0981198`) | 26, 29, 59, 47% | 0 of 4 |
+| and [a floor of 1,024 calls](handshake-storms.md#the-collapse) (`0981198`) | 26, 29, 59, 47% | 0 of 4 |
 | the old beginning, with that floor | 27, 27, 18% | 0 of 3 |
 | with a floor of 512 | 56, 46, 35% | 2 of 3 |
 | with a floor of 128 | 84, 87, 77% | 3 of 3 |

@@ -67,7 +67,7 @@ and one was clearly slower than the rest.
 | Whole, on `83f35c7` | 2,562,330 | 0 | 0 of 23.3M | 888 | 0 |
 | [Repeated](#the-repeat-on-2b9fe4e) by someone else, on `2b9fe4e` | 2,629,447 | 0 | 52,836 of 24.1M | 6 | 0 |
 
-The fixes, and the four short trials between these runs, are in [the crowd after an outage](after-an-outage.md). Two
+The fixes, and the four short trials between these runs, are in [the crowd after an outage](handshake-storms.md#first-design-a-queue-newest-first). Two
 runs of 12 s came first: in one a mistake in the script had started no node, and the other showed that HTTP/2 serves
 only gRPC.
 

@@ -129,11 +129,11 @@ slow ones. **At 3,600 a second neither run was clean:**
 - When three woke, 103 requests at the other two took up to 2.7 s, and once 478 were shed after the 5 s. The recorders
   ran out of sockets in that scene, even at the peak, so it is not a fair trial either way.
 
-A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses) swamps the
+A woken node takes its 4 s by design, since [a crowd sent away faster](handshake-storms.md#wrong-guesses-about-the-crowd) swamps the
 others. Easing in has a price: a store that opens after 3.5 s may still be shedding at 5. Twice, at 3,800 and 4,500 a
 second, killing two nodes a second after the load began set off a collapse that lasted over a minute, in every variant,
 with the recorders saturated too. The returns within those minutes are left out above, and the collapse was not traced
-([one like it was, later](a-frozen-majority.md#the-collapse)). Not tried: keeping more connections in use during an
+([one like it was, later](handshake-storms.md#the-collapse)). Not tried: keeping more connections in use during an
 outage, so that the first stall finds some spare.
 
 ## Wrong guesses

@@ -1,8 +1,140 @@
 # Storms of handshakes
 
-## The problem
+In HTTP/1.1 a call that waits holds a connection, so the next call dials. A node that falls behind for any reason thus gets
+thousands of TLS handshakes, each worth several requests, and falls further behind. Three designs tried to manage that
+crowd, with ever more rules; they are the second half of this page, and their code went in `b6b06d7`. The fourth avoids it.
 
-[Handshakes took turns](after-an-outage.md), the newest first, and one that got none in 2 to 3 s was cut off. The
+## The decision
+
+**Serve [HTTP/2](serving-http.md),** where waiting calls share a connection. For callers that speak only HTTP/1.1, keep one
+queue (`server/handshake.go`):
+
+- Handshakes compute a few at a time, in order. Nothing is computed for a client that has gone, or has waited 3 s.
+- While the cores are over 90% busy, only fifty a second are done, after a first 300. A short processor gains nothing from
+  more connections, and a pool that hands waiting requests to the next free connection loses nothing.
+- A client that offers HTTP/2 needs one handshake, and has a queue of its own. So has the Go client.
+
+The key exchange is the same under any load.
+
+### How fast should handshakes go?
+
+`surge --deployed --http 1.1`, with the calm before and after cut to 1.5 and 2.5 s: 98,004 proposals. Go's pool dials 3,500
+times at each node within the first second. Each figure is one run, on twelve cores of a machine whose other twenty were busy.
+
+| | decided a second, of 12,000 | proposals late |
+|---|---|---|
+| Two at a time, as fast as they go (`b6b06d7`; the whole scene) | 4,883 and 5,383 | 86,059 and 82,770 |
+| Always 10 ms apart | 9,443 to 11,878 | 0 to 6, in four runs |
+| Always 2 ms apart | 9,433 | 11 |
+| Wait while Go has runnable goroutines | 6,896 | 48,156 |
+| 10 ms apart while it has more running than cores | 8,898 and 9,641 | 14 and 6 |
+| Wait ten times as long as a byte takes through Go's poller | 6,297 and 7,695 | 65,472 and 2,726 |
+| 10 ms apart if 64 calls are at work and half of the processor is used (`bc3eb3e`) | 5,475 to 8,724 | 63, 576, 77,967 |
+| Or if 80% of it was used in the last 10 ms (`082eeae`) | 8,610 to 10,641 | 1 to 93; 33,817 to 88,075 beside a second cluster |
+| Always apart, by 2 ms times busy over idle time (`499e309`) | 10,511 to 11,847 | 0, 0, 0 |
+
+The last row won the surge, and **broke two scenes that had passed.** The callers of `verdict chaos` wait for the very
+connection that they dialled, as most libraries do. In `slow-disks` they need 1,500 a node within a second, and 60,000
+answers were late. In `some-groups-down` a hiccup of 200 ms made 280 dials, which took 2 to 3 s. So handshakes must be
+free until the node is really saturated:
+
+| | decided a second | proposals late | `chaos slow-disks --tls --pin`: answers after 2 s |
+|---|---|---|---|
+| 20 ms apart if 1,000 wait and the cores are 90% busy (`0b2fa1b`) | 6,976 to 8,426 | 1,931 to 37,285 | 0; 392 in another run |
+| After 300 while they are 90% busy; closed after 10 s | 8,082 and 8,336 | 933 and 1,401 | |
+| **The same, closed after 3 s** | 10,332 and 10,865 | 2 and 0 | 12 |
+| And each handshake on an unsaturated core earns one back; the whole scene, on a slower machine | 3,059 to 7,321 | 32,151 to 108,656 | 1, 14, 32 |
+
+On that slower machine `9d2984a` had 64,459 to 94,846 late, where it has about 170 on the faster.
+
+The processor's use is that of the cores, not of the process (`c6c3c2c`). With five nodes on two cores none uses half of
+them, and at twice their capacity they decided 669 a second and did not recover. By the cores' use it was 2,671, and normal
+1.2 s after the end.
+
+### Wrong guesses about the pace
+
+- *Handshakes harm by the time that they take.* They were 19% of the core while the node served under half. The same requests
+  cost far more over 3,500 connections than over 300; we suspect the caches and the collector.
+- *A saturated node has a long run queue, or many calls at work.* It had neither for long. The queue is in the sockets and at
+  the client.
+- *A storm shows as a long queue.* A core does 1,800 handshakes a second if it neglects its requests, so the queue stayed
+  under 900 while 3,500 came in.
+- *A node that uses 80% of its core is nearly full.* It uses that at the plain peak, and serves four times as much with
+  the rest, since its batches grow.
+
+### What remains
+
+**Over HTTP/1.1 the surge is at the limit of one core.** The dials alone put a node about a second behind, and it cannot catch
+up until the surge ends. So a slightly slower machine is late. No rule tells a surge from a slow disk at once, since both begin
+as 1,500 dials in a second; the rate of requests might, and was not tried. At twice capacity, callers that give up after 1 s
+close their connections and dial again, and next to nothing is served until the load falls. HTTP/2 and
+[the proxy](../docs/proxy.md) have neither trouble.
+
+## First design: a queue, newest first
+
+### The crowd after an outage
+
+The [audit](auditing.md) offered the peak to five two-core machines, with TLS, from clients that open a connection
+whenever none is free and try three nodes. That is what a pool of HTTP workers does. No answer was wrong, but
+**1,573,827 of 21.7 million requests that were owed an answer got none in time.** After a pause, an outage or a loss of
+power the nodes refused most requests for 10 to 60 s. Three nodes that were all running logged that they could not reach
+each other.
+
+The loop: a call that waits holds its connection, so the next call opens another. A minority held each call for a
+second, so clients opened thousands a second. Every handshake ran at once on a goroutine of its own, and heartbeats and
+votes queued among them. Calls then waited longer still. `verdict chaos` had never seen it: it runs without TLS, and its
+load shunned a failing node and silently stopped at 1,500 connections.
+
+### Its trials
+
+The trials took about 150 s: one node frozen, then two; three killed; all killed; all rebooted. The later ones also kill
+and restart two. Each was run once.
+
+| | owed, and not answered in time | neither answered nor refused in 2 s |
+|---|---|---|
+| The whole audit, before | 1,573,827 of 21.7M | 90,340 |
+| Trial: refuse a crowd at once, after the first call has timed out; one handshake at a time, newest first, sent away after 1.5 s | 1,192 of 3.5M | 2,467 |
+| The whole audit: do not wait for that time-out if 256 calls are in flight; send away after 2 to 4 s | 1,056 of 22.3M | 2,724 |
+| Trial: two handshakes at a time, and one turn for each flight of a handshake in place of each read | 4 of 3.9M | 134 |
+| Trial: verify a certificate once for all its connections; send away after 2 to 3 s | 0 of 4.0M | 0 |
+| The audit's cuts and losses of power, 300 s | 3,092 of 7.3M | 24 |
+| Trial of four reboots of all, on slow disks: admission opens sooner after a stall | 0 of 3.2M | 0 |
+| The whole audit, twice, with all of that | 53,228 of 22.3M, and 0 of 23.3M | 1,231 and 888 |
+
+So the collapse is gone, but the trials flattered: [some of it remains](../docs/promises.md#not-always-kept).
+
+The first step is not these changes' alone. Between the first two rows, catching up came to cost
+[what was missed](store-change-log.md), which ended the minute of copying after a loss of power. And the recorder
+stopped closing its idle connections when a request timed out, which had added handshakes of its own.
+
+### What it kept
+
+- **A crowd is refused at once** (`node/outage.go`). While a group is known to lack a majority, 64 calls wait as before,
+  in case it returns, and the rest get their `503` without holding a connection. Known decisions are still told. A node
+  with few clients behaves as it did, and so does one that reaches a majority by way of another node, since no crowd
+  forms there.
+- **Handshakes take turns** (`server/port/turnstile.go`), on half of the threads. A turn is never held while waiting for
+  a client, so a slow one blocks nobody. The newest goes first: after a pause the oldest have no client any more, and
+  each that succeeds gives a pool a connection that spares it many others. The price is that in a burst the unlucky are
+  cut off after 2 to 3 s, where all would have been late. That did not last.
+- **After a stall, admission doubles its limit** in each period without a time-out. It had allowed as many calls as were
+  answered in the last 100 ms, which on slow disks is hardly more than were let in. One node thus shed for 2 s after it
+  was well again. A Go client narrowed its window to that node, and 2,966 of its calls queued there while the other
+  replicas were idle. [Both rules have since been replaced](admission.md#the-second-slow-is-not-overloaded).
+
+### Its wrong guesses
+
+- *One turn is half of two cores.* It was far less. On a busy machine each hand-over waits for the scheduler, and a
+  handshake read its client's two flights in several pieces, each with a turn. All that was left in the third row was on
+  the slowest machine, in that queue.
+- *The late requests of the first trial are the retries of those that were sent away.* They began before anyone was. The
+  recorder had run out of ports to the frozen node and stalled. It now runs on two machines, with half of the load each.
+
+## Second design: in order, and the crowd sent away
+
+### Connections broken after a freeze
+
+Handshakes took turns, the newest first, and one that got none in 2 to 3 s was cut off. The
 [audit](auditing.md) still found 2,680 connections broken 7 s or more after a node that had been frozen woke, and bursts
 of 341 and 887 cut off at nodes that had been running all along. The cause of the first was not known.
 
@@ -10,7 +142,7 @@ The trials here use the audit's recorder and judge, at the peak, with mutual TLS
 machines. Those were 50 to 80% busy with no fault, and their speed changed from minute to minute. Their traffic goes
 through a tunnel, which takes nearly as much processor as the node.
 
-## What really happens
+### What a woken node meets
 
 Counters in the port, and the kernel's, for a freeze of 12 s on `ddfa012`:
 
@@ -25,7 +157,7 @@ The kernel's backlog takes the first 4,096 clients and drops the rest, which try
 nearly all must be sent away.** The cut-off counted from each one's arrival, so the last went 4.4 to 5.1 s after the
 waking, and after 5 s that is a breach.
 
-## Can a handshake be made several times cheaper?
+### Can a handshake be made several times cheaper?
 
 Not with the standard library. The server's share, in µs, on the fastest and the slowest of the five when idle:
 
@@ -44,7 +176,7 @@ recorded traffic can be broken, so **it is given up only while handshakes are ba
 between nodes. Handing the connection to a new goroutine after the handshake, so that the grown stack serves the next
 one, saves 22 MB of 185 for 2,000 connections. No saving of time showed.
 
-## What was tried
+### Ways to send a crowd away
 
 Two of five are frozen for 12 s. Breaches of promise 4 are those of one recorder, which offers half of the load. Most
 rows are one run, and the rest of the service changed between them, so read them for the kind of failure.
@@ -59,7 +191,7 @@ rows are one run, and the rest of the service changed between them, so read them
 | Take the backlog with bare system calls, and send at least 2,000 a second away | over at 3.9 to 4.6 s; 14,000 taken in the first second | 405 and 225, late behind a burst |
 | No least pace, no making up for a long step, and those served count as having left (`d8242a8`) | over at 4.3 to 4.6 s | none in two runs, and 304 in one; with a third turn, 690 |
 
-## The nodes that were well
+### The nodes that were well
 
 On `0b48197` the woken nodes were done by 4.7 s in every run at the peak. But in one run of six a node that had been
 running all along answered 731 requests late, by up to 1.2 s. The retries had slowed its calls to 0.3 s, its pools
@@ -84,7 +216,7 @@ The 15 were of another kind. They had all connected at one moment, and were all 
 lobby was empty, when the recorder's keep-alive probed. We infer that their resets were lost, which TCP does not repair.
 The lobby now reads a hello before it closes, so that the connection ends in the ordinary way (`a46e594`).
 
-## The result
+### Its result
 
 On `12a4785`, with two recorders. Each line is every run that was made of it.
 
@@ -101,7 +233,7 @@ of a node that had just woken were taken for those of one still frozen. Two othe
 on the same nodes. The judge reported violations of safety in them, which were put down to that, and they are not
 counted.
 
-## What was kept
+### What the second design kept
 
 - **In the order of arrival** (`port/turnstile.go`). A pool stops dialling as soon as enough handshakes are through,
   whichever those are, so newest first bought nothing, and it starved the oldest. Its one use was to skip clients that
@@ -113,7 +245,7 @@ counted.
   lobby a client is a bare descriptor. The accepting goroutine had not been short of processor but of its thread, which
   it lost in ordinary system calls.
 
-## Wrong guesses
+### Wrong guesses about the crowd
 
 - *Send the crowd away at once, so that it can ask elsewhere.* It does ask elsewhere. Ten seconds' worth of two nodes'
   clients, in two seconds, doubled the load on the three that were well, and the slowest of those then broke the
@@ -122,9 +254,133 @@ counted.
   longer, so more are dialled.
 - *The cryptography is most of the cost.* It is half of the process's part, and so about a quarter.
 
-## What remains
+### What it left
 
 A machine with no processor to spare completes 300 to 900 handshakes a second, so a burst of more than about a thousand
 new connections there is late. The clients of a woken node still raise the others' HTTP load by up to 70% for three
 seconds, if two wake together. A pause of under 3 s is noticed late, and its smaller crowd goes in one lump. Other
 systems than Linux do not tell how long a hello has waited, so there every pause is noticed late.
+
+## Third design: a frozen majority
+
+### An overload that outlasts its cause
+
+A majority frozen for 6 s kept promise 4 and one frozen for 8 s [did not](the-go-clients-backlog.md#what-was-left), in
+trials whose recorders ran out of sockets. And [two collapses](coming-back.md#where-it-stands) of over a minute had
+never been traced. **Three causes are mended here, and the promise is still not kept after a long freeze at the peak.**
+
+The trials use the audit's recorder and judge at the peak, with TLS, against five machines of two cores. Eight recorders
+shared the load, on 16 to 32 cores, and every request was sent. A throwaway build logged the port, the door and the
+client's links four times a second. The recorder's HTTP and gRPC callers wait 10 s for a node. We also ran it with the
+3 s that [clients are told to use](../docs/clients.md#writing-your-own-client), and call that their *patience*.
+
+Each set of trials had fresh machines, and their speed mattered more than any change: with two nodes frozen, the other
+three were 43 to 48% busy in one set, and 62 to 68% in another. **Only runs of one set can be compared,** and each
+figure is one run.
+
+### What a long freeze does
+
+- **A frozen majority collects nearly every caller.** The two that run refuse at once, so each call goes on until it
+  meets a frozen node. After 8 s some 17,000 wait at each. Only 4,096 are in its backlog; the rest repeat their first
+  packet.
+- **The woken machines are short of processor for packets.** Their traffic goes through a tunnel, and the node got 0.6
+  to 0.9 of a core. The lobby then sends away at most some 10,000 clients a second, and often half that.
+- **Those ask again at the nodes that were well,** at up to 8,000 a second each, where 1,300 is usual. That surge comes
+  two to four seconds after the waking, when the door has finished [easing in](coming-back.md#the-crowd).
+- **The Go client had closed its connections,** and reached the woken nodes again after 6 to 7 s.
+- **gRPC callers had gone on sending.** A node woke to 1,000 calls for each second of its freeze, which made thousands
+  of goroutines. The lobby stood behind them for a second after 8 s, and for two to four after 30 s.
+
+### The collapse
+
+Killing two nodes just after the load began was clean this time, at 3,800 and at 4,500 a second. But a freeze sets off a
+collapse at the plain peak, and on slow machines so did the return of a third node at 3,600. We take it to be the same.
+
+On these machines a refusal costs over half as much as an answer, since most of either is packets, and a caller tries
+three times. So handshakes and refusals alone can keep the processor behind. A call then waits 200 ms or more **however
+few are let in.** The door took that wait for a reason to narrow, which lowered the rate of answers, by which it
+narrowed further. It ended at its floor of 128 calls. A node that can answer 5,000 requests a second answered 400 to
+1,000, and refused 4,000.
+
+Three frozen, in one set. "Late" is the judge's count for a majority, and then for a running node:
+
+| the door's floor | 8 s, with 10 s of patience: late | answers in the first 6 s | 14 s, with 3 s of patience: last `429` |
+|---|---|---|---|
+| 128 | 8,850 and 6,057 | 92,000 | 4.9 s |
+| **1,024, and 256 for the Go client** | 3,767 and 0 | 127,000 | 1.7 s |
+| none, and refusals in the outage held for 0.3 s | 9,869 and 13,576 | 104,000 | |
+
+With no floor, calls ran out of time after they had been paid for.
+
+### What the third design kept
+
+- **The higher floor, with TLS only** (`9911ace`). In that trial the limit jumped to it, and now it grows there by
+  steps. It harms an ordinary overload, so it now holds [only for 10 s](admission.md#with-tls-it-was-a-step-back)
+  after a start, a pause or an outage. The price is that in a lasting overload a call waits for 1,024 others, which on a
+  slow node is long.
+- **The Go client shelves a silent connection** (`dcd0dc0`). It dials as before, and uses whichever speaks first.
+- **After a pause of 20 s, a gRPC connection with over 16 KiB waiting is closed** (`0981198`). Its client then needs a
+  handshake, through the lobby. With a threshold of 5 s and a freeze of 8 that took 5 s, so shorter pauses are left
+  alone.
+
+`185cede` against these three, in turn. The trial build also opened the lobby's connections on other goroutines, to no
+visible effect, and that was dropped.
+
+| | patience | before | after |
+|---|---|---|---|
+| *Quick machines* | | | |
+| two frozen for 12 s | 10 s | clean | clean |
+| three killed and one back, at 3,600 a second | 10 s | clean; the Go client's backlog gone at 1.5 s | clean; 1.0 s |
+| three frozen for 14 s | 3 s | clean; last `429` at 4.3 s | clean; 2.7 s |
+| three frozen for 8 s | 10 s | **20,701 and 2** late; over at 8.3 s | **10,196 and 6**; over at 6.4 s |
+| *Slow machines: one was 90% busy with refusing alone* | | | |
+| three frozen, for 30 s before and 60 s after | 3 s | **79,035 and 14,619**; 22,000 answers in 6 s | **30,884 and 18,972**; 61,000 |
+| three cut off for 12 s, from the clients too | 3 s | | 18,000 answers in 6 s |
+
+None of the last three runs had recovered when it ended, nine seconds after the return. In another slow set, `185cede`
+missed 79,455 answers with only two nodes frozen for 12 s.
+
+### What failed then
+
+None of these was committed.
+
+- **Holding the door narrow through the surge.** The well nodes kept their waits short for longer, but every refusal
+  came back, and nothing recovered.
+- **Closing the woken node's port for a growing share of each tenth of a second,** so that the kernel refuses the crowd
+  in two packets instead of eight. It served too few itself, and the others got the crowd sooner: 17,000 answers in 6 s,
+  where the set before had given 59,000. Even two frozen nodes then made a collapse.
+- **Holding refusals during the outage,** so that pools have 1,500 connections ready. The surge soon needed more.
+- **Having the lobby sleep between small batches,** since a goroutine that wakes runs next. It then got too little
+  processor, and sent the first client away after 2.9 s.
+- **Beginning a spell as soon as the queue looks hopeless.** It made well nodes hang up after 1.5 s on clients that they
+  might have served. Confined to queues of over 4,096 it helped after a cut (32,000 answers against 18,000), but was
+  tried in no other scene, and that run did not recover either.
+
+### Wrong guesses about overload
+
+- *More sockets will show that the promise is kept.* They showed that it is not. Nor were sockets enough: with 16 cores
+  the recorders were 90 to 98% busy at a waking, and held up the handshakes themselves.
+- *The woken nodes are the trouble, so spare them.* Whatever they do not serve goes to the two that were well.
+- *In an overload, a narrower door is the safe side.* Not where a refusal is nearly as dear as an answer, and is asked
+  again.
+
+### What the third design left
+
+- **With 10 s of patience, a long freeze leaves about 100,000 callers,** by the recorder's rates. By our estimate each
+  well node gets 25,000 of their retries within four seconds, which is about all that it can refuse. No order of service
+  cures that. Larger machines should: [the audit](../docs/promises.md#a-majority-that-wakes-from-a-freeze) later missed
+  no owed answer on four cores, in one run.
+- **Every attempt so far has managed the handshakes, and none has avoided them.** They come from HTTP/1, where a call
+  that waits holds a connection. The port prefers it even for clients that offer HTTP/2, as curl and Go's do. Serving
+  the slots over HTTP/2 would give such a client one connection a node. It was not built. It would need a path as cheap
+  as that for HTTP/1, and stale calls would pile up in a freeze as gRPC's do.
+- **After a cut that includes the clients, no hello has waited at the node,** so its spell begins 3 s late and outlasts
+  the 5 s. A silent loss of power was not tried.
+- **On a machine that is about two thirds busy without a fault,** an overload can still outlast its cause. For how long
+  was not measured.
+- **Each Go client sends five pilots a second for each group** in an outage. Eight clients and 200 groups seemed to
+  double the packets at the well nodes. Sending them together should be cheap, and was not built.
+
+Runs that had not recovered were ended by killing their recorders, which loses the end of the record. In such records,
+and in no complete one, the judge found decisions whose proposal or winner was missing. For the four missing winners we
+checked that the workload has a rival with the same value. One set of runs was void, since its machines began 5 s apart.

@@ -1,21 +1,86 @@
-# Serving plain HTTP
+# Serving HTTP
 
-The main number is measured over plain HTTP, so what a request costs on its way in and out is paid by every caller.
+**Every route is served by net/http:** HTTP/2, HTTP/1.1 and, through connect, gRPC, on one port (`b6b06d7`). It replaced a
+parser of our own, which had saved 6 to 8% of a node's time.
 
-## One port, and names that are never cleaned
+## Why the fast path went
+
+It spoke only HTTP/1.1, which is the cause of [storms of handshakes](handshake-storms.md). And at `9d2984a` it had left these
+doors open, each shown on real processes:
+
+| who | could | because |
+|---|---|---|
+| a stranger, or a tenant with 2.3 KB | crash all five nodes, in under 4 s | crypto/tls may return data together with an error, and nothing recovered the parser's panic |
+| a stranger, on one connection | make a node hold 2.2 GiB | the open health check took 16,384 streams of 4 MiB |
+| a tenant, with 144 KB of batches | the same | answers were bounded nowhere |
+| anyone behind a proxy | have a body run as a request | net/http read ahead while a connection was lent between the parsers |
+| a caller, by mistake | decide the empty value, or a fragment | HTTP/1.0 with chunks, and `Content-Range`, were not refused |
+| a web page, without TLS | decide any slot | `Host` was not checked |
+
+**Why five audits missed them.** An audit checked what the documents promised. They listed limits as counts and sizes, each
+of which held; nobody multiplied them, or measured memory under attack. The fuzz target asked only that two parsers agree on
+one request in plain text, and the faults lay between requests, and between TLS and the parser. When an audit did smuggle a
+request, we mended that one way with more code beneath net/http, which assumed that it never reads ahead.
+
+A throwaway trial decided it, with a core for each node, mutual TLS and Go's stock client:
+
+| | `9d2984a` | stock, HTTP/2 | stock, HTTP/1.1 with no defence |
+|---|---|---|---|
+| `surge`: p99, ms | 2,029 and 2,303 | 56, 74 and 138 | 8,614 |
+| `surge`: proposals late | 161 and 175 | 0, 0 and 0 | 32,684 |
+| `frozen-majority`, callers that wait 10 s: given up | 107 and 1,203 | 0 and 0 | 24,427 |
+| `peak`: processor seconds for 1,000 decisions | 0.56 | 0.78 | 0.70 |
+| `flat-out`: decisions a second | 33,200 | 28,900 | |
+
+## Bounding memory
+
+Handlers reserve what they hold from a budget. That cannot see what the libraries hold before and after a handler, so the
+process also watches its real memory, and closes the heaviest connections (`server/memory.go`). Seventeen attacks try it
+(`go test -tags long ./test -run NoClientTakes -v`), and leave the node at 276 to 861 MiB.
+
+One failed at first, with 1,054 MiB. A certificate takes forty times its size once parsed, and all readers that had waited for
+room went on together. Each now checks again: 223, 821 and 842 MiB.
+
+## What a request costs
+
+At 12,000 decisions a second on one core each, HTTP/2 was about a third of a node's time. Two things in that were waste.
+net/http flushes an answer's headers and body apart (11%), and each request's new goroutine outgrows its stack (5%). So writes
+are now joined (`server/coalesce.go`), and the stack is grown once. Six runs in turn, on a machine with one other cluster:
+
+| | neither | writes joined | and the stack grown |
+|---|---|---|---|
+| a shortened `surge`: p99, ms | 178 to 546 | | **46 to 136** |
+| `peak`: median p50, ms | 2.41 | 2.28 | 2.13 |
+| `peak`: median processor seconds for 1,000 | 1.41 | 1.38 | 1.35 |
+| `flat-out`: decisions a second (`9d2984a`: 19,200 to 27,400) | 23,400 to 30,100 | | 24,900 to 31,200 |
+
+Flat out it gains nothing, and was lower in five pairs of six, by 5 to 13%; it always ran second. Two threads
+in place of four made no difference that showed. Headers, contexts and deadlines are under 2% each, and were left.
+
+## Conformance
+
+h2spec 2.2.1 (`h2spec -t -k -P /status`) passes 142 of 145 cases with TLS. The three are net/http's choices: it answers `400`
+to two kinds of forbidden header in place of resetting the stream, and hangs up on a setting that is given twice. Without TLS
+a fourth fails, since a wrong preface is answered as bad HTTP/1.1.
+
+## Before: a fast path of our own
+
+All of this went in `b6b06d7`, and is told as it was at `9d2984a`. The main number was then measured over plain HTTP/1.1.
+
+### One port, and names that are never cleaned
 
 gRPC and HTTP share PORT. A connection is sorted by its first four bytes, so that gRPC keeps its own transport.
 Slot names are cut from the raw request line, since `ServeMux` would turn `a//b` into `a/b`. net/http refuses a name
 such as `100%` in plain text before any handler runs, so `httpConn` replaces whatever it writes outside a handler with a
 problem. Recognising its refusal by the bytes would have been simpler, and wrong: a value may hold the same bytes.
 
-## The problem
+### What it was for
 
 At the baseline, net/http's connection goroutines were 14% of a node's processor time at peak and 19% flat out, handlers
 included (`perf record`). It also starts a goroutine for each request to watch for a hang-up. A node switched threads 11
 times for each request at peak, and the scheduler alone was 30% of its time.
 
-## What was tried
+### What was tried
 
 | | commit | contract tests |
 |---|---|---|
@@ -52,17 +117,17 @@ Again with the home ballot, and with `flat-out --duration 5s` on 12 cores and on
 Serving alone, client included (`go test ./internal/service/server -run - -bench . -cpu 1`): 15-18 µs and 16 allocations
 a read, against 26-28 µs and 38 through net/http.
 
-## The choice
+### Why it was chosen
 
 The own path. It is no faster than fasthttp, but it need not be a whole server: `parsePlain` takes only a valid PUT or
 GET of a slot with ordinary framing, refuses nothing, and passes any other connection to net/http with its bytes unread.
 A fuzz test holds the two parsers to the same meaning. At first such a connection stayed with net/http, at about 10 µs a
-request; now it [comes back](batching.md#earlier-two-cores-at-the-peak).
+request; later it [came back](batching.md#earlier-two-cores-at-the-peak).
 
 Whoever learns the result writes the answer. That too measured no better than waiting. It is kept because the
 connection's goroutine is then free to notice a hang-up.
 
-## Wrong guesses
+### Wrong guesses then
 
 - We expected HTTP to be a large part of the wait. Replacing net/http saves 6-8% of a node's time; the rest is packets
   between nodes, wake-ups and the store. The number of threads mattered far more

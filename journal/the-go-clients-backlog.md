@@ -154,7 +154,7 @@ one killed 9.5, 6.1 and 6.1 against 5.4, 4.9 and 11.3.
 - **Three of five frozen for 8 s, with TLS, broke promise 4 with either client,** over HTTP too. The recorders ran out
   of sockets, so the runs prove little. One trace did show that the client, which gives up a silent connection after 3
   s, needed 6 s to get a new one through the crowd at the woken nodes. Keeping the old one until then should help, and
-  was [built later](a-frozen-majority.md).
+  was [built later](handshake-storms.md#third-design-a-frozen-majority).
 - The design is not smaller. Pauses, the ration and two modes of the window went; the line and the outage came.
 
 ## The rewrite

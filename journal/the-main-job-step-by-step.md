@@ -47,7 +47,7 @@ compare within a block.
 | `d0cc3f8` | no faster and no slower here | 3.1, 3.0, 3.5, 2.5, 2.6 | 2.5, 3.0, 2.7, 2.3, 2.3 | 45, 43, 60, 53, 52 | 73, 56, 86, 81, 76 |
 | | | | | | |
 | `1b129bd` | | 7.4, 7.0, 7.5 | | 21, 20, 22 | |
-| `611dcb3` | [shedding sooner](admission.md#the-fourth-shedding-sooner), [new deadlines](retrying.md#earlier-room-before-the-deadline), [a frozen majority](a-frozen-majority.md); etcd had 10.2, 8.8, 9.1 and 28, 34, 33 | 2.5, 2.5, 2.8 | 2.4, 2.4, 2.5 | 56, 58, 59 | 90, 88, 88 |
+| `611dcb3` | [shedding sooner](admission.md#the-fourth-shedding-sooner), [new deadlines](retrying.md#earlier-room-before-the-deadline), [a frozen majority](handshake-storms.md#third-design-a-frozen-majority); etcd had 10.2, 8.8, 9.1 and 28, 34, 33 | 2.5, 2.5, 2.8 | 2.4, 2.4, 2.5 | 56, 58, 59 | 90, 88, 88 |
 | | | | | | |
 | `241a7a3` | before those three changes | 3.2, 2.6, 2.8, 2.5 | 2.6, 2.5, 2.3, 2.4 | 56, 57, 58, 44 | 85, 83, 85, 71 |
 | `611dcb3` | | 3.0, 2.8, 2.8, 2.8 | 2.6, 2.6, 2.4, 2.5 | 57, 58, 47, 50 | 85, 86, 71, 67 |

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -46,64 +45,62 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 // request that finds no idle connection, so a node that falls behind gets thousands of handshakes, and falls
 // further behind. Yet if it is short of processor, more connections get no more requests served.
 //
-// So handshakes compute a few at a time, in order of arrival, and in a storm that finds the processor
-// saturated they all but stop. Short of that they are never held back: after a hiccup, or on a slow
-// disk, a pool does need its new connections, and many clients wait for the very one that they dialled.
+// So handshakes compute a few at a time, in order of arrival, and on a saturated processor they all but
+// stop after a first burst. Otherwise they are never held back: after a hiccup, or on a slow disk,
+// a pool does need its new connections, and many clients wait for the very one that they dialled.
 type handshakeLimit struct {
 	// Clients that need only one connection have a queue of their own, so that no pool keeps them out.
-	pools, others handshakeQueue
+	// Each holds the free tokens. A token is the time by which its handshakes so far are paid for.
+	pools, others chan time.Time
 	cpuShare      func() float64
 }
 
-type handshakeQueue struct {
-	tokens  chan struct{} // one for each handshake that computes or rests
-	waiting atomic.Int64
-}
-
 const (
-	// A storm is more waiting handshakes than one token gets through in about a second.
-	stormHandshakes = 1000
-	saturatedShare  = 0.9
-	// stormRest is how long a token then rests after use. It is some fifty times what a handshake takes.
-	stormRest = 20 * time.Millisecond
-	// staleHandshake is how long clients are told to wait for a node. One that has waited
-	// longer is closed in its turn, so that a crowd too large to serve does not delay all who follow.
-	staleHandshake = 3 * time.Second
+	// While the processor is saturated a token allows stormBurst handshakes, which is enough
+	// for a hiccup at the peak, and then one each stormGap: some fortieth of a core.
+	saturatedShare = 0.9
+	stormBurst     = 300
+	stormGap       = 20 * time.Millisecond
+	// maxHandshakeWait is how long clients are told to wait for a node. A crowd that is too large to
+	// serve is closed after it, and so asks elsewhere before promise 4 falls due.
+	maxHandshakeWait = 3 * time.Second
 )
 
 func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
-	l := &handshakeLimit{cpuShare: cpuShare}
-	l.pools.tokens, l.others.tokens = make(chan struct{}, max(1, cores/2)), make(chan struct{}, max(1, cores/2))
+	tokens := max(1, cores/2)
+	l := &handshakeLimit{make(chan time.Time, tokens), make(chan time.Time, tokens), cpuShare}
+	for range tokens {
+		l.pools <- time.Time{}
+		l.others <- time.Time{}
+	}
 	return l
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
 // connection gives back when it next reads, so none is held while a client is awaited.
 func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, q, began := hello.Conn.(*conn), &l.pools, time.Now()
+	c, tokens, began := hello.Conn.(*conn), l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
-		q = &l.others
+		tokens = l.others
 	}
-	q.waiting.Add(1)
-	defer q.waiting.Add(-1)
+	var paid time.Time
 	select {
-	case q.tokens <- struct{}{}:
-		c.endHandshakeWork = func() { <-q.tokens }
-		c.queued.Store(int64(time.Since(began)))
-	case <-time.After(requestTimeout):
+	case paid = <-tokens:
+		c.endHandshakeWork = func() { tokens <- paid }
+	case <-time.After(maxHandshakeWait):
 		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	switch _, closed := socket.LastHeard(c.Conn); {
-	case closed:
+	if _, closed := socket.LastHeard(c.Conn); closed {
 		return nil, errClientLeft
-	case l.cpuShare() > saturatedShare && q.waiting.Load() > stormHandshakes*int64(cap(q.tokens)):
-		// Closing the stale ones would only make their pools dial again.
-		c.endHandshakeWork = func() { time.AfterFunc(stormRest, func() { <-q.tokens }) }
-	case time.Since(began) > staleHandshake:
-		return nil, os.ErrDeadlineExceeded
 	}
+	if l.cpuShare() > saturatedShare {
+		debt := max(time.Until(paid), 0) + stormGap
+		paid = time.Now().Add(debt)
+		time.Sleep(debt - stormBurst*stormGap)
+	}
+	c.queued.Store(int64(time.Since(began)))
 	return nil, nil
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -47,20 +48,20 @@ func TestHandshakesAreHeldBackOnlyInAStormOnASaturatedProcessor(t *testing.T) {
 		cpuShare         float64
 		least, most, end int64 // served in the first second; milliseconds until the last is served or closed
 	}{
-		{"a hiccup", 900, 1, 900, 900, 900},
+		{"a hiccup", 280, 1, 280, 280, 280},
 		{"a crowd at a node with time to spare", 2500, 0.8, 999, 1001, 2500},
 		{"a crowd too large to serve", 9000, 0.8, 999, 1001, 3001},
-		{"a storm", 3500, 1, 45, 50, 10_000},
+		{"a storm", 3500, 1, 349, 351, 3011},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			crowd := sendHellos(t, newHandshakeLimit(1, func() float64 { return c.cpuShare }), c.hellos, "http/1.1")
 			time.Sleep(time.Second)
 			served := crowd.served.Load()
 			crowd.Wait()
-			if end := crowd.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-1 || end > c.end+1 {
+			if end := crowd.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-11 || end > c.end+11 {
 				t.Errorf("%s: %d were served in a second, and it was over after %d ms", c.name, served, end)
 			}
-			time.Sleep(stormRest)
+			time.Sleep(stormGap)
 		})
 	}
 }
@@ -77,7 +78,7 @@ func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
 			}
 		}
 		pool.Wait()
-		time.Sleep(stormRest)
+		time.Sleep(stormGap)
 	})
 }
 
@@ -181,6 +182,25 @@ func TestACoalescerSpacesItsPacketsOnlyOnABusyConnection(t *testing.T) {
 		write(200, 100*time.Microsecond)
 		if time.Sleep(time.Second); len(packets) > 14 {
 			t.Errorf("20 ms of answers took %d packets", len(packets))
+		}
+	})
+}
+
+type load bool
+
+func (l load) Busy() bool { return bool(l) }
+
+func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for busy, want := range map[load]time.Duration{true: 0, false: requestTimeout} {
+			input, end := context.WithCancel(t.Context())
+			request, stop := outlastHalfClose(input, busy)
+			began := time.Now()
+			end()
+			if <-request.Done(); time.Since(began) != want {
+				t.Errorf("busy is %v, and the request went on for %v", busy, time.Since(began))
+			}
+			stop()
 		}
 	})
 }
