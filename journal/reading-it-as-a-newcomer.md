@@ -37,6 +37,8 @@ the chunks and deletes the other header, so no handler can tell. Closing every c
 have cost honest clients a handshake each time. The same reader now notes the two names as they pass, and such a request
 gets `400` and ends its connection.
 
+That reader's assumption [let a body be run as a request](serving-http.md#why-the-fast-path-went), and a stray line is refused again.
+
 ## HTTP/2 without gRPC
 
 curl and browsers offer both protocols over TLS, and get HTTP/1.1. A client that offered only HTTP/2 reached gRPC's
