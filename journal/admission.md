@@ -41,6 +41,11 @@ and the queue was theirs. We did not trace the one bad run. The limit stays for 
 calls, and callers that give up after one then get nothing. With a core each, or 3 s of patience, they get about 90% of
 capacity. A limit that follows the wait would cure that, and is where the first design began.
 
+**And a frozen majority on two-core machines.** Under the audit's load, whose HTTP callers speak only HTTP/1.1 and wait
+10 s, one freeze of 8 s cost `64372e7` 361,000 owed answers, where the old rules had missed 75,559 on other machines. It
+had not recovered 20 s later, and after the three long freezes it never did. The nodes' links went down and up, since
+their readers queued behind thousands of goroutines. Timers took a fifth of a node, and new connections a quarter.
+
 The old rules went together (`880aa56`), so we cannot say what each alone was worth. What follows is the record of
 them, in the words of their day: *the door* is admission, and none of the files named exists any more.
 

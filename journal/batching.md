@@ -32,6 +32,17 @@ one change to the third.
 A second series, to switch each off again on the final code, was void: its host took up to 30 s of processor time from
 each 43 s run, and the p99 of the unchanged build went from 10 to 28 ms.
 
+`c42980d` against `9d2984a`, three runs in turn. This host too took 1 to 8 s from each run of 23.
+
+| `verdict bench --deployed` | `9d2984a`: p50, ms | p99 | now: p50 | p99 |
+|---|---|---|---|---|
+| `peak`, 10 s | 10.0, 10.1, 10.1 | 38, 23, 21 | 2.3, 2.5, 2.7 | 13, 9.9, 10 |
+| `peak-kill`, 6 s | 11.3, 10.8, 11.1 | 39, 37, 38 | 2.8, 3.1, 3.4 | **62, 60, 39** |
+| `peak-slow-disk`, 5 s | 10.4, 9.7, 10.3 | 20, 18, 20 | 2.2, 3.9, 3.2 | 8.7, 14, 12 |
+
+So the median is 0.25 times what it was, as we aimed, and the p99 0.45, against an aim of 0.3. With a node killed and
+restarted the p99 is worse, which we did not trace. A node takes 1.35 processor seconds for 1,000 decisions, against 0.72.
+
 ## Separate machines
 
 Virtual machines whose packets pass through a tunnel, with mutual TLS, at the peak. **There HTTP/2 was a step back.** On
