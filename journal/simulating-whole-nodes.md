@@ -29,7 +29,8 @@ The first runs took 0.57 core-seconds, and the profile was flat but for page fau
 
 Small runs lose little: most planted bugs fall to one of the first hundred seeds. What mattered was the bias. With
 faults drawn evenly, the old pacing of catch-up first showed at seed 1,060. Once a third of the rounds began with a
-minority away, so that decisions rest on a bare majority, it showed at seed 66.
+minority away, so that decisions rest on a bare majority, it showed at seed 66. At `61a02a5` it gives two winners at
+seed 72, after 9 s on eight shared cores. That diff is a reconstruction on today's code, in which the core decides whom to wait for.
 
 ## Real bugs
 
