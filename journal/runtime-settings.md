@@ -38,6 +38,9 @@ makes the heap look larger and collections rarer.
 just when the node is in trouble. `GOMEMLIMIT` needs a figure for a machine that we do not know. **The gain in p99 is
 reasoned, not shown:** it was within this machine's noise (5.1 ms without, 6.0 with, one run each).
 
+The proxy has the same ballast, and there the gain shows: `peak --deployed --proxy --http 1.1` had a p99 of 5.9 and 6.5 ms
+without, and 3.8 and 4.1 with it and a node's other settings, in turn. [The ballast alone](../docs/proxy.md) gave 3.1 to 4.1.
+
 ## Memory that grew with the cluster
 
 An idle node had 35 MiB among 5 nodes and 43 among 1,000, in the mean. We put that down to the larger map. **Wrong:**
