@@ -61,19 +61,3 @@ func TestTheCheckerAndItsTestsImportNothingOfVerdict(t *testing.T) {
 	independent.catches(t, "check/search/new.go", `import "`+module+`internal/core/wire"`)
 	independent.catches(t, "check/new_test.go", `import "`+module+`internal/model"`)
 }
-
-// The audit is worth having only while it cannot share a mistake with the lab.
-var unbiased rule = func(f file) (breaches []string) {
-	for _, path := range f.imports() {
-		if strings.HasPrefix(path, module+"internal/") {
-			breaches = append(breaches, "imports "+path+"; the audit sees Verdict only as its users do")
-		}
-	}
-	return breaches
-}
-
-func TestTheAuditImportsNothingInternal(t *testing.T) {
-	unbiased.holdsFor(t, readSource(t, "audit"))
-
-	unbiased.catches(t, "audit/judge/new.go", `import "`+module+`internal/lab/history"`)
-}

@@ -2,7 +2,7 @@
 # first seeds. A failure names a directory that holds its timeline, logs and data.
 # cores: 8
 out=$(mktemp -d)
-go build -o "$out/verdict" ./cmd/verdict
+go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 scripted=()
 for workload in old-disk rolled-back-machine split long-cut hung-at-start; do

@@ -3,7 +3,7 @@
 # A failure names a directory that holds its timeline, logs and data.
 # cores: 8
 out=$(mktemp -d)
-go build -o "$out/verdict" ./cmd/verdict
+go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 for workload in far-outage three-return; do
 	echo "$out/verdict chaos $workload --out $out/$workload"

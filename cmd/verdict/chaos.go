@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,7 +27,9 @@ type chaosOptions struct {
 	rate           float64
 	cluster        endpoints
 	out, faultLog  string
-	http           string
+	http, record   string
+	clients        []string
+	patience       time.Duration
 	goClient, json bool
 	tls, pin       bool
 }
@@ -46,6 +50,10 @@ a workload file, and the nodes' logs. See docs/failures.md.
 With --endpoints it starts nothing and does no faults: it records and checks a
 cluster that you fail by other means. It judges the deadlines too if you tell it
 in --fault-log what you did when. The slots that it decides there stay for ever.
+To load it from several machines, give each --record, and then run 'chaos judge'.
+
+Faults of disks, which most seeds have, need Go and Verdict's source in the
+working directory, or a binary built with -tags baddisk.
 
 Exit 0: no promise was broken. Exit 3: one was.`,
 		Example: `  verdict chaos --seed 7
@@ -78,6 +86,58 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 	flags.StringVar(&o.faultLog, "fault-log", "", "with --endpoints, the `FILE` that lists your faults by the end of the load")
 	flags.StringVar(&o.out, "out", "", "the directory for what runs leave (default: a new temporary one)")
 	flags.BoolVar(&o.json, "json", false, "print each run's report as a line of JSON")
+	flags.StringVar(&o.record, "record", "", "with --endpoints, write every request to `FILE` for 'chaos judge'; Ctrl-C then ends only the load")
+	flags.StringSliceVar(&o.clients, "clients", nil, "send the load through a mix of these `KINDS`: "+strings.Join(chaos.Kinds, ", ")+"; or all")
+	flags.DurationVar(&o.patience, "patience", 0, "how long a request waits for one node (default 3s, and 10s with a mix of --clients)")
+	cmd.MarkFlagsMutuallyExclusive("clients", "go-client")
+	cmd.MarkFlagsMutuallyExclusive("clients", "http")
+	cmd.MarkFlagsMutuallyExclusive("record", "runs")
+	cmd.AddCommand(newJudgeCommand())
+	return cmd
+}
+
+func newJudgeCommand() *cobra.Command {
+	var o chaosOptions
+	var exportFlags []string
+	cmd := &cobra.Command{
+		Use:   "judge RECORD...",
+		Short: "Check the records of 'chaos --record' together against every promise",
+		Long: `Check together the records that several machines made of one cluster. Without
+--fault-log no deadline is judged. See audit/README.md.
+
+Exit 0: no promise was broken. Exit 3: one was.`,
+		Example: `  verdict chaos judge record.1 record.2 --fault-log faults.json`,
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, records []string) (err error) {
+			var exports []chaos.Export
+			for _, flag := range exportFlags {
+				when, path, _ := strings.Cut(flag, "=")
+				unix, err := strconv.ParseFloat(when, 64)
+				if err != nil || path == "" {
+					return usagef("--export is UNIX-TIME=FILE, not %q", flag)
+				}
+				exports = append(exports, chaos.Export{Path: path, Began: time.UnixMicro(int64(unix * 1e6))})
+			}
+			if o.out == "" {
+				if o.out, err = os.MkdirTemp("", "verdict-chaos-"); err != nil {
+					return err
+				}
+			}
+			report, err := chaos.Judge(chaos.Config{FaultLog: o.faultLog, Dir: o.out}, records, exports)
+			if err != nil {
+				return err
+			}
+			if err := o.print(cmd, report, false); err != nil || report.Kept() {
+				return err
+			}
+			return exit(exitNo, errors.New("a promise was broken"))
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&o.faultLog, "fault-log", "", "the `FILE` that lists the faults")
+	flags.StringArrayVar(&exportFlags, "export", nil, "also check an export of the cluster that began at a Unix time, as `TIME=FILE`")
+	flags.StringVar(&o.out, "out", "", "the directory for the timeline (default: a new temporary one)")
+	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
 	return cmd
 }
 
@@ -92,6 +152,14 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	}
 	if o.http != "1.1" && o.http != "2" {
 		return nil, usagef("--http is 2 or 1.1, not %q", o.http)
+	}
+	if slices.Equal(o.clients, []string{"all"}) {
+		o.clients = chaos.AllClients
+	}
+	for _, kind := range o.clients {
+		if !slices.Contains(chaos.Kinds, kind) {
+			return nil, usagef("--clients is all, or some of %s; not %q", strings.Join(chaos.Kinds, ", "), kind)
+		}
 	}
 	if o.pin {
 		if o.parallel > 1 {
@@ -108,12 +176,20 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 	var runs []chaos.Config
 	for _, w := range workloads {
 		cfg := target
-		cfg.Workload, cfg.Dir, cfg.GoClient, cfg.HTTP2 = w, o.out, o.goClient, o.http == "2"
+		cfg.Workload, cfg.Dir, cfg.Clients, cfg.Patience = w, o.out, o.clients, o.patience
+		goClient := o.goClient
 		if len(args) == 0 {
 			cfg.Cutoff = o.duration + time.Minute
 			if !cmd.Flags().Changed("go-client") {
-				cfg.GoClient = w.Seed%2 == 0
+				goClient = w.Seed%2 == 0
 			}
+		}
+		switch {
+		case len(o.clients) > 0:
+		case goClient:
+			cfg.Clients = []string{chaos.GoClient}
+		case o.http == "2":
+			cfg.Clients = []string{chaos.HTTP2}
 		}
 		if len(workloads) > 1 {
 			cfg.Dir = filepath.Join(o.out, w.Name)
@@ -128,8 +204,8 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 // target says which cluster the runs are about: one of their own, or a running one.
 func (o *chaosOptions) target() (cfg chaos.Config, err error) {
 	if o.cluster.flag == "" {
-		if o.faultLog != "" {
-			return cfg, usagef("--fault-log needs --endpoints; a run knows the faults of its own cluster")
+		if o.faultLog != "" || o.record != "" {
+			return cfg, usagef("--fault-log and --record need --endpoints; a run judges its own cluster by itself")
 		}
 		cfg.TLS = o.tls
 		cfg.Binary, err = os.Executable()
@@ -138,7 +214,7 @@ func (o *chaosOptions) target() (cfg chaos.Config, err error) {
 	if cfg.Endpoints, err = o.cluster.addresses(); err != nil {
 		return cfg, err
 	}
-	cfg.FaultLog = o.faultLog
+	cfg.FaultLog, cfg.Record = o.faultLog, o.record
 	cfg.Client, err = o.cluster.credentials()
 	return cfg, err
 }

@@ -18,6 +18,9 @@ import (
 	"github.com/verdict-project/verdict/internal/service/store"
 )
 
+// labCommands are those that only a build tag adds. A release has none.
+var labCommands []func() *cobra.Command
+
 func newRootCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verdict",
@@ -36,7 +39,10 @@ a slot and be told its one decision, which never changes.`,
 		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
 		newConflictsCommand(), newSettleCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
-		newBenchCommand(), newChaosCommand(), newBadDiskServeCommand())
+		newBenchCommand(), newChaosCommand())
+	for _, newCommand := range labCommands {
+		cmd.AddCommand(newCommand())
+	}
 	return cmd
 }
 

@@ -1,3 +1,5 @@
+//go:build baddisk
+
 package main
 
 import (
@@ -10,6 +12,8 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/diskfault"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 )
+
+func init() { labCommands = append(labCommands, newBadDiskServeCommand) }
 
 // newBadDiskServeCommand is what "chaos" and "bench" run in place of "serve"
 // when they need to fail a disk. It is the same node on another file system.

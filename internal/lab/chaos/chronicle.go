@@ -36,6 +36,19 @@ func newChronicle(healthy fault.State, now func() time.Duration) *chronicle {
 
 func (p period) latest() situation { return p.situations[len(p.situations)-1] }
 
+func (p period) all(holds func(situation) bool) bool {
+	return !slices.ContainsFunc(p.situations, func(s situation) bool { return !holds(s) })
+}
+
+// recovered returns the period as it is once a node has caught up.
+func (p period) recovered(node int) period {
+	next := period{from: p.from}
+	for _, s := range p.situations {
+		next.situations = append(next.situations, s.recovered(node))
+	}
+	return next
+}
+
 func (c *chronicle) last() period { return c.periods[len(c.periods)-1] }
 
 // current returns the situation, and a number that changes with each fault.
@@ -69,10 +82,8 @@ func (c *chronicle) recovered(node, version int) {
 	if version != len(c.faults) {
 		return
 	}
-	next := period{from: c.now()}
-	for _, s := range c.last().situations {
-		next.situations = append(next.situations, s.recovered(node))
-	}
+	next := c.last().recovered(node)
+	next.from = c.now()
 	c.periods = append(c.periods, next)
 }
 
@@ -92,9 +103,7 @@ func (c *chronicle) since(from time.Duration) *chronicle {
 
 // surely returns the longest stretches before end in which something surely held.
 func (c *chronicle) surely(end time.Duration, holds func(situation) bool) []history.Span {
-	return c.spans(end, func(p period) bool {
-		return !slices.ContainsFunc(p.situations, func(s situation) bool { return !holds(s) })
-	})
+	return c.spans(end, func(p period) bool { return p.all(holds) })
 }
 
 // perhaps returns those in which it may have held.
@@ -116,20 +125,72 @@ func (c *chronicle) spans(end time.Duration, counts func(period) bool) (spans []
 	return spans
 }
 
+// withDeadlines returns a copy in which a holder that must catch up counts as a voter once it has
+// had the time to, whether or not it has said so. That time runs only while the node has the others
+// that it needs: a majority to copy from, or after a reboot one node more, to compare with.
+func (c *chronicle) withDeadlines(end time.Duration, holders []int) *chronicle {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	allowed := map[memory]time.Duration{rebooted: history.Settling + history.Patience, doubted: fault.RecoveryTime}
+	first := c.periods[0].latest()
+	needs := map[memory][][]int{rebooted: first.smallerMinorities(holders), doubted: first.minorities(holders)}
+	used, overdue, seen := map[int]time.Duration{}, map[int]bool{}, map[int]int{}
+	out := &chronicle{now: c.now, faults: slices.Clone(c.faults), hiccups: slices.Clone(c.hiccups)}
+	for i, p := range c.periods {
+		until := end
+		if i+1 < len(c.periods) {
+			until = c.periods[i+1].from
+		}
+		for _, node := range holders {
+			if harmed := p.latest().harmed[node]; harmed != seen[node] {
+				seen[node], used[node], overdue[node] = harmed, 0, false
+			}
+		}
+		for {
+			var waiting []int
+			step := until - p.from
+			for _, node := range holders {
+				if overdue[node] {
+					p = p.recovered(node)
+				}
+			}
+			for _, node := range holders {
+				state := p.latest().memory[node]
+				if slices.ContainsFunc(needs[state], func(few []int) bool {
+					return p.all(func(s situation) bool { return s.served(node, holders, few) && s.votes(node, doubted) })
+				}) {
+					waiting, step = append(waiting, node), min(step, max(0, allowed[state]-used[node]))
+				}
+			}
+			out.periods = append(out.periods, p)
+			for _, node := range waiting {
+				used[node] += step
+				overdue[node] = used[node] >= allowed[p.latest().memory[node]]
+			}
+			if p.from += step; p.from >= until {
+				break
+			}
+		}
+	}
+	return out
+}
+
 // reach returns what each node, and the Go client, could count on before end,
 // from the groups whose seats are among the given holders.
 func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reach {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c = c.withDeadlines(end, holders)
 	first := c.periods[0].latest()
-	minorities := first.minorities(holders)
-	sides := slices.Concat(minorities, c.smallSides(holders, first.tolerance))
+	if len(holders) == 0 {
+		return nil
+	}
+	absentees := slices.Concat(first.minorities(holders), first.smallerMinorities(holders))
+	sides := slices.Concat(absentees, c.smallSides(holders, first.tolerance))
 	all := map[int]history.Reach{}
 	for node := history.AnyNode; node < len(first.faults); node++ {
 		var r history.Reach
 		// A span is about one set of nodes throughout: replies can be gathered from
 		// a majority that was never there all at once.
-		for _, few := range minorities {
+		for _, few := range absentees {
 			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, holders, few) })...)
 		}
 		for _, few := range sides {
@@ -141,10 +202,31 @@ func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reac
 		r.Served = without(history.Outermost(r.Served), c.hiccups)
 		if node != history.AnyNode {
 			r.Awake = without(c.surely(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
+			r.Voting = overlap(r.Served, c.surely(end, func(s situation) bool { return s.votes(node, sound) && !s.shrinking() }))
 		}
 		all[node] = r
 	}
+	// The Go client may ask any node, so it is in a minority only while all the holders are.
+	client := all[history.AnyNode]
+	client.Stranded, client.Unheard = all[holders[0]].Stranded, all[holders[0]].Unheard
+	for _, node := range holders[1:] {
+		client.Stranded, client.Unheard = overlap(client.Stranded, all[node].Stranded), overlap(client.Unheard, all[node].Unheard)
+	}
+	all[history.AnyNode] = client
 	return all
+}
+
+// overlap returns the spans that lie within one of a and within one of b.
+func overlap(a, b []history.Span) (both []history.Span) {
+	b = history.Outermost(b)
+	for _, x := range history.Outermost(a) {
+		for _, y := range b {
+			if s := (history.Span{From: max(x.From, y.From), To: min(x.To, y.To)}); s.From < s.To {
+				both = append(both, s)
+			}
+		}
+	}
+	return history.Outermost(both)
 }
 
 // smallSides returns each set of nodes that was cut off with few of the holders, or none.

@@ -5,8 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"slices"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
@@ -14,6 +18,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/service/proxy"
 )
 
 const (
@@ -26,15 +31,45 @@ const (
 	loadPatience = 10 * time.Second
 )
 
+// The kinds of client.
+const (
+	HTTP1    = "http1"
+	HTTP2    = "http2"
+	GRPC     = "grpc"
+	Batch    = "batch"
+	GoClient = "go"
+	Proxy    = "proxy"
+)
+
+// Kinds lists the kinds of client, and AllClients is a mix of them in twentieths.
+var (
+	Kinds      = []string{HTTP1, HTTP2, GRPC, Batch, GoClient, Proxy}
+	AllClients = slices.Concat(slices.Repeat([]string{HTTP1}, 7), slices.Repeat([]string{HTTP2, GRPC}, 3), slices.Repeat([]string{GoClient}, 4), []string{Batch, Proxy, Proxy})
+)
+
 // clients are the ways of asking the cluster, and the record of what it said.
 type clients struct {
 	history  *history.History
+	file     *recordFile // nil unless the record is to be judged elsewhere
 	requests atomic.Int64
 	unsent   atomic.Int64
+
 	nodes    []*load.HTTP
-	http2    []*load.Stock // the same nodes, for a load in HTTP/2
+	http2    []*load.Stock // the same nodes, for HTTP/2 and gRPC
 	goClient *client.Client
+	proxy    *load.HTTP    // nil unless the mix has one
+	patience time.Duration // for one node
 	inUse    atomic.Pointer[[]int]
+
+	mu      sync.Mutex
+	winners []winner // of the load's slots, in the order in which they were told
+}
+
+// winner is a proposal that was told that it won.
+type winner struct{ slot, key, value string }
+
+func (w winner) request() workload.Request {
+	return workload.Request{Kind: workload.First, Slot: w.slot, Key: w.key, Value: []byte(w.value)}
 }
 
 // turnTo says which nodes to ask from now on, and asked returns them.
@@ -42,20 +77,43 @@ func (c *clients) turnTo(nodes []int) { c.inUse.Store(&nodes) }
 func (c *clients) asked() []int       { return *c.inUse.Load() }
 
 func newClients(endpoints []string, as access.Client, origin time.Time) (c *clients, err error) {
-	c = &clients{history: history.New(origin)}
+	c = &clients{history: history.New(origin), patience: httpPatience}
 	for _, addr := range endpoints {
-		node := load.NewHTTP(addr)
-		node.Client = as
-		c.nodes, c.http2 = append(c.nodes, node), append(c.http2, load.NewStock(addr, as, true))
+		node, http2 := load.NewHTTP(addr), load.NewStock(addr, as, true)
+		node.Client, node.Strict, http2.Strict = as, true, true
+		c.nodes, c.http2 = append(c.nodes, node), append(c.http2, http2)
 	}
-	c.goClient, err = client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
+	c.goClient, err = newGoClient(endpoints, as)
 	return c, err
+}
+
+func newGoClient(endpoints []string, as access.Client) (*client.Client, error) {
+	return client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
+}
+
+// startProxy runs the code of "verdict proxy" in this process, until ctx ends.
+func (c *clients) startProxy(ctx context.Context, endpoints []string, as access.Client) error {
+	listener, err := proxy.Listen("127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	backend, err := newGoClient(endpoints, as)
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	go func() {
+		defer backend.Close()
+		_ = proxy.Serve(ctx, listener, backend) // if it fails, so do its requests
+	}()
+	c.proxy = load.NewHTTP(listener.Addr().String())
+	c.proxy.Strict = true
+	return nil
 }
 
 // checkRights fails if the cluster denies the credential a proposal. Every answer
 // of the run would be such a denial, and the report would blame the cluster.
 func checkRights(ctx context.Context, endpoints []string, as access.Client) error {
-	c, err := client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
+	c, err := newGoClient(endpoints, as)
 	if err != nil {
 		return err
 	}
@@ -74,6 +132,9 @@ func (c *clients) dropIdle() {
 	for _, node := range c.nodes {
 		node.Close()
 	}
+	if c.proxy != nil {
+		c.proxy.Close()
+	}
 }
 
 func (c *clients) close() {
@@ -84,119 +145,143 @@ func (c *clients) close() {
 	_ = c.goClient.Close()
 }
 
-// drive sends a workload's traffic, whose last phase goes on until ctx ends.
-func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, throughGoClient, inHTTP2 bool) error {
+// drive sends a workload's traffic through a mix of clients. Its last phase goes on until ctx ends.
+func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string, mix []string) error {
 	last := w.Phases[len(w.Phases)-1]
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
-	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: httpPatience, Timeout: loadPatience, Attempts: 2}}
+	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: c.patience, Timeout: max(loadPatience, c.patience), Attempts: 2}}
 	budget := &connections{nodes: c.nodes, most: loadConnections}
 	for line := range c.asked() {
-		if inHTTP2 {
-			cfg.Targets = append(cfg.Targets, http2Line{c, line})
-		} else {
-			cfg.Targets = append(cfg.Targets, httpLine{c, line, budget})
-		}
+		cfg.Targets = append(cfg.Targets, loadTarget{c, line, mix, budget})
 	}
-	if throughGoClient {
-		cfg.Targets, cfg.Policy.Attempts = []load.Target{goLine{c}}, 1
+	switch {
+	case len(mix) > 1: // these callers go on asking a failing node, and retry a refusal
+		cfg.Policy = load.Policy{Patience: c.patience, Timeout: 3 * c.patience, Attempts: 3, Persistent: true}
+	case mix[0] == GoClient || mix[0] == Proxy:
+		cfg.Targets, cfg.Policy.Attempts = cfg.Targets[:1], 1
 	}
-	_, err := load.Run(ctx, cfg)
+	report, err := load.Run(ctx, cfg)
+	if err == nil {
+		c.unsent.Store(max(c.unsent.Load(), int64(report.Generator.Errors))) // it also counts those that never reached a Target
+	}
 	return err
 }
 
-// httpLine takes a share of the load to one of the nodes that are being asked.
-type httpLine struct {
+// loadTarget takes a share of the load to one of the nodes that are being asked.
+type loadTarget struct {
 	*clients
 	number int
+	mix    []string
 	budget *connections
 }
 
-func (l httpLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
-	node := l.nodeOf(l.number)
-	if !l.budget.take(node) {
-		now := time.Now()
-		l.unsent.Add(1)
-		l.history.Add(history.Request{Node: node, Slot: r.Slot, Start: now, End: now, Outcome: history.Unsent})
-		return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
+func (l loadTarget) Ask(ctx context.Context, r *workload.Request) load.Answer {
+	nodes := l.asked()
+	node, kind := nodes[len(nodes)-1-l.number%len(nodes)], l.mix[int(r.Pick>>16)%len(l.mix)]
+	if kind == HTTP1 || kind == Batch {
+		if !l.budget.take(node) {
+			now := time.Now()
+			l.unsent.Add(1)
+			l.add(history.Request{Node: node, Client: kind, Slot: r.Slot, Start: now, End: now, Outcome: history.Unsent})
+			return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
+		}
+		defer l.budget.release()
 	}
-	defer l.budget.release()
-	return l.ask(ctx, node, *r)
+	a := l.askBy(ctx, kind, node, *r)
+	if a.Outcome == load.Won && r.Key != "" {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.winners = append(l.winners, winner{r.Slot, r.Key, string(r.Value)})
+	}
+	return a
 }
 
-func (c *clients) nodeOf(line int) int {
-	nodes := c.asked()
-	return nodes[len(nodes)-1-line%len(nodes)]
-}
-
-// http2Line is like httpLine, but its requests share a connection.
-type http2Line struct {
-	*clients
-	number int
-}
-
-func (l http2Line) Ask(ctx context.Context, r *workload.Request) load.Answer {
-	node := l.nodeOf(l.number)
-	a := attemptAt(ctx, l.http2[node], httpPatience+r.Wait, *r)
-	l.record(node, a)
-	return a.Answer
-}
-
-// goLine takes all of the load to the Go client.
-type goLine struct{ *clients }
-
-func (l goLine) Ask(ctx context.Context, r *workload.Request) load.Answer {
-	return l.ask(ctx, history.AnyNode, *r)
-}
-
-// ask makes one request, and records it.
+// ask makes one request, of a node over HTTP/1.1 or of the Go client, and records it.
 func (c *clients) ask(ctx context.Context, node int, r workload.Request) load.Answer {
-	a := c.attempt(ctx, node, r)
-	c.record(node, a)
+	if node == history.AnyNode {
+		return c.askBy(ctx, GoClient, node, r)
+	}
+	return c.askBy(ctx, HTTP1, node, r)
+}
+
+// askBy makes one request with a kind of client, and records it.
+func (c *clients) askBy(ctx context.Context, kind string, node int, r workload.Request) load.Answer {
+	a := c.attempt(ctx, kind, node, r)
+	c.record(kind, a)
 	return a.Answer
 }
 
-func (c *clients) attempt(ctx context.Context, node int, r workload.Request) load.Attempt {
-	if node == history.AnyNode {
-		return attemptAt(ctx, load.Client(c.goClient), clientPatience, r)
+// attempt ignores node for the kinds of client that choose their own.
+func (c *clients) attempt(ctx context.Context, kind string, node int, r workload.Request) load.Attempt {
+	var target load.Target
+	patience := c.patience + r.Wait
+	switch kind {
+	case HTTP1:
+		target = c.nodes[node]
+	case HTTP2:
+		target = c.http2[node]
+	case GRPC:
+		target = load.GRPC{Stock: c.http2[node]}
+	case Batch:
+		target, r.Wait = load.Batches{HTTP: c.nodes[node]}, 0
+	case GoClient:
+		target, node, patience = load.Client(c.goClient), history.AnyNode, clientPatience
+	case Proxy:
+		target, node, patience = c.proxy, history.AnyNode, loadPatience+r.Wait
 	}
-	return attemptAt(ctx, c.nodes[node], httpPatience+r.Wait, r)
-}
-
-func attemptAt(ctx context.Context, target load.Target, patience time.Duration, r workload.Request) load.Attempt {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	a := load.Attempt{Request: &r, Sent: time.Now()}
+	a := load.Attempt{Request: &r, Target: node, Sent: time.Now()}
 	a.Answer = target.Ask(ctx, &r)
 	a.Ended = time.Now()
 	return a
 }
 
-func (c *clients) record(node int, a load.Attempt) {
+func (c *clients) record(kind string, a load.Attempt) {
 	c.requests.Add(1)
-	r := a.Request
-	c.history.Add(history.Request{
-		Node: node, Slot: r.Slot, Propose: r.Kind != workload.Read, Key: r.Key, Value: r.Value, Wait: r.Wait,
-		Start: a.Sent, End: a.Ended, Outcome: outcome(a.Answer), Answer: a.Answer.Value,
-	})
+	r := history.Request{
+		Node: a.Target, Client: kind, Slot: a.Request.Slot, Propose: a.Request.Kind != workload.Read, Key: a.Request.Key, Value: a.Request.Value,
+		Wait: a.Request.Wait, Start: a.Sent, End: a.Ended, Outcome: outcome(a.Answer), Answer: a.Answer.Value,
+	}
+	if err := errors.Join(a.Answer.Malformed, a.Answer.Err); err != nil && c.file != nil {
+		r.Error = err.Error()
+	}
+	if r.Outcome == history.Unsent {
+		c.unsent.Add(1)
+	}
+	c.add(r)
+}
+
+func (c *clients) add(r history.Request) {
+	if c.history.Add(r); c.file != nil {
+		c.file.addRequest(r)
+	}
 }
 
 func outcome(a load.Answer) history.Outcome {
-	switch a.Outcome {
-	case load.Won:
+	var network net.Error
+	switch {
+	case a.Malformed != nil:
+		return history.Garbled
+	case a.Outcome == load.Won:
 		return history.Won
-	case load.Decided:
+	case a.Outcome == load.Decided:
 		return history.Decided
-	case load.Undecided:
+	case a.Outcome == load.Undecided:
 		return history.Undecided
-	case load.Silent:
-		return history.NoAnswer
-	}
-	switch a.Status {
-	case http.StatusServiceUnavailable, 0: // the Go client gives no status
+	case a.Status == http.StatusServiceUnavailable:
 		return history.Refused
-	case http.StatusTooManyRequests:
+	case a.Status == http.StatusTooManyRequests:
 		return history.Shed
+	case a.Status != 0:
+		return history.Garbled
+	case errors.Is(a.Err, syscall.EMFILE), errors.Is(a.Err, syscall.ENFILE), errors.Is(a.Err, syscall.EADDRNOTAVAIL):
+		return history.Unsent
+	case errors.Is(a.Err, context.DeadlineExceeded), errors.Is(a.Err, context.Canceled), errors.As(a.Err, &network) && network.Timeout():
+		return history.NoAnswer
+	case a.Outcome == load.Refused: // the Go client gives no status
+		return history.Refused
 	}
-	return history.Garbled
+	return history.Disconnected
 }

@@ -31,7 +31,7 @@ func divide(h *history.History, layout *topology.Map, held [][]int) (cohorts []c
 // cohorts returns the parts of the record that are judged apart. With more nodes than seats, some groups may
 // have a majority while others have none. If the run does not know who held which, any node may have.
 func (r *run) cohorts() ([]cohort, error) {
-	if o := r.outside; o != nil {
+	if o := r.outside; o != nil && r.FaultLog != "" {
 		return divide(r.history, o.layout, o.held), nil
 	}
 	changesMembers := func(f workload.Fault) bool { return slices.Contains([]string{"add", "remove", "replace"}, f.Do) }

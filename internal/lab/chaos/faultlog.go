@@ -23,6 +23,7 @@ type loggedFault struct {
 
 // readFaultLog reads one JSON object for each fault: that of a workload file, but
 // with "at_s" and "until_s" in Unix time. Nodes are numbered as the endpoints are.
+// The faults may overlap and be in any order. They are returned in the order of their ends.
 func readFaultLog(path string, origin time.Time, nodes int) (log []loggedFault, err error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -32,53 +33,76 @@ func readFaultLog(path string, origin time.Time, nodes int) (log []loggedFault, 
 	since := func(unix float64) time.Duration { return time.UnixMicro(int64(unix * 1e6)).Sub(origin) }
 	decoder := json.NewDecoder(file)
 	decoder.DisallowUnknownFields()
-	for last := time.Duration(0); ; {
+	for {
 		var line struct {
 			workload.Fault
 			Until float64 `json:"until_s"`
 		}
 		err := decoder.Decode(&line)
 		if errors.Is(err, io.EOF) {
+			slices.SortStableFunc(log, func(a, b loggedFault) int { return cmp.Compare(a.span.To, b.span.To) })
 			return log, nil
 		}
 		f := loggedFault{line.Fault, history.Span{From: since(line.AtSeconds), To: since(line.Until)}}
-		if err = cmp.Or(err, fault.Validate(f.Fault, nodes), f.follows(last)); err != nil {
+		if err = cmp.Or(err, fault.Validate(f.Fault, nodes), f.checkTimes()); err != nil {
 			return nil, fmt.Errorf("%s, fault %d: %w", path, len(log)+1, err)
 		}
-		log, last = append(log, f), f.span.To
+		log = append(log, f)
 	}
 }
 
-func (f loggedFault) follows(last time.Duration) error {
-	if f.span.From < last || f.span.To < f.span.From {
-		return errors.New(`"at_s" and "until_s" must be Unix times within the run, and each fault must end before the next begins`)
+func (f loggedFault) checkTimes() error {
+	if f.span.From < -24*time.Hour || f.span.To < f.span.From {
+		return errors.New(`"at_s" and "until_s" must be Unix times around those of the run, in that order`)
 	}
 	return nil
 }
 
-// replay writes the chronicle of the logged faults, and of what the nodes said meanwhile.
-func (c *chronicle) replay(log []loggedFault, sightings []sighting) {
-	var now time.Duration
-	c.now = func() time.Duration { return now }
-	// hear takes in the sightings up to a time. One that a fault has overtaken is out of date.
-	hear := func(since, until time.Duration) {
-		for ; len(sightings) > 0 && sightings[0].To < until; sightings = sightings[1:] {
-			seen := sightings[0]
-			if s, version := c.current(); seen.state == ready && seen.From >= since && s.catchingUp(seen.node) {
-				now = seen.To
-				c.recovered(seen.node, version)
+// mends reports whether a fault can only make things better.
+func (f loggedFault) mends() bool {
+	return slices.Contains([]string{"start", "resume", "heal", "mend-disk", "settle"}, f.Do) || (f.Do == "delay" || f.Do == "loss") && f.Ms+f.Share == 0
+}
+
+// replay returns the chronicle of logged faults, and of what the nodes said meanwhile. While
+// some faults are under way, any of them may have taken effect, so a period holds the two
+// extremes: only those that harm have, or only those that mend.
+func replay(healthy fault.State, log []loggedFault, sightings []sighting) *chronicle {
+	times := []time.Duration{-history.Settling} // the cluster is taken to have been up before the run
+	c := new(chronicle)
+	for _, f := range log {
+		times = append(times, f.span.From, f.span.To)
+		f.AtSeconds = f.span.From.Seconds()
+		c.faults = append(c.faults, f.Fault)
+	}
+	slices.Sort(times)
+	times = append(slices.Compact(times), forever)
+	done := firstSituation(healthy)
+	for i, now := range times[:len(times)-1] {
+		for ; len(log) > 0 && log[0].span.To <= now; log = log[1:] {
+			done = done.after(log[0].Fault)
+		}
+		worst, best, quiet := done, done, true
+		for _, f := range log {
+			switch {
+			case f.span.From > now:
+				continue
+			case f.mends():
+				best = best.after(f.Fault)
+			default:
+				worst = worst.during(f.Fault)
+			}
+			quiet = false
+		}
+		c.periods = append(c.periods, period{now, []situation{best, worst}})
+		// A node's word that it is ready is out of date if a fault came while it was being asked.
+		for ; len(sightings) > 0 && sightings[0].To < times[i+1]; sightings = sightings[1:] {
+			if seen := sightings[0]; quiet && seen.State == ready && seen.From >= now && done.catchingUp(seen.Node) {
+				done = done.recovered(seen.Node)
+				c.periods = append(c.periods, period{seen.To, []situation{done}})
 			}
 		}
 	}
-	var quietSince time.Duration
-	for _, f := range log {
-		hear(quietSince, f.span.From)
-		now = f.span.From
-		c.begin(f.Fault)
-		now, quietSince = f.span.To, f.span.To
-		c.end()
-	}
-	hear(quietSince, forever)
+	return c
 }
 
 // concerned returns the nodes of each fault. One that names none, as a heal

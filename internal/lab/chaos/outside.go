@@ -71,7 +71,7 @@ func (o *outside) readLayout(ctx context.Context) (err error) {
 }
 
 func (o *outside) fetchLayout(ctx context.Context, address string) (*topology.Map, error) {
-	ctx, cancel := context.WithTimeout(ctx, lookPatience)
+	ctx, cancel := context.WithTimeout(ctx, history.Patience)
 	defer cancel()
 	resp, err := o.client.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
 	if err != nil {
@@ -99,10 +99,6 @@ func (o *outside) present() (nodes []int) {
 	return nodes
 }
 
-func (o *outside) holds(node int, slot string) bool {
-	return slices.Contains(o.held[o.layout.Locate(slot).Group], node)
-}
-
 // watch looks at every node until ctx ends.
 func (o *outside) watch(ctx context.Context) {
 	var all sync.WaitGroup
@@ -112,33 +108,44 @@ func (o *outside) watch(ctx context.Context) {
 	all.Wait()
 }
 
-// learnFaults reads the log once the load has ended, and writes the chronicle
-// from it. The faults must be mended by then, so every member has to recover.
-func (r *run) learnFaults(ctx context.Context) (err error) {
-	o := r.outside
-	r.say("reading the faults from %s", r.FaultLog)
-	if o.log, err = readFaultLog(r.FaultLog, r.origin, len(r.Endpoints)); err != nil {
-		return err
-	}
+// readFaults reads the log, which must be complete by now.
+func (o *outside) readFaults(path string, origin time.Time) (err error) {
+	o.log, err = readFaultLog(path, origin, len(o.endpoints))
+	return err
+}
+
+// chronicle works out from the log how the situation changed.
+func (o *outside) chronicle() (*chronicle, error) {
 	var faults []workload.Fault
 	for _, f := range o.log {
 		faults = append(faults, f.Fault)
 	}
 	healthy := fault.Healthy(o.members, faults)
-	if len(healthy) != len(r.Endpoints) {
-		return fmt.Errorf("the members and those that %s brings in are %d nodes, but there are %d endpoints", r.FaultLog, len(healthy), len(r.Endpoints))
+	if len(healthy) != len(o.endpoints) {
+		return nil, fmt.Errorf("the members and those that the fault log brings in are %d nodes, but there are %d endpoints", len(healthy), len(o.endpoints))
 	}
-	if err := o.readLayout(ctx); err != nil {
-		return err
-	}
-	r.awaitMembers(ctx)
-	hiccups := r.chronicle.hiccups
-	r.chronicle, r.struck = newChronicle(healthy, r.now), len(faults)
-	r.chronicle.hiccups = hiccups
-	r.chronicle.replay(o.log, o.sightings)
-	return ctx.Err()
+	return replay(healthy, o.log, o.sightings), nil
 }
 
+// judgeNodes judges what the nodes said of themselves, and returns what each fault did to the callers.
+func (o *outside) judgeNodes(c *chronicle, cohorts []cohort, end time.Duration, found history.Findings) []Effect {
+	reaches := make([][]history.Reach, len(o.endpoints))
+	for _, holders := range slices.CompactFunc(slices.SortedFunc(slices.Values(o.held), slices.Compare), slices.Equal) {
+		reach := c.reach(end, holders)
+		for _, node := range holders {
+			reaches[node] = append(reaches[node], reach[node])
+		}
+	}
+	awake := make([][]history.Span, len(o.endpoints))
+	for node := range awake {
+		awake[node] = c.surely(forever, func(s situation) bool { return s.awake(node) })
+		o.judgeExits(node, awake[node], found)
+		o.judgeReadiness(node, reaches[node], found)
+	}
+	return o.effects(cohorts, awake)
+}
+
+// awaitMembers waits for every member to be ready. The faults must be mended by the end of the load.
 func (r *run) awaitMembers(ctx context.Context) {
 	patience := time.Now().Add(fault.RecoveryTime)
 	for _, node := range r.outside.present() {
@@ -168,8 +175,7 @@ func (o *outside) effects(cohorts []cohort, awake [][]history.Span) (effects []E
 		}
 		span := history.Span{From: f.span.From, To: f.span.To + history.Settling}
 		bystander := func(node int) bool {
-			return node != history.AnyNode && !struck(node) &&
-				slices.ContainsFunc(awake[node], func(s history.Span) bool { return s.Covers(span.From, span.To) })
+			return node != history.AnyNode && !struck(node) && history.Covered(awake[node], span.From, span.To)
 		}
 		e := Effect{
 			Fault: describe(f.Fault), AtSeconds: f.span.From.Seconds(),

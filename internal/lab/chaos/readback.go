@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/fault"
@@ -13,64 +12,76 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-const readersPerNode = 32
+// The most calls in one batch, and the bytes of values beyond which it takes no more.
+const (
+	batchCalls = 1000
+	batchBytes = 256 << 10
+)
 
-// readBack asks each node for every decision that any client was told, or in a
-// cluster that may be large for those of its own groups. Then every witness proposes
-// again, so that winners must win once more, and what was left open is settled.
+// readBack asks every node for every decision that any client was told. Then each winner
+// must win once more, and the probes propose again, which settles the slots left open.
 func (r *run) readBack(ctx context.Context, confirmed []string, nodes []int) {
-	var all sync.WaitGroup
-	for _, node := range nodes {
-		all.Go(func() { r.readBackFrom(ctx, node, confirmed) })
+	onEach := func(do func(i, node int)) {
+		var all sync.WaitGroup
+		for i, node := range nodes {
+			all.Go(func() { do(i, node) })
+		}
+		all.Wait()
 	}
-	all.Wait()
-	proposals := r.witnesses.proposals
-	inParallel(ctx, len(proposals), func(i int) { r.ask(ctx, nodes[i%len(nodes)], proposals[i]) })
-}
-
-func (r *run) readBackFrom(ctx context.Context, node int, slots []string) {
-	ctx, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	var same atomic.Int64
-	inParallel(ctx, len(slots), func(i int) {
-		if r.outside != nil && !r.outside.holds(node, slots[i]) {
-			return
-		}
-		a := r.insist(ctx, node, read(slots[i]))
-		switch {
-		case a.Answer.Outcome == load.Decided && r.history.Agrees(slots[i], a.Answer.Value):
-			same.Add(1) // and is not recorded, which would multiply the history
-		case a.Answer.Err == nil:
-			r.record(node, a)
-			r.broke(history.Durable, slots[i], fmt.Sprintf("node %d says: %v %.32q", node, outcome(a.Answer), a.Answer.Value))
-		case ctx.Err() == nil:
-			giveUp()
-			r.broke(history.Durable, slots[i], fmt.Sprintf("node %d did not answer for %v: %v", node, fault.RecoveryTime, a.Answer.Err))
-		}
+	onEach(func(_, node int) {
+		r.confirm(ctx, node, history.Durable, load.Decided, len(confirmed), func(i int) workload.Request { return read(confirmed[i]) })
 	})
-	r.kept(history.Durable, int(same.Load()))
-}
-
-// insist asks until there is an answer, since this is no test of speed.
-func (c *clients) insist(ctx context.Context, node int, r workload.Request) load.Attempt {
-	for began := time.Now(); ; sleep(ctx, 100*time.Millisecond) {
-		a := c.attempt(ctx, node, r)
-		if a.Answer.Err == nil || ctx.Err() != nil || time.Since(began) > fault.RecoveryTime {
-			return a
-		}
-	}
-}
-
-// inParallel calls do with each number below count, unless ctx ends.
-func inParallel(ctx context.Context, count int, do func(int)) {
-	var taken atomic.Int64
-	var readers sync.WaitGroup
-	for range readersPerNode {
-		readers.Go(func() {
-			for i := int(taken.Add(1)); i <= count && ctx.Err() == nil; i = int(taken.Add(1)) {
-				do(i - 1)
+	onEach(func(i, node int) {
+		share := r.winners[len(r.winners)*i/len(nodes) : len(r.winners)*(i+1)/len(nodes)]
+		r.confirm(ctx, node, history.OneWinner, load.Won, len(share), func(i int) workload.Request { return share[i].request() })
+	})
+	proposals := r.prober.proposals
+	const callers = 32
+	var all sync.WaitGroup
+	for caller := range callers {
+		all.Go(func() {
+			for i := caller; i < len(proposals) && ctx.Err() == nil; i += callers {
+				r.ask(ctx, nodes[i%len(nodes)], proposals[i])
 			}
 		})
 	}
-	readers.Wait()
+	all.Wait()
+}
+
+// confirm sends a node so many requests in batches. Each must be told its slot's decision, with the wanted outcome.
+func (r *run) confirm(ctx context.Context, node int, p history.Promise, want load.Outcome, count int, request func(int) workload.Request) {
+	for next := 0; next < count && ctx.Err() == nil; {
+		var batch []workload.Request
+		for size := 0; next < count && len(batch) < batchCalls && size < batchBytes; next++ {
+			batch = append(batch, request(next))
+			size += len(batch[len(batch)-1].Value)
+		}
+		patient, cancel := context.WithTimeout(ctx, loadPatience)
+		sent := time.Now()
+		answers := r.nodes[node].Batch(patient, batch)
+		ended := time.Now()
+		cancel()
+		for i, answer := range answers {
+			a := load.Attempt{Request: &batch[i], Target: node, Sent: sent, Ended: ended, Answer: answer}
+			if answer.Err != nil || ended.Sub(sent) > history.Patience {
+				r.record(Batch, a)
+			}
+			// A node that misses a deadline here has not thereby lost anything, so it is asked again.
+			for began := time.Now(); a.Answer.Err != nil && ctx.Err() == nil; {
+				if time.Since(began) > fault.RecoveryTime {
+					r.broke(history.Durable, batch[i].Slot, fmt.Sprintf("node %d did not answer for %v: %v", node, fault.RecoveryTime, a.Answer.Err))
+					return
+				}
+				if a = r.attempt(ctx, HTTP1, node, batch[i]); a.Answer.Err != nil {
+					sleep(ctx, 100*time.Millisecond)
+				}
+			}
+			if a.Answer.Outcome == want && r.history.Agrees(batch[i].Slot, a.Answer.Value) {
+				r.kept(p, 1) // and is not recorded, which would multiply the history
+			} else if ctx.Err() == nil {
+				r.record(Batch, a)
+				r.broke(p, batch[i].Slot, fmt.Sprintf("node %d says: %v %.32q", node, outcome(a.Answer), a.Answer.Value))
+			}
+		}
+	}
 }

@@ -3,21 +3,24 @@
 // the record. It sees the nodes only as a client or an operator would.
 //
 //   - schedule.go, episodes.go: the faults that a seed stands for
-//   - clients.go, connections.go, witness.go, readback.go: what is asked
+//   - clients.go, connections.go, probes.go, readback.go: what is asked
 //   - strike.go, watch.go: doing the faults, and seeing what comes of them
 //   - situation.go, chronicle.go, cohorts.go: what the cluster owed, and when
 //   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults
 //   - report.go, timeline.go: the outcome
-//   - record.go: the same clients and judge, for the simulator
+//   - recordfile.go: a record on disk, and judging those of several machines together
+//   - simulated.go: the same clients and judge, for the simulator
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -48,11 +51,14 @@ type Config struct {
 	// FaultLog is the file that lists those faults by the time that the load has
 	// ended. Without one the run judges no deadline.
 	FaultLog string
-	// GoClient sends the workload through the Go client rather than plain HTTP.
-	// The witnesses use both in any case.
-	GoClient bool
-	// HTTP2 sends it through Go's stock client in HTTP/2. The witnesses keep to HTTP/1.1.
-	HTTP2 bool
+	// Record, with Endpoints, is a file to write the record to, for Judge. The end of
+	// the run's context then ends only the load, and the run goes on to read back.
+	Record string
+	// Clients is the mix of Kinds that sends the workload; by default, HTTP1 alone. Several
+	// kinds make a harsher load: it never avoids a failing node, and its slots are probed too.
+	Clients []string
+	// Patience is how long a request waits for one node; by default three seconds, and ten in a mix.
+	Patience time.Duration
 	// Cutoff, unless zero, leaves out the faults that have not struck by then.
 	// The more is stored, the longer a schedule waits for nodes to catch up.
 	Cutoff time.Duration
@@ -67,9 +73,9 @@ type run struct {
 	Config
 	*clients
 	origin    time.Time
-	witnesses *witnesses
+	prober    *prober
 	chronicle *chronicle
-	outside   *outside // nil without a FaultLog
+	outside   *outside // nil without a FaultLog or a Record
 
 	cluster  *local.Cluster // nil with Endpoints, as is rig
 	rig      *fault.Rig
@@ -139,34 +145,89 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if r.rig != nil {
 		r.chronicle = newChronicle(r.rig.State(), r.now)
 	}
-	if r.FaultLog != "" {
+	if r.FaultLog != "" || r.Record != "" {
 		if r.outside, err = newOutside(ctx, r.Endpoints, r.Client, r.now); err != nil {
 			return nil, err
 		}
 	}
-	if r.clients, err = newClients(r.Endpoints, r.Client, r.origin); err != nil {
+	loading := ctx
+	if r.Record != "" {
+		ctx = context.WithoutCancel(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := r.connect(ctx); err != nil {
 		return nil, err
 	}
 	defer r.clients.close()
-	r.turnTo(r.members())
-	end, err := r.underLoad(ctx)
+	loadEnd, err := r.underLoad(loading)
 	if err != nil {
 		return nil, err
 	}
 	members := r.members()
-	if r.outside != nil {
-		if err := r.learnFaults(ctx); err != nil {
+	if o := r.outside; o != nil {
+		if r.FaultLog != "" {
+			r.say("reading the faults from %s", r.FaultLog)
+			err = o.readFaults(r.FaultLog, r.origin)
+		}
+		if err := errors.Join(err, o.readLayout(ctx)); err != nil {
 			return nil, err
 		}
-		members = r.outside.present()
+		r.awaitMembers(ctx)
+		members = o.present()
 	}
 	confirmed := r.history.Confirmed()
 	r.say("reading %d decisions back from each node", len(confirmed))
+	r.dropIdle()
 	if r.readBack(ctx, confirmed, members); ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
+	end := r.now()
+	if r.sharesMachine() {
+		end = loadEnd // stalls of the machine were watched for only until then
+	}
+	if o := r.outside; r.file != nil {
+		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.sightings, loadEnd, end, r.unsent.Load(), r.findings}
+		if err := r.file.finish(s); err != nil {
+			return nil, err
+		}
+	}
 	r.say("checking %d requests", r.requests.Load())
-	return r.judge(end, len(confirmed))
+	return r.judge(loadEnd, end)
+}
+
+// connect makes the run's clients. They last until ctx ends.
+func (r *run) connect(ctx context.Context) (err error) {
+	if r.clients, err = newClients(r.Endpoints, r.Client, r.origin); err != nil {
+		return err
+	}
+	if len(r.Clients) == 0 {
+		r.Clients = []string{HTTP1}
+	}
+	if len(r.Clients) > 1 {
+		r.patience = loadPatience
+		for _, node := range r.http2 {
+			node.ShareConnections()
+		}
+	}
+	r.patience = cmp.Or(r.Patience, r.patience)
+	r.turnTo(r.members())
+	if r.Record != "" {
+		r.file, err = createRecord(r.Record, r.origin)
+	}
+	if err == nil && slices.Contains(r.Clients, Proxy) {
+		err = r.startProxy(ctx, r.Endpoints, r.Client)
+	}
+	return err
+}
+
+// sharesMachine reports whether a stall of this machine is one of the nodes too, and so
+// excuses them. Nothing is excused in a record that is to be judged elsewhere.
+func (r *run) sharesMachine() bool {
+	return r.Record == "" && !slices.ContainsFunc(r.Endpoints, func(endpoint string) bool {
+		host, _, _ := net.SplitHostPort(endpoint)
+		return host != "localhost" && !net.ParseIP(host).IsLoopback()
+	})
 }
 
 // underLoad plays the faults with the traffic and the watchers beside them, and
@@ -183,15 +244,24 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	var beside sync.WaitGroup
 	var loadErr error
 	prefix := rand.Text()[:6] + "/"
-	r.witnesses = &witnesses{clients: r.clients, prefix: prefix}
+	r.prober = &prober{clients: r.clients, prefix: prefix, mix: r.Clients}
+	if len(r.Clients) > 1 {
+		r.prober.loadSlots = int(r.Workload.Phases[0].Rate * probeInterval.Seconds() / 4)
+	}
 	beside.Go(func() {
-		if loadErr = r.drive(ctx, *r.Workload, prefix, r.GoClient, r.HTTP2); loadErr != nil {
+		if loadErr = r.drive(ctx, *r.Workload, prefix, r.Clients); loadErr != nil {
 			stop()
 		}
 	})
-	beside.Go(func() { r.witnesses.testify(ctx) })
+	probing := ctx
+	if !r.sharesMachine() {
+		probing = context.WithoutCancel(ctx) // deadlines are judged after the load too, so no request may be cut short
+	}
+	beside.Go(func() { r.prober.run(probing, ctx) })
 	beside.Go(func() { every(ctx, 20*time.Second, r.dropIdle) })
-	beside.Go(func() { r.watchMachine(ctx, scratch) })
+	if r.sharesMachine() {
+		beside.Go(func() { r.watchMachine(ctx, scratch) })
+	}
 	if r.outside != nil {
 		beside.Go(func() { r.outside.watch(ctx) })
 	}
@@ -210,30 +280,36 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	return end, errors.Join(loadErr, err)
 }
 
-func (r *run) judge(end time.Duration, decisions int) (*Report, error) {
+// judge judges the deadlines until end, and draws the run until the end of its load.
+func (r *run) judge(loadEnd, end time.Duration) (*Report, error) {
 	cohorts, err := r.cohorts()
 	if err != nil {
 		return nil, err
 	}
 	var effects []Effect
-	if o := r.outside; o != nil {
-		awake := make([][]history.Span, len(r.Endpoints))
-		for node := range awake {
-			awake[node] = r.chronicle.surely(forever, func(s situation) bool { return s.awake(node) })
-			o.judgeExits(node, awake[node], r.findings)
+	if o := r.outside; r.FaultLog != "" {
+		hiccups := r.chronicle.hiccups
+		if r.chronicle, err = o.chronicle(); err != nil {
+			return nil, err
 		}
-		effects = o.effects(cohorts, awake)
+		r.chronicle.hiccups, r.struck = hiccups, len(o.log)
+		effects = o.judgeNodes(r.chronicle, cohorts, end, r.findings)
+	}
+	if unsent := r.unsent.Load(); r.cluster == nil && unsent > 0 {
+		r.findings.Broke(history.AllSent, history.Breach{At: loadEnd, What: "it ran out of connections: share it among more processes"})
+	} else if r.cluster == nil {
+		r.findings.Kept(history.AllSent)
 	}
 	served := r.chronicle.judge(cohorts, end, r.findings)
 	report := &Report{
-		Name: r.Workload.Name, Seconds: end.Seconds(), Faults: r.struck,
-		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: decisions, Findings: r.findings, Effects: effects,
+		Name: r.Workload.Name, Seconds: loadEnd.Seconds(), Faults: r.struck,
+		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: len(r.history.Confirmed()), Findings: r.findings, Effects: effects,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
 	for _, span := range r.chronicle.hiccups {
 		report.HeldUpSeconds += (span.To - span.From).Seconds()
 	}
-	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, served, r.history, end), 0o644)
+	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, served, r.history, loadEnd), 0o644)
 }
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }

@@ -10,14 +10,16 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// What the cluster owes its clients, worked out from the faults alone. The one
-// thing taken from the nodes is their word that they have caught up.
+// What the cluster owes its clients, worked out from the faults alone. A node's word
+// that it has caught up can make answers owed sooner, and never later.
 
 // memory is how far a node's disk can be counted on.
 type memory uint8
 
 const (
 	sound memory = iota
+	// rebooted: it has all that it flushed, but has lost the rollback counter that proves so.
+	rebooted
 	// doubted: it may have to catch up, and has not said since that it is ready.
 	doubted
 	// rotten: it holds damage that it may find, and stop voting for, at any time.
@@ -27,10 +29,14 @@ const (
 // longestDelay is the most by which a link may be delayed and still connect.
 const longestDelay = 50 * time.Millisecond
 
+// longestFlush is the most by which a disk may be slowed and still owe its votes.
+const longestFlush = 150 * time.Millisecond
+
 // situation is all that is wrong with the cluster at one time.
 type situation struct {
 	faults fault.State
 	memory []memory
+	harmed []int // for each node, how many faults have struck its memory
 	// tolerance is how many of its replicas a group can do without.
 	tolerance int
 	// leaving has a bit for each node whose process is ending. It owes nothing more, and may yet send something.
@@ -38,7 +44,7 @@ type situation struct {
 }
 
 func firstSituation(healthy fault.State) situation {
-	s := situation{healthy, make([]memory, len(healthy)), 2, 0}
+	s := situation{faults: healthy, memory: make([]memory, len(healthy)), harmed: make([]int, len(healthy)), tolerance: 2}
 	if len(healthy.Members()) < 5 {
 		s.tolerance = 1
 	}
@@ -50,7 +56,7 @@ func (s situation) after(f workload.Fault) situation {
 	if leaves {
 		f.Do = "pause"
 	}
-	next := situation{s.faults.After(f), slices.Clone(s.memory), s.tolerance, s.leaving}
+	next := situation{s.faults.After(f), slices.Clone(s.memory), slices.Clone(s.harmed), s.tolerance, s.leaving}
 	for _, i := range f.Nodes.Numbers {
 		if leaves {
 			next.leaving |= 1 << i
@@ -60,11 +66,16 @@ func (s situation) after(f workload.Fault) situation {
 		switch f.Do {
 		case "wipe":
 			next.memory[i] = doubted
-		case "restore", "truncate", "reboot", "power-loss", "fill-disk":
+		case "reboot", "power-loss":
+			next.memory[i] = max(next.memory[i], rebooted)
+		case "restore", "truncate":
 			next.memory[i] = max(next.memory[i], doubted)
 		case "corrupt", "rot":
 			next.memory[i] = rotten
+		default:
+			continue
 		}
+		next.harmed[i]++
 	}
 	return next
 }
@@ -85,7 +96,7 @@ func (s situation) recovered(node int) situation {
 }
 
 func (s situation) catchingUp(node int) bool {
-	return s.awake(node) && s.memory[node] == doubted && !s.faults[node].Disk.Full
+	return s.awake(node) && (s.memory[node] == doubted || s.memory[node] == rebooted) && !s.faults[node].Disk.Full
 }
 
 func (s situation) awake(node int) bool { return s.faults[node].Process == fault.Running }
@@ -95,9 +106,11 @@ func (s situation) present(node int) bool {
 	return s.faults[node].Role != fault.Outside || s.faults[node].Process != fault.Down
 }
 
-func (s situation) votes(node int) bool {
+// votes reports whether a node must vote, if its memory may be as bad as worst.
+func (s situation) votes(node int, worst memory) bool {
 	n := s.faults[node]
-	return s.awake(node) && n.Role == fault.Member && s.memory[node] == sound && n.Disk == diskfault.Condition{}
+	working := n.Disk.Flush <= longestFlush && n.Disk == diskfault.Condition{Flush: n.Disk.Flush}
+	return s.awake(node) && n.Role == fault.Member && s.memory[node] <= worst && working
 }
 
 func (s situation) connected(a, b int) bool {
@@ -112,16 +125,21 @@ func (s situation) connected(a, b int) bool {
 // a few, and whether those all vote and are connected. If the few are no more than
 // a group can do without, every group of theirs then has its majority. A seat that
 // is changing hands counts as that of the node that joins or leaves.
+// With one node more than a majority, rebooted nodes count too: see docs/failures.md.
 func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool { return s.faults[node].Role != fault.Outside && !slices.Contains(few, node) }
 	if client != history.AnyNode && !s.awake(client) {
 		return false
 	}
+	worst := sound
+	if len(few) < s.tolerance {
+		worst = rebooted
+	}
 	for i, a := range holders {
 		if !needed(a) {
 			continue
 		}
-		if !s.votes(a) || client != history.AnyNode && !s.connected(client, a) {
+		if !s.votes(a, worst) || client != history.AnyNode && !s.connected(client, a) {
 			return false
 		}
 		for _, b := range holders[:i] {
@@ -167,6 +185,23 @@ func (s situation) minorities(holders []int) (sets [][]int) {
 		}
 	}
 	return sets
+}
+
+// smallerMinorities lists every way to pick one holder fewer than that.
+func (s situation) smallerMinorities(holders []int) [][]int {
+	if s.tolerance--; s.tolerance == 0 {
+		return [][]int{nil}
+	}
+	return s.minorities(holders)
+}
+
+// shrinking reports whether nodes that stay are taking over seats, and so may not be ready.
+func (s situation) shrinking() bool {
+	count := map[fault.Role]int{}
+	for _, n := range s.faults {
+		count[n.Role]++
+	}
+	return count[fault.Leaving] > count[fault.Joining]
 }
 
 // everyNode returns the number of each node, present or not.

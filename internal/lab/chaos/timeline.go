@@ -214,6 +214,9 @@ func (t *timeline) x(at time.Duration) float64 { return margin + t.width*float64
 
 func (t *timeline) bars(spans []history.Span, y, height float64, colour, tip string) {
 	for _, s := range spans {
+		if s.From = max(s.From, 0); s.From > min(s.To, t.end) {
+			continue
+		}
 		t.box(t.x(s.From), y, max(t.x(min(s.To, t.end))-t.x(s.From), 1), height, colour, tip)
 	}
 }

@@ -8,6 +8,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/lab/diskfault"
@@ -17,9 +20,10 @@ import (
 	"github.com/verdict-project/verdict/internal/service/peer"
 )
 
-// ServeCommand is the hidden subcommand that is "serve" on a bad disk. It finds
-// the disk's control file in the environment variable DiskVariable.
+// ServeCommand is "serve" on a bad disk. Only a binary built with the tag BuildTag has it.
+// It finds the disk's control file in the environment variable DiskVariable.
 const (
+	BuildTag     = "baddisk"
 	ServeCommand = "serve-on-bad-disk"
 	DiskVariable = "VERDICT_BAD_DISK"
 )
@@ -84,18 +88,48 @@ func (r *Rig) Start(ctx context.Context, lasting ...workload.Fault) error {
 }
 
 func (r *Rig) fitBadDisks() error {
+	first := r.cluster.Nodes[0]
+	if len(first.Command) < 2 || first.Command[1] != "serve" {
+		return errors.New("only Verdict's nodes can be given a bad disk")
+	}
+	binary, err := withBadDisk(first.Command[0], filepath.Dir(first.Data))
+	if err != nil {
+		return err
+	}
 	for i, n := range r.cluster.Nodes {
-		serve := slices.Index(n.Command, "serve")
-		if serve < 0 {
-			return errors.New("only Verdict's nodes can be given a bad disk")
-		}
-		n.Command[serve] = ServeCommand
+		n.Command[0], n.Command[1] = binary, ServeCommand
 		n.Env = append(n.Env, DiskVariable+"="+diskControl(n))
 		if err := r.setDisk(i, diskfault.Condition{}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// withBadDisk returns a binary that has ServeCommand: the given one if it has. If that is
+// this very program, it builds one into dir, from the source in the working directory.
+func withBadDisk(binary, dir string) (string, error) {
+	if exec.Command(binary, ServeCommand, "--help").Run() == nil {
+		return binary, nil
+	}
+	missing := fmt.Errorf("%s cannot fail its own disk, as this workload needs: run the command inside Verdict's source, "+
+		"or use a binary from 'go build -tags %s ./cmd/verdict'", binary, BuildTag)
+	if self, _ := os.Executable(); binary != self {
+		return "", missing
+	}
+	built, err := filepath.Abs(filepath.Join(dir, "verdict-"+BuildTag))
+	if err != nil {
+		return "", err
+	}
+	const main = "github.com/verdict-project/verdict/cmd/verdict"
+	if exec.Command("go", "list", main).Run() != nil {
+		return "", missing
+	}
+	fmt.Fprintln(os.Stderr, "The workload fails disks, so the nodes are built from the source in this directory.")
+	if output, err := exec.Command("go", "build", "-tags", BuildTag, "-ldflags=-s -w", "-o", built, main).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build: %w\n%s", err, output)
+	}
+	return built, nil
 }
 
 func (r *Rig) fitProxies() (err error) {

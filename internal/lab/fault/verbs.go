@@ -61,7 +61,7 @@ var verbs = map[string]verb{
 	"slow-reads":  {node: func(n *Node, f workload.Fault) { n.Disk.Read = millis(f) }, needs: badDisks},
 	"stall-reads": {node: func(n *Node, _ workload.Fault) { n.Disk.ReadsStalled = true }, needs: badDisks},
 	"fill-disk":   {node: func(n *Node, _ workload.Fault) { n.Disk.Full = true }, needs: badDisks},
-	"mend-disk":   {node: func(n *Node, _ workload.Fault) { n.Disk = diskfault.Condition{} }, needs: badDisks},
+	"mend-disk":   {node: func(n *Node, _ workload.Fault) { n.Disk = diskfault.Condition{} }},
 
 	"isolate": {link: cut, route: bothWays, needs: proxies},
 	"mute":    {link: cut, route: outward, needs: proxies},

@@ -1,10 +1,14 @@
 package history
 
 import (
+	"fmt"
+	"iter"
 	"maps"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 )
 
 // Check judges the record. Safety needs nothing else. The promises about time
@@ -64,7 +68,11 @@ func (s slotCheck) never(p Promise, wrong func(op) bool) bool {
 // that is broken, since each of the earlier ones would break the later ones too.
 func (s slotCheck) safety() {
 	s.never(WellFormed, func(o op) bool {
-		return o.outcome == Garbled || o.proposes() && o.outcome == Undecided || !o.proposes() && o.outcome == Won
+		if o.outcome == Undecided {
+			// A read must wait as long as it was asked to, give or take the rates of two clocks.
+			return o.proposes() || o.end-o.start < o.wait()-o.wait()/100
+		}
+		return o.outcome == Garbled || !o.proposes() && o.outcome == Won
 	})
 	first, decided := firstTold(s.ops)
 	if !decided {
@@ -116,4 +124,43 @@ func latestUndecided(ops []op, first op) op {
 		}
 	}
 	return culprit
+}
+
+// Decision is one line of an export.
+type Decision struct{ Slot, Key, Value string }
+
+// CheckExport judges an export that began at the given time. It must hold, once, every decision
+// that was told before then. Slots that the record does not know are left out.
+func (h *History) CheckExport(export iter.Seq[Decision], began time.Duration, found Findings) {
+	seen := map[string]bool{}
+	for d := range export {
+		if ops := h.slots[d.Slot]; ops == nil {
+			continue
+		} else if !seen[d.Slot] && d.agreesWith(ops) {
+			found.Kept(Exported)
+		} else {
+			what := fmt.Sprintf("the export has %.32q under the key %.32q, a second time or against these requests:\n%s", d.Value, d.Key, story(ops))
+			found.Broke(Exported, Breach{At: began, Slot: d.Slot, What: what})
+		}
+		seen[d.Slot] = true
+	}
+	for slot, ops := range h.slots {
+		if first, told := firstTold(ops); told && first.end < began && !seen[slot] {
+			found.Broke(Exported, Breach{At: began, Slot: slot, What: "the export lacks the decision of " + first.String()})
+		}
+	}
+}
+
+func (d Decision) agreesWith(ops []op) bool {
+	value := digestOf([]byte(d.Value))
+	if first, told := firstTold(ops); told && first.answer != value {
+		return false
+	}
+	_, bare, _ := strings.Cut(d.Key, ":") // with TLS, a node puts the caller's identity before the key
+	for winner := range possibleWinners(ops, value) {
+		if keyless := winner.key%2 == 0; keyless || winner.key == digestOf([]byte(d.Key)) || winner.key == digestOf([]byte(bare)) {
+			return true
+		}
+	}
+	return false
 }

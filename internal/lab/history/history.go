@@ -13,16 +13,16 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// AnyNode stands for the node of a request made through the Go client, which
-// picks nodes itself and retries until its deadline.
+// AnyNode stands for the node of a request made through the Go client or the
+// proxy, which pick nodes themselves and retry until their deadline.
 const AnyNode = -1
 
 // Outcome is how a request ended.
 type Outcome uint8
 
 const (
-	// NoAnswer: the connection broke, or the caller gave up. A proposal that
-	// ends so stays open for ever: it may win at any later time.
+	// NoAnswer: the caller gave up. A proposal that ends so stays open for ever:
+	// it may win at any later time.
 	NoAnswer Outcome = iota
 	// Refused: unavailable. A proposal stays open here too.
 	Refused
@@ -38,15 +38,31 @@ const (
 	Garbled
 	// Unsent: the load had no connection left. Where an answer was owed, it counts as none.
 	Unsent
+	// Disconnected: the connection was refused or broke. A proposal stays open here too.
+	Disconnected
 )
 
 func (o Outcome) String() string {
-	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled", "not sent"}[o]
+	return [...]string{"no answer", "refused", "shed", "won", "decided", "undecided", "garbled", "not sent", "disconnected"}[o]
+}
+
+// MarshalText writes an outcome's name.
+func (o Outcome) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
+
+// UnmarshalText reads what MarshalText writes.
+func (o *Outcome) UnmarshalText(text []byte) error {
+	for *o = range Disconnected + 1 {
+		if o.String() == string(text) {
+			return nil
+		}
+	}
+	return fmt.Errorf("%q is no outcome", text)
 }
 
 // Request is one request and its answer, as the caller saw them.
 type Request struct {
 	Node       int
+	Client     string // the kind of client that sent it
 	Slot       string
 	Propose    bool
 	Key        string        // of a proposal; without one it is a proposal of its own
@@ -55,6 +71,7 @@ type Request struct {
 	Start, End time.Time
 	Outcome    Outcome
 	Answer     []byte // the decided value, if one was told
+	Error      string `json:",omitempty"` // the reason, if there was no answer
 }
 
 // op is a Request boiled down, so that tens of millions fit in memory.
@@ -80,6 +97,7 @@ func (d digest) String() string { return fmt.Sprintf("#%06x", uint64(d)>>40) }
 func (o op) proposes() bool      { return o.proposal != proposal{} }
 func (o op) told() bool          { return o.outcome == Won || o.outcome == Decided }
 func (o op) answered() bool      { return o.told() || o.outcome == Undecided }
+func (o op) refused() bool       { return o.outcome == Refused || o.outcome == Shed }
 func (o op) wait() time.Duration { return time.Duration(o.waitMillis) * time.Millisecond }
 
 func (o op) String() string {

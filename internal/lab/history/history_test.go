@@ -87,6 +87,12 @@ func TestSafety(t *testing.T) {
 	})
 }
 
+func TestAReadCannotWin(t *testing.T) {
+	if got := record(t, []string{"0 1 0 a=x 201 x", "2 3 0 read 201 x"}).Check(nil).Broken(); !slices.Contains(got, WellFormed) {
+		t.Errorf("broken: %q", got)
+	}
+}
+
 // A plain search would try every subset of these racers.
 func TestACrowdIsJudgedWithoutRunningOutOfPatience(t *testing.T) {
 	lines := []string{"0.5 9 0 read 404 -"}
@@ -107,7 +113,8 @@ func TestTiming(t *testing.T) {
 		{"pending through an outage, and answered in time", "", []string{"1 16.9 -1 a=x 201 x"}},
 		{"pending through an outage, and answered late", Progress, []string{"1 17.1 -1 a=x 201 x"}},
 		{"never answered, though the majority stayed long enough", Progress, []string{"1 45 -1 a=x silence -"}},
-		{"refused while the majority settles", "", []string{"14.9 16 1 a=x 503 -"}},
+		{"refused while the majority settles", "", []string{"14 14.9 1 a=x 503 -"}},
+		{"pending while the majority settles, and then refused", Progress, []string{"14.9 16 1 a=x 503 -"}},
 		{"refused by a settled majority", Progress, []string{"15.1 15.2 1 a=x 503 -"}},
 		{"shed by a settled majority", Progress, []string{"15.1 15.2 1 a=x 429 -"}},
 		{"slow under a settled majority", Progress, []string{"20 22.1 -1 a=x 201 x"}},

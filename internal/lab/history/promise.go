@@ -29,6 +29,13 @@ const (
 	StaysUp  Promise = "no node exits unless it is told to"
 )
 
+// The promises that are judged only on a cluster that somebody else runs.
+const (
+	Readiness Promise = "a node is ready once it must vote, and not in a minority"
+	Exported  Promise = "an export holds, once, all that was told before it"
+	AllSent   Promise = "the load sent every request"
+)
+
 // The rules that the promises rest on, and that only the simulator can see from inside the nodes.
 const (
 	FlushedFirst Promise = "no promise or vote leaves before it is durable"
@@ -86,7 +93,7 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), FlushedFirst, Remembers, Chosen, CopiesAll, Converges, ShowsSplit)
+	all := append(slices.Clone(Promises), Readiness, Exported, AllSent, FlushedFirst, Remembers, Chosen, CopiesAll, Converges, ShowsSplit)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 

@@ -20,6 +20,11 @@ type Span struct{ From, To time.Duration }
 // Covers reports whether the span lasts from one time to another.
 func (s Span) Covers(from, to time.Duration) bool { return s.From <= from && to <= s.To }
 
+// Covered reports whether one of the spans lasts from one time to another.
+func Covered(spans []Span, from, to time.Duration) bool {
+	return slices.ContainsFunc(spans, func(s Span) bool { return s.Covers(from, to) })
+}
+
 // Reach says what is known for certain about one node's place in the cluster,
 // or about the Go client's. Spans may overlap, and other times are not judged.
 type Reach struct {
@@ -28,6 +33,8 @@ type Reach struct {
 	// Served: it is awake and connected to one and the same majority of voters,
 	// who are connected to each other.
 	Served []Span
+	// Voting: it is served, and must be a voter itself.
+	Voting []Span
 	// Stranded: it is in one and the same minority, to which nothing passes.
 	Stranded []Span
 	// Unheard: it is in one and the same minority, from which nothing passes.
@@ -50,7 +57,7 @@ func Outermost(spans []Span) (kept []Span) {
 func outermost(reach map[int]Reach) map[int]Reach {
 	sorted := map[int]Reach{}
 	for node, r := range reach {
-		sorted[node] = Reach{Outermost(r.Awake), Outermost(r.Served), Outermost(r.Stranded), Outermost(r.Unheard)}
+		sorted[node] = Reach{Awake: Outermost(r.Awake), Served: Outermost(r.Served), Stranded: Outermost(r.Stranded), Unheard: Outermost(r.Unheard)}
 	}
 	return sorted
 }
@@ -66,7 +73,7 @@ func (s slotCheck) timing(reach map[int]Reach) {
 		r := reach[int(o.node)]
 		s.progress(o, meeting(r.Served, o))
 		s.promptness(o, meeting(r.Awake, o))
-		if o.reachedNode() {
+		if o.outcome != Unsent {
 			s.guessing(o, meeting(r.Stranded, o), meeting(r.Unheard, o))
 		}
 	}
@@ -76,8 +83,8 @@ func (s slotCheck) timing(reach map[int]Reach) {
 func (o op) reachedNode() bool { return o.node != AnyNode && o.outcome != Unsent }
 
 // progress holds a request to the earliest deadline that a majority sets it.
-// One that began before the majority had settled may be refused instead, as
-// long as it is not left waiting.
+// Once the majority has settled, a refusal or a broken connection is a breach, even
+// for a request that began earlier. Only its caller may give that one up before it is due.
 func (s slotCheck) progress(o op, served []Span) (kept bool) {
 	tested := false
 	for _, span := range served {
@@ -86,7 +93,7 @@ func (s slotCheck) progress(o op, served []Span) (kept bool) {
 		if o.end < settled || min(o.end, due) > span.To {
 			continue
 		}
-		if o.end > due || o.start >= settled && !o.answered() {
+		if o.end > due || !o.answered() && (o.start >= settled || o.outcome != NoAnswer) {
 			return s.judge(Progress, false, o)
 		}
 		tested = true
@@ -97,10 +104,14 @@ func (s slotCheck) progress(o op, served []Span) (kept bool) {
 	return true
 }
 
+// promptness requires a running node to end each request in time. One that has been
+// running for Settling must not end it by breaking the connection.
 func (s slotCheck) promptness(o op, awake []Span) (kept bool) {
 	due := o.start + o.wait() + Patience
-	owed := o.reachedNode() && slices.ContainsFunc(awake, func(span Span) bool { return span.Covers(o.start, min(o.end, due)) })
-	return !owed || s.judge(Prompt, o.end <= due, o)
+	if !o.reachedNode() || !Covered(awake, o.start, min(o.end, due)) {
+		return true
+	}
+	return s.judge(Prompt, o.end <= due && (o.answered() || o.refused() || o.outcome == Garbled || !Covered(awake, o.start-Settling, due)), o)
 }
 
 // guessing allows a stranded node one kind of answer: a decision that it may
@@ -114,7 +125,7 @@ func (s slotCheck) guessing(o op, stranded, unheard []Span) {
 			return
 		}
 	}
-	if slices.ContainsFunc(unheard, func(span Span) bool { return span.Covers(o.start, o.end) }) {
+	if Covered(unheard, o.start, o.end) {
 		s.judge(NoGuess, o.outcome != Undecided, o)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/tls"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -25,6 +28,9 @@ type HTTP struct {
 	addr string
 	// Client says whether to use TLS, and as whom. Set it before the first Ask.
 	Client access.Client
+	// Strict checks each error response against the contract, and notices within seconds a
+	// machine that lost power without closing its connections. Set it before the first Ask.
+	Strict bool
 
 	mu   sync.Mutex
 	idle []*httpConn // most recently used last
@@ -41,32 +47,41 @@ func NewHTTP(addr string) *HTTP { return &HTTP{addr: addr} }
 
 // Ask implements Target.
 func (h *HTTP) Ask(ctx context.Context, r *workload.Request) Answer {
-	conn, err := h.take(ctx)
+	resp, body, err := h.roundTrip(ctx, func(out []byte) []byte { return h.appendRequest(out, r) })
 	if err != nil {
 		return Answer{Outcome: Silent, Err: err}
 	}
-	resp, body, err := h.exchange(ctx, conn, r)
+	return interpret(r, resp, body, h.Strict)
+}
+
+// roundTrip sends the request that write appends to a buffer.
+func (h *HTTP) roundTrip(ctx context.Context, write func([]byte) []byte) (*http.Response, []byte, error) {
+	conn, err := h.take(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	conn.out = write(conn.out[:0])
+	resp, body, err := conn.exchange(ctx)
 	if err != nil {
 		// The idle connections probably lead to the same dead process, and
 		// would each cost a request its attempt.
 		conn.Close()
 		h.Close()
-		return Answer{Outcome: Silent, Err: err}
+		return nil, nil, err
 	}
 	if resp.Close {
 		conn.Close()
 	} else {
 		h.put(conn)
 	}
-	return interpret(r, resp.StatusCode, body)
+	return resp, body, nil
 }
 
-func (h *HTTP) exchange(ctx context.Context, conn *httpConn, r *workload.Request) (*http.Response, []byte, error) {
+func (conn *httpConn) exchange(ctx context.Context) (*http.Response, []byte, error) {
 	deadline, _ := ctx.Deadline()
 	if err := conn.SetDeadline(deadline); err != nil {
 		return nil, nil, err
 	}
-	conn.out = h.appendRequest(conn.out[:0], r)
 	if _, err := conn.Write(conn.out); err != nil {
 		return nil, nil, err
 	}
@@ -98,10 +113,7 @@ func (h *HTTP) appendRequest(out []byte, r *workload.Request) []byte {
 	} else {
 		add("PUT /v1/slots/", url.PathEscape(r.Slot))
 	}
-	add(" HTTP/1.1\r\nHost: ", h.addr)
-	if h.Client.Token != nil {
-		add("\r\nAuthorization: Bearer ", h.Client.Token())
-	}
+	out = h.appendCommonHeaders(out)
 	if r.Kind == workload.Read {
 		return append(out, "\r\n\r\n"...)
 	}
@@ -112,16 +124,68 @@ func (h *HTTP) appendRequest(out []byte, r *workload.Request) []byte {
 	return append(out, r.Value...)
 }
 
-func interpret(r *workload.Request, status int, body []byte) Answer {
-	switch read := r.Kind == workload.Read; {
-	case status == http.StatusOK:
-		return Answer{Outcome: Decided, Status: status, Value: body}
-	case status == http.StatusCreated && !read:
-		return Answer{Outcome: Won, Status: status, Value: body}
-	case status == http.StatusNotFound && read:
-		return Answer{Outcome: Undecided, Status: status}
+// appendCommonHeaders ends the request line, and adds the headers that every request has.
+func (h *HTTP) appendCommonHeaders(out []byte) []byte {
+	out = append(append(out, " HTTP/1.1\r\nHost: "...), h.addr...)
+	if h.Client.Token != nil {
+		out = append(append(out, "\r\nAuthorization: Bearer "...), h.Client.Token()...)
 	}
-	return Answer{Outcome: Refused, Status: status, Err: fmt.Errorf("HTTP %d: %s", status, bytes.TrimSpace(body))}
+	return out
+}
+
+func interpret(r *workload.Request, resp *http.Response, body []byte, strict bool) Answer {
+	a := Answer{Status: resp.StatusCode}
+	switch read := r.Kind == workload.Read; {
+	case a.Status == http.StatusOK:
+		a.Outcome, a.Value = Decided, body
+	case a.Status == http.StatusCreated && !read:
+		a.Outcome, a.Value = Won, body
+	case a.Status == http.StatusNotFound && read:
+		a.Outcome = Undecided
+	default:
+		a.Outcome, a.Err = Refused, fmt.Errorf("HTTP %d: %s", a.Status, bytes.TrimSpace(body))
+	}
+	if strict && !a.Outcome.told() {
+		a.Malformed = checkProblem(resp, body)
+	}
+	return a
+}
+
+// problem is the body of an error response (RFC 9457).
+type problem struct {
+	Type, Detail string
+	Status       int
+}
+
+// check requires the type "undecided" with the status 404, and with no other.
+func (p problem) check() error {
+	if (p.Type == "urn:verdict:problem:undecided") != (p.Status == http.StatusNotFound) || p.Status < 400 {
+		return fmt.Errorf("a problem of type %q has status %d", p.Type, p.Status)
+	}
+	return nil
+}
+
+func checkProblem(resp *http.Response, body []byte) error {
+	var p problem
+	if json.Unmarshal(body, &p) != nil || p.Status != resp.StatusCode ||
+		resp.Header.Get("Content-Type") != "application/problem+json" || resp.Header.Get("Cache-Control") != "no-store" {
+		return fmt.Errorf("%s is not an uncached problem: %.200s", resp.Status, body)
+	}
+	return p.check()
+}
+
+// keepAlive finds a connection whose other end has lost power. Only a packet from the client can,
+// so one goes out before that machine has been back for five seconds and owes an answer.
+// A frozen or slow node gains nothing by it: its kernel replies, and the request goes on waiting.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 4 * time.Second}
+
+func probeOften(conn net.Conn) {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepAlive) // without it, a dead connection is only found later
+	}
 }
 
 func (h *HTTP) take(ctx context.Context) (*httpConn, error) {
@@ -136,6 +200,9 @@ func (h *HTTP) take(ctx context.Context) (*httpConn, error) {
 	conn, err := h.Client.Dial(ctx, h.addr)
 	if err != nil {
 		return nil, err
+	}
+	if h.Strict {
+		probeOften(conn)
 	}
 	return &httpConn{Conn: conn, in: bufio.NewReaderSize(conn, 1024)}, nil
 }

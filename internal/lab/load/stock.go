@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/service/access"
@@ -18,7 +20,10 @@ const maxStockConnections = 3500
 // Stock is a Target that asks one node through Go's own http.Transport, as a
 // user's program would.
 type Stock struct {
-	slots     string // the URL that a slot's name is appended to
+	// Strict checks each error response against the contract. Set it before the first Ask.
+	Strict bool
+
+	base      string // the URL of the node
 	token     func() string
 	transport *http.Transport
 }
@@ -40,10 +45,18 @@ func NewStock(addr string, as access.Client, http2 bool) *Stock {
 	if config != nil {
 		config.ClientSessionCache = nil // Go resumes no sessions unless it is told to
 	}
-	return &Stock{slots: scheme + addr + "/v1/slots/", token: as.Token, transport: &http.Transport{
+	return &Stock{base: scheme + addr, token: as.Token, transport: &http.Transport{
 		TLSClientConfig: config, Protocols: protocols,
 		MaxConnsPerHost: maxStockConnections, MaxIdleConnsPerHost: maxStockConnections,
 	}}
+}
+
+// ShareConnections makes all requests share two HTTP/2 connections, as gRPC's clients do,
+// even while the node does not answer. Call it before the first Ask.
+func (s *Stock) ShareConnections() {
+	s.transport.MaxConnsPerHost = 2
+	// All requests wait for these two, so a dial must not sit in TCP's back-off.
+	s.transport.DialContext = (&net.Dialer{Timeout: time.Second, KeepAliveConfig: keepAlive}).DialContext
 }
 
 // Ask implements Target.
@@ -52,20 +65,28 @@ func (s *Stock) Ask(ctx context.Context, r *workload.Request) Answer {
 	if err != nil {
 		return Answer{Outcome: Silent, Err: err}
 	}
-	resp, err := s.transport.RoundTrip(req)
+	resp, body, err := s.roundTrip(req)
 	if err != nil {
 		return Answer{Outcome: Silent, Err: err}
+	}
+	return interpret(r, resp, body, s.Strict)
+}
+
+func (s *Stock) roundTrip(req *http.Request) (*http.Response, []byte, error) {
+	if s.token != nil {
+		req.Header.Set("Authorization", "Bearer "+s.token())
+	}
+	resp, err := s.transport.RoundTrip(req)
+	if err != nil {
+		return nil, nil, err
 	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
-	if err != nil {
-		return Answer{Outcome: Silent, Err: err}
-	}
-	return interpret(r, resp.StatusCode, body)
+	return resp, body, err
 }
 
 func (s *Stock) request(ctx context.Context, r *workload.Request) (*http.Request, error) {
-	method, target, body := http.MethodGet, s.slots+url.PathEscape(r.Slot), io.Reader(nil)
+	method, target, body := http.MethodGet, s.base+"/v1/slots/"+url.PathEscape(r.Slot), io.Reader(nil)
 	if r.Kind != workload.Read {
 		method, body = http.MethodPut, bytes.NewReader(r.Value)
 	} else if r.Wait > 0 {
@@ -74,9 +95,6 @@ func (s *Stock) request(ctx context.Context, r *workload.Request) (*http.Request
 	req, err := http.NewRequestWithContext(ctx, method, target, body)
 	if err != nil {
 		return nil, err
-	}
-	if s.token != nil {
-		req.Header.Set("Authorization", "Bearer "+s.token())
 	}
 	if r.Key != "" {
 		req.Header.Set("Idempotency-Key", r.Key)

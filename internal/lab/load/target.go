@@ -22,6 +22,8 @@ type Answer struct {
 	Value   []byte // the decided value, if Won or Decided
 	Status  int    // the HTTP status, if there was one
 	Err     error  // why, if Silent or Refused
+	// Malformed says how the answer departs from the contract, if its Target has found that it does.
+	Malformed error
 }
 
 // Outcome is the kind of an Answer.
@@ -57,6 +59,10 @@ func (c goClient) Ask(ctx context.Context, r *workload.Request) Answer {
 	default:
 		d.Value, err = c.Read(ctx, r.Slot)
 	}
+	var early error // the client promises to keep trying until its context ends
+	if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
+		early = err
+	}
 	switch {
 	case err == nil && d.Won:
 		return Answer{Outcome: Won, Value: d.Value}
@@ -65,7 +71,7 @@ func (c goClient) Ask(ctx context.Context, r *workload.Request) Answer {
 	case errors.Is(err, client.ErrUndecided):
 		return Answer{Outcome: Undecided}
 	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrDenied), errors.Is(err, client.ErrOverloaded):
-		return Answer{Outcome: Refused, Err: err}
+		return Answer{Outcome: Refused, Err: err, Malformed: early}
 	}
-	return Answer{Outcome: Silent, Err: err}
+	return Answer{Outcome: Silent, Err: err, Malformed: early}
 }

@@ -27,7 +27,7 @@ func (b Bug) Build(ctx context.Context, dir string) (string, error) {
 	}
 	binary := filepath.Join(dir, "verdict-"+b.Name)
 	// Leaving out the debugging tables halves the time to link.
-	build := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-ldflags=-s -w", "-o", binary, module+"/cmd/verdict")
+	build := exec.CommandContext(ctx, "go", "build", "-tags=baddisk", "-overlay", overlay, "-ldflags=-s -w", "-o", binary, module+"/cmd/verdict")
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("bug %s does not compile: %w\n%s", b.Name, err, output)
 	}

@@ -47,7 +47,7 @@ func Main(m *testing.M) {
 
 var build = sync.OnceValues(func() (string, error) {
 	binary := filepath.Join(buildDir, "verdict")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-s -w", "-o", binary, mainPackage)
+	cmd := exec.Command("go", "build", "-tags=baddisk", "-buildvcs=false", "-ldflags=-s -w", "-o", binary, mainPackage)
 	if output, err := cmd.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build: %w\n%s", err, output)
 	}

@@ -1,0 +1,226 @@
+package chaos
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/service/topology"
+)
+
+// story is what callers saw of one slot, and the faults meanwhile, on the nodes a, b, c and so on.
+type story struct {
+	// Each fault is "FROM UNTIL DO/UNDO NODES [OTHERS]", and they are parted by ";". A time may be a range, A..B.
+	faults string
+	// Each request is "START END NODE WHAT OUTCOME ANSWER". WHAT is KEY=VALUE, "read", "wait" (for 1 s) or "readyz".
+	requests string
+	broken   history.Promise
+}
+
+var storyOrigin = time.Unix(1_800_000_000, 0)
+
+func at(text string) time.Duration {
+	d, _ := time.ParseDuration(text + "s")
+	return d
+}
+
+func numbered(nodes string) string {
+	return strings.NewReplacer("a", "0", "b", "1", "c", "2", "d", "3", "e", "4").Replace("[" + nodes + "]")
+}
+
+func (s story) faultLog() (log []byte) {
+	for line := range strings.SplitSeq(s.faults, ";") {
+		words := append(strings.Fields(line), "")
+		if len(words) < 4 {
+			continue
+		}
+		for i, verbs := range strings.Split(words[2], "/") {
+			times := strings.Split(words[i], "..")
+			for verb := range strings.SplitSeq(verbs, "+") {
+				log = fmt.Appendf(log, `{"at_s": %f, "until_s": %f, "do": %q, "nodes": %s, "to": %s}`,
+					1.8e9+at(times[0]).Seconds(), 1.8e9+at(times[len(times)-1]).Seconds(), verb, numbered(words[3]), numbered(words[4]))
+			}
+		}
+	}
+	return log
+}
+
+// judge deals the requests out to two record files, as if from two machines, and judges those.
+func (s story) judge(t *testing.T, nodes int, exports ...Export) {
+	t.Helper()
+	outcomes := map[string]history.Outcome{
+		"timeout": history.NoAnswer, "broken": history.Disconnected, "unsent": history.Unsent,
+		"200": history.Decided, "201": history.Won, "404": history.Undecided, "429": history.Shed, "503": history.Refused,
+	}
+	sum := &summary{Members: nodes, Held: [][]int{nil}, LoadEnd: at("200"), End: at("200")}
+	var members []topology.Node
+	for i := range nodes {
+		members = append(members, topology.Node{Name: fmt.Sprint("n", i), Address: fmt.Sprintf("host%d:7400", i)})
+		sum.Endpoints, sum.Held[0] = append(sum.Endpoints, members[i].Address), append(sum.Held[0], i)
+	}
+	layout, _, err := topology.New(members, 1)
+	must(t, err)
+	sum.Layout = string(layout.Marshal())
+
+	dir := t.TempDir()
+	paths := []string{filepath.Join(dir, "1"), filepath.Join(dir, "2")}
+	files := make([]*recordFile, len(paths))
+	for i, path := range paths {
+		files[i], err = createRecord(path, storyOrigin)
+		must(t, err)
+	}
+	for i, line := range strings.Split(s.requests, ";") {
+		w := strings.Fields(line)
+		r := history.Request{Node: strings.Index("abcde", w[2]), Slot: "s", Start: storyOrigin.Add(at(w[0])), End: storyOrigin.Add(at(w[1]))}
+		key, value, propose := strings.Cut(w[3], "=")
+		r.Propose, r.Key, r.Value, r.Outcome, r.Answer = propose, key, []byte(value), outcomes[w[4]], []byte(w[5])
+		switch {
+		case w[3] == "readyz":
+			state := map[string]readiness{"200": ready, "503": unready}[w[4]]
+			sum.Sightings = append(sum.Sightings, sighting{history.Span{From: at(w[0]), To: at(w[1])}, r.Node, state})
+			continue
+		case w[3] == "wait":
+			r.Wait = time.Second
+		case w[4] == "unsent":
+			sum.Unsent++
+		}
+		files[i%2].addRequest(r)
+	}
+	faults := filepath.Join(dir, "faults")
+	must(t, files[0].finish(sum), files[1].finish(sum), os.WriteFile(faults, s.faultLog(), 0o644))
+	report, err := Judge(Config{FaultLog: faults, Dir: dir}, paths, exports)
+	must(t, err)
+	if got := report.Findings.Broken(); s.broken == "" && len(got) > 0 || s.broken != "" && !slices.Equal(got, []history.Promise{s.broken}) {
+		t.Errorf("want broken: %q\n%s", s.broken, report)
+	}
+}
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	for _, err := range errs {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func judgeAll(t *testing.T, nodes int, stories map[string]story) {
+	for name, s := range stories {
+		t.Run(name, func(t *testing.T) { s.judge(t, nodes) })
+	}
+}
+
+const win = "1 2 a k=x 201 x;"
+
+func TestEachRuleOfSafetyCanFailInMergedRecords(t *testing.T) {
+	judgeAll(t, 5, map[string]story{
+		"a race, a retry and reads":   {"", win + "1 2 b l=x 200 x; 1.9 3 c read 404 -; 4 5 d k=x 201 x", ""},
+		"a win that nobody heard of":  {"", "1 2 a =x 201 x; 3 4 a =x 200 x", ""},
+		"another value is read":       {"", win + "3 4 b read 200 y", history.OneDecision},
+		"nobody proposed the value":   {"", "1 2 a k=y 200 x", history.Proposed},
+		"it was proposed too late":    {"", win + "0 0.5 b read 200 x", history.Linearizable},
+		"two keys win":                {"", win + "1 2 b l=x 201 x", history.OneWinner},
+		"two without a key win":       {"", "1 2 a =x 201 x; 1 2 b =x 201 x", history.OneWinner},
+		"the winner's retry loses":    {"", win + "3 4 b k=x 200 x", history.OneWinner},
+		"its key wins another value":  {"", win + "3 4 b k=y 201 x", history.OneWinner},
+		"the only proposal loses":     {"", "1 2 a k=x 200 x", history.OneWinner},
+		"undecided after it was told": {"", win + "2.001 3 b read 404 -", history.Linearizable},
+		"a wait ends early":           {"", win + "0 0.5 b wait 404 -", history.WellFormed},
+		"a request is not sent":       {"3 9 kill/start b", win + "4 4 b read unsent -", history.AllSent},
+	})
+}
+
+func TestDeadlinesFollowFromTheFaultLog(t *testing.T) {
+	refused := func(at float64, node string) string { return fmt.Sprint(at, " ", at+0.1, " ", node, " read 503 -") }
+	const progress, noGuess = history.Progress, history.NoGuess
+	judgeAll(t, 5, map[string]story{
+		"a 429 with no fault":                 {"", "20 20.1 a read 429 -", progress},
+		"a refusal as the run begins":         {"", refused(0.5, "a"), progress},
+		"a refusal with two down":             {"10 40 kill/start d,e", refused(10.5, "a"), progress},
+		"a refusal with three down":           {"10 40 kill/start c,d,e", refused(20, "a"), ""},
+		"within five seconds of the third":    {"10 40 kill/start c,d,e", refused(44.8, "a"), ""},
+		"across the end of those seconds":     {"10 40 kill/start c,d,e", refused(44.95, "a"), progress},
+		"after five seconds":                  {"10 40 kill/start c,d,e", refused(45.1, "a"), progress},
+		"after a start that took a while":     {"10 40..41 kill/start c,d,e", refused(45.1, "a"), ""},
+		"a kill may overtake a start":         {"10 40..41 kill/start d,e; 40.5..42 60 kill/start c", refused(40.7, "a"), ""},
+		"pending until 6.9 s":                 {"10 40 kill/start a", "39 46.9 a read 404 -", ""},
+		"pending until 7.1 s":                 {"10 40 kill/start a", "39 47.1 a read 404 -", progress},
+		"given up before the deadline":        {"10 40 kill/start a", "36 46 a read timeout -", ""},
+		"given up after it":                   {"10 40 kill/start a", "38 48 a read timeout -", progress},
+		"disconnected before the deadline":    {"10 40 kill/start a", "36 46 a read broken -", progress},
+		"a client that chooses its nodes":     {"10 40 isolate/heal a,b", "20 23 * read 404 -", progress},
+		"a wait adds to the time":             {"", "20 22.9 a wait 404 -", ""},
+		"the larger side of a cut":            {"10 40 isolate/heal a,b", refused(20, "c"), progress},
+		"either side of a bridge":             {"10 40 isolate/heal a,b d,e", refused(20, "a"), progress},
+		"the smaller side":                    {"10 40 isolate/heal a,b", refused(20, "a"), ""},
+		"the smaller side refuses late":       {"10 40 isolate/heal a,b", "20 22.1 a read 503 -", history.Prompt},
+		"the smaller side hangs up":           {"10 40 isolate/heal a,b", "20 20.1 a read broken -", history.Prompt},
+		"the smaller side says undecided":     {"10 40 isolate/heal a,b", "20 21 a read 404 -", noGuess},
+		"one that nobody hears says so":       {"10 40 mute/heal a", "20 21 a read 404 -", noGuess},
+		"one that hears nobody says so":       {"10 40 mute/heal b,c,d,e a", "20 21 a read 404 -", noGuess},
+		"two survivors say so":                {"10 40 kill/start c,d,e", "20 21 a read 404 -", noGuess},
+		"the Go client says so of them":       {"10 40 kill/start c,d,e", "20 21 * read 404 -", noGuess},
+		"while the cut may not be made yet":   {"10..21 40 isolate/heal a,b", "20 21 a read 404 -", ""},
+		"three of five have rebooted":         {"10 20 reboot/start a,b,c; 10 60 reboot/start d,e", refused(40, "a"), ""},
+		"four of five have":                   {"10 20 reboot/start a,b,c,d; 10 60 reboot/start e", refused(25.1, "a"), progress},
+		"and have had 7 s to compare":         {"10 20 reboot/start a,b,c,d,e; 30 60 kill/start d,e", refused(40, "a"), progress},
+		"or have not":                         {"10 20 reboot/start a,b,c,d,e; 26 60 kill/start d,e", refused(40, "a"), ""},
+		"an empty disk is no third voter":     {"10 20 kill+wipe/start a; 10 100 kill/start d,e", refused(90, "b"), ""},
+		"until it has had a minute to copy":   {"10 20 kill+wipe/start a; 85 100 kill/start d,e", refused(90, "b"), progress},
+		"or says that it has copied":          {"10 20 kill+wipe/start a; 35 100 kill/start d,e", "25 25 a readyz 200 -;" + refused(40, "b"), progress},
+		"a full disk passes requests on":      {"10 40 fill-disk/mend-disk a", refused(20, "a"), progress},
+		"but is no third voter":               {"10 40 fill-disk/mend-disk a; 10 40 kill/start d,e", refused(20, "b"), ""},
+		"until it has room":                   {"10 40 fill-disk/mend-disk a; 10 60 kill/start d,e", refused(45.1, "b"), progress},
+		"a slow disk excuses nothing":         {"10 40 slow-disk/mend-disk a,b,c,d,e", refused(20, "a"), progress},
+		"ready in a minority":                 {"10 40 isolate/heal a", "20 20 a readyz 200 -", history.Readiness},
+		"not ready while it copies":           {"10 20 kill+wipe/start a", "70 70 a readyz 503 -", ""},
+		"not ready when it should have ended": {"10 20 kill+wipe/start a", "90 90 a readyz 503 -", history.Readiness},
+	})
+}
+
+func TestAMinorityMayTellOnlyWhatItCanHaveHeard(t *testing.T) {
+	const told = "15 16 c k=x 201 x; 20 21 a read 200 x"
+	judgeAll(t, 5, map[string]story{
+		"cut off later":  {"17 40 isolate/heal a,b", told, ""},
+		"only mute":      {"10 40 mute/heal a,b", told, ""},
+		"cut off before": {"10 40 isolate/heal a,b", told, history.NoGuess},
+	})
+}
+
+func TestTwoOfThreeAreAMajority(t *testing.T) {
+	const refused = "20 21 a read 503 -"
+	judgeAll(t, 3, map[string]story{
+		"one is down":                 {"10 40 kill/start c", refused, history.Progress},
+		"two are":                     {"10 40 kill/start b,c", refused, ""},
+		"one is, and another reboots": {"10 12 reboot/start b; 10 40 kill/start c", refused, ""},
+		"all reboot":                  {"10 12 reboot/start a,b,c", refused, history.Progress},
+		"it is cut off":               {"10 40 isolate/heal a", refused, ""},
+	})
+}
+
+func TestAnExportHoldsWhatWasToldBeforeIt(t *testing.T) {
+	const line = `{"slot":"s","key":"audit:k","value":"x"}` + "\n"
+	for name, c := range map[string]struct {
+		export string
+		began  time.Duration
+		broken history.Promise
+	}{
+		"whole":         {line, time.Minute, ""},
+		"begun earlier": {"", time.Second, ""},
+		"with a gap":    {"", time.Minute, history.Exported},
+		"twice":         {line + line, time.Minute, history.Exported},
+		"another value": {strings.Replace(line, `"x"`, `"y"`, 1), time.Minute, history.Exported},
+		"another key":   {strings.Replace(line, ":k", ":l", 1), time.Minute, history.Exported},
+	} {
+		t.Run(name, func(t *testing.T) {
+			path := filepath.Join(t.TempDir(), "export")
+			must(t, os.WriteFile(path, []byte(c.export), 0o644))
+			story{"", "1 2 a k=x 201 x", c.broken}.judge(t, 5, Export{path, storyOrigin.Add(c.began)})
+		})
+	}
+}

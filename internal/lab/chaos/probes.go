@@ -1,0 +1,151 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Ordinary traffic avoids a failing node, and seldom goes back to an old slot,
+// so it would miss most wrong answers. Probes go looking for them: they ask
+// every node whatever its state, and then ask another the same thing.
+
+// probeInterval is the time between two probes for each way of asking.
+const probeInterval = 100 * time.Millisecond
+
+type prober struct {
+	*clients
+	prefix string
+	// mix, if it has several kinds of client, is used for the probes too. They then
+	// also question the load's slots, so many in each interval.
+	mix       []string
+	loadSlots int
+
+	mu        sync.Mutex
+	proposals []workload.Request // each one's first
+}
+
+// run sends probes until sending ends, and returns when all are back or ctx has ended.
+func (w *prober) run(ctx, sending context.Context) {
+	var out sync.WaitGroup
+	defer out.Wait()
+	count := 0
+	every(sending, probeInterval, func() {
+		for range w.loadSlots {
+			out.Go(func() {
+				sleep(ctx, rand.N(probeInterval))
+				w.revisitLoad(ctx)
+			})
+		}
+		for _, node := range w.everyone() {
+			count++
+			proposal := w.newProposal(count)
+			out.Go(func() { w.propose(ctx, node, proposal) })
+			out.Go(func() { w.revisit(ctx, node) })
+		}
+	})
+}
+
+// newProposal is mostly ordinary, and now and then at a limit of the contract.
+func (w *prober) newProposal(count int) workload.Request {
+	name := fmt.Sprint(count)
+	p := workload.Request{Kind: workload.First, Slot: w.prefix + "probe/" + name, Key: "key-" + name, Value: []byte(name)}
+	switch count % 101 {
+	case 1:
+		p.Value = nil
+	case 2:
+		p.Value = []byte(strings.Repeat("\x00\xff", 32<<10))
+	case 3:
+		p.Slot += "//../a b?%2F#é"
+	case 4, 5, 6:
+		p.Key = ""
+	}
+	return p
+}
+
+// propose races a reader, and then straight away asks others what became of it.
+func (w *prober) propose(ctx context.Context, node int, p workload.Request) {
+	w.mu.Lock()
+	w.proposals = append(w.proposals, p)
+	w.mu.Unlock()
+
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	reader.Go(func() {
+		waiting := read(p.Slot)
+		waiting.Wait = time.Duration(rand.IntN(2)) * 200 * time.Millisecond
+		w.ask(ctx, pick(w.asked()), waiting)
+	})
+	answer := w.ask(ctx, node, p)
+	w.ask(ctx, pick(w.everyone()), read(p.Slot))
+	// Half of the proposals that got no answer are left open.
+	if answer.Outcome == load.Won || rand.IntN(2) == 0 {
+		w.ask(ctx, pick(w.everyone()), p)
+	}
+}
+
+// revisit questions an earlier proposal: mostly one of the last few seconds,
+// which is what a disk would have forgotten.
+func (w *prober) revisit(ctx context.Context, node int) {
+	w.mu.Lock()
+	among := w.proposals
+	w.mu.Unlock()
+	if len(among) > 0 {
+		w.question(ctx, node, pickRecent(among, 300))
+	}
+}
+
+func (w *prober) revisitLoad(ctx context.Context) {
+	w.clients.mu.Lock()
+	among := w.winners
+	w.clients.mu.Unlock()
+	if len(among) > 0 {
+		w.question(ctx, pick(w.asked()), pickRecent(among, 10000).request())
+	}
+}
+
+// pickRecent picks among the last few, three times in four.
+func pickRecent[T any](among []T, few int) T {
+	if rand.IntN(4) > 0 {
+		among = among[max(0, len(among)-few):]
+	}
+	return pick(among)
+}
+
+// question reads a proposal's slot, repeats the proposal, or makes a rival one.
+func (w *prober) question(ctx context.Context, node int, p workload.Request) {
+	switch rival := fmt.Sprint("rival-", rand.Uint64()); rand.IntN(6) {
+	case 0:
+		p = read(p.Slot)
+	case 1:
+		p.Key = rival
+	case 2:
+		p.Value = []byte(rival)
+	case 3, 4:
+		p.Key, p.Value = rival, []byte(rival)
+	}
+	w.ask(ctx, node, p)
+}
+
+// ask draws the kind of client, if there is a mix. The Go client ends a wait by its own
+// timer, which would leave a short one no time for an answer, so it is given none.
+func (w *prober) ask(ctx context.Context, node int, r workload.Request) load.Answer {
+	if kind := pick(w.mix); len(w.mix) > 1 && node != history.AnyNode && (r.Wait == 0 || kind != GoClient) {
+		return w.askBy(ctx, kind, node, r)
+	}
+	return w.clients.ask(ctx, node, r)
+}
+
+// everyone returns the nodes, and the Go client.
+func (w *prober) everyone() []int { return append([]int{history.AnyNode}, w.asked()...) }
+
+func pick[T any](among []T) T { return among[rand.IntN(len(among))] }
+
+func read(slot string) workload.Request { return workload.Request{Kind: workload.Read, Slot: slot} }

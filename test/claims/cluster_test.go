@@ -1,0 +1,218 @@
+//go:build long
+
+package claims
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+)
+
+const module = "github.com/verdict-project/verdict"
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// The programs under test: this release, and a later one.
+var verdict, nextVerdict string
+
+func TestMain(m *testing.M) {
+	dir := must(os.MkdirTemp("", "probe"))
+	defer os.RemoveAll(dir)
+	verdict = build(dir+"/verdict", "/cmd/verdict")
+	nextVerdict = build(dir+"/next", "/cmd/verdict", "-ldflags=-X "+module+"/internal/service/release.commit=v9.9.9")
+	m.Run()
+}
+
+func build(path, pkg string, flags ...string) string {
+	command := exec.Command("go", append(append([]string{"build", "-o", path}, flags...), module+pkg)...)
+	command.Env, command.Stderr = append(os.Environ(), "CGO_ENABLED=0"), os.Stderr
+	must(command.Output())
+	return path
+}
+
+// cluster is some nodes, as a rule a to e, with TLS, and an identity "app" that may propose anywhere.
+type cluster struct {
+	*testing.T
+	dir, binary string
+	members     []string // as NAME=HOST:PORT
+	plain       bool     // no TLS after all
+	wrapper     []string // a command that runs the nodes that are started next
+	addresses   map[rune]string
+	running     map[rune]*exec.Cmd
+}
+
+func newCluster(t *testing.T, initFlags ...string) *cluster { return found(t, "abcde", initFlags...) }
+
+func found(t *testing.T, nodes string, initFlags ...string) *cluster {
+	addresses := map[rune]string{}
+	for _, node := range nodes {
+		addresses[node] = freeAddress()
+	}
+	return foundAt(t, addresses, initFlags...)
+}
+
+func foundAt(t *testing.T, addresses map[rune]string, initFlags ...string) *cluster {
+	c := &cluster{T: t, dir: t.TempDir(), binary: verdict, addresses: addresses, running: map[rune]*exec.Cmd{}}
+	for _, node := range slices.Sorted(maps.Keys(addresses)) {
+		c.members = append(c.members, fmt.Sprintf("%c=%s", node, addresses[node]))
+	}
+	c.write("cluster.yaml", c.expect(0, append(append([]string{"init"}, initFlags...), c.members...)...))
+	c.expect(0, "certs")
+	c.expect(0, "certs", "--client", "app", "--propose", "")
+	t.Cleanup(func() {
+		c.stop("abcdefg", syscall.SIGKILL)
+		if log, _ := os.ReadFile(c.path("log")); t.Failed() {
+			t.Logf("the nodes' log ends:\n%s", log[max(0, len(log)-3000):])
+		}
+	})
+	return c
+}
+
+// member gives a node an address, and returns it as NAME=HOST:PORT.
+func (c *cluster) member(node rune) string {
+	c.addresses[node] = freeAddress()
+	c.members = append(c.members, fmt.Sprintf("%c=%s", node, c.addresses[node]))
+	return c.members[len(c.members)-1]
+}
+
+func (c *cluster) peerAddress(node rune) string {
+	clients := netip.MustParseAddrPort(c.addresses[node])
+	return netip.AddrPortFrom(clients.Addr(), clients.Port()+1).String()
+}
+
+func startCluster(t *testing.T, initFlags ...string) *cluster {
+	c := newCluster(t, initFlags...)
+	c.start("abcde")
+	c.awaitAllWell()
+	return c
+}
+
+// freeAddress returns one whose port and the next are free, below those that the kernel and other tests use.
+func freeAddress() string {
+	for {
+		port, free := 2000+2*rand.IntN(2500), 0
+		for _, p := range []int{port, port + 1} {
+			if l, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", p)); err == nil && l.Close() == nil {
+				free++
+			}
+		}
+		if _, used := taken.LoadOrStore(port, true); free == 2 && !used {
+			return fmt.Sprint("127.0.0.1:", port)
+		}
+	}
+}
+
+var taken sync.Map
+
+func (c *cluster) path(name string) string { return filepath.Join(c.dir, name) }
+func (c *cluster) read(name string) string { return string(must(os.ReadFile(c.path(name)))) }
+
+// write replaces a file by renaming, as docs/security.md says to.
+func (c *cluster) write(name, content string) {
+	if os.WriteFile(c.path("new"), []byte(content), 0o600) != nil || os.Rename(c.path("new"), c.path(name)) != nil {
+		c.Fatal("cannot write", name)
+	}
+}
+
+func (c *cluster) command(args ...string) *exec.Cmd {
+	endpoints := slices.Sorted(maps.Values(c.addresses))
+	command := exec.Command(c.binary, args...)
+	command.Dir = c.dir
+	command.Env = append(os.Environ(), "VERDICT_ENDPOINTS="+strings.Join(endpoints, ","))
+	if !c.plain {
+		command.Env = append(command.Env, "VERDICT_CA=certs/ca.pem", "VERDICT_CREDENTIAL=certs/client-admin.pem")
+	}
+	return command
+}
+
+func (c *cluster) run(args ...string) (exit int, stdout, stderr string) {
+	var out, errs bytes.Buffer
+	command := c.command(args...)
+	command.Stdout, command.Stderr = &out, &errs
+	command.Run()
+	return command.ProcessState.ExitCode(), out.String(), errs.String()
+}
+
+func (c *cluster) expect(want int, args ...string) string {
+	c.Helper()
+	exit, stdout, stderr := c.run(args...)
+	if exit != want {
+		c.Fatalf("verdict %q exits %d, want %d\n%s%s", args, exit, want, stdout, stderr)
+	}
+	return stdout
+}
+
+func (c *cluster) start(nodes string, flags ...string) {
+	if !c.plain {
+		flags = append(flags, "--tls=certs")
+	}
+	for _, node := range nodes {
+		name := string(node)
+		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--mark-dir", "mark-"+name)
+		c.running[node].Args = slices.Concat(c.wrapper, c.running[node].Args, flags)
+		c.running[node].Path = must(exec.LookPath(c.running[node].Args[0]))
+		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
+		defer log.Close()
+		c.running[node].Stderr = log
+		if err := c.running[node].Start(); err != nil {
+			c.Fatal(err)
+		}
+	}
+}
+
+func (c *cluster) stop(nodes string, signal syscall.Signal) {
+	for _, node := range nodes {
+		if command := c.running[node]; command != nil {
+			command.Process.Signal(signal)
+			if err := exitOf(command); err != nil && signal == syscall.SIGTERM {
+				c.Errorf("%c does not stop cleanly: %v", node, err)
+			}
+			delete(c.running, node)
+		}
+	}
+}
+
+// exitOf waits for a node to exit, and kills it after a minute.
+func exitOf(node *exec.Cmd) error {
+	defer time.AfterFunc(time.Minute, func() { node.Process.Kill() }).Stop()
+	return node.Wait()
+}
+
+func (c *cluster) remove(names ...string) {
+	for _, name := range names {
+		os.RemoveAll(c.path(name))
+	}
+}
+
+func (c *cluster) eventually(what string, holds func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatalf("after a minute it is still not so that %s", what)
+		}
+	}
+}
+
+func (c *cluster) awaitExit(want int, args ...string) {
+	c.Helper()
+	c.eventually(fmt.Sprint(args, " exits ", want), func() bool { exit, _, _ := c.run(args...); return exit == want })
+}
+
+func (c *cluster) awaitAllWell() { c.Helper(); c.awaitExit(0, "status") }
