@@ -157,7 +157,7 @@ one. And with 0.1 s allowed for clocks, a pause under 0.2 s is not judged for gu
 
 A third person took over the recorder and the judge, and this time wrote none of the fixes. The schedule had twice been
 lost with the scripts that held it, so it was rebuilt from the last timeline, fault for fault, and is now [a
-file](../audit/round/schedule). Every round is here, and no commit had two.
+file](../audit/schedule). Every round is here, and no commit had two.
 
 | commit | decisions | wrong answers | owed, and not answered in time | neither answered nor refused in 2 s | not sent | busy with no fault |
 |---|---|---|---|---|---|---|
@@ -341,10 +341,10 @@ mark says.
 
 | schedule | build | decisions | outcome |
 |---|---|---|---|
-| [power](../audit/round/power) | `cc1e9b4` with `vote-before-flush` | 624,847 | 301 lost, 1,542 stale "undecided", and slots with a second winner |
+| [power](../audit/power) | `cc1e9b4` with `vote-before-flush` | 624,847 | 301 lost, 1,542 stale "undecided", and slots with a second winner |
 | the same | `d0cc3f8` | 646,952 | No promise broken. |
 | the same | `d0cc3f8` with `vote-before-flush` | 558,947 | 288 lost or changed, 1,467 stale "undecided", and slots with a second winner |
-| [frozen](../audit/round/frozen): three of five for 6 s, three times | `d0cc3f8` | 265,186 | No promise broken. The last refusal came 3 s after they woke. |
+| [frozen](../audit/frozen): three of five for 6 s, three times | `d0cc3f8` | 265,186 | No promise broken. The last refusal came 3 s after they woke. |
 
 All six losses on nearly hung disks found the planted bug, and one of the eighteen on quick disks did. The last trial
 was run because others had seen that fault miss the times, with recorders that ran out of sockets.
@@ -423,7 +423,7 @@ once can take what little a bare majority has to spare.
 ### A long freeze
 
 A frozen majority collects some 100,000 waiting requests, and one process may have 20,000 sockets. So
-[long-frozen](../audit/round/long-frozen) shares the same load among eight processes on four machines. That also makes
+[long-frozen](../audit/long-frozen) shares the same load among eight processes on four machines. That also makes
 eight Go clients, where the round has two.
 
 `0981198` missed the five seconds by about one. Seven in ten of those requests were connections that the woken nodes
@@ -447,7 +447,7 @@ This time it ran to its end, and lost no disk. It missed the times in three mome
 
 ### A trial that could not fail
 
-[copied](../audit/round/copied) has three directories copied while they are current, and three moved as to other
+[copied](../audit/copied) has three directories copied while they are current, and three moved as to other
 machines, each followed by a loss of power to all. It was clean on `0981198`. To see that it can fail we played it on
 `241a7a3`, which flushes neither kind. The second half lost three disks there, and the cluster stopped. **The first half
 passed.**
@@ -486,3 +486,47 @@ give a wrong answer.
 | The one-way cut between two links heals at once, and also after 3 s | Stricter. |
 | Ballots on slow disks are counted with no other cluster in the process, and once no node is suspected | The limit, load and timing are the same. The test has quieter surroundings. |
 | A stand-in numbers its pings; a test of repair waits for its first refill; a planted bug follows its file | Yes. |
+
+## One recorder and one judge
+
+**The problem.** The audit had a recorder and a judge of its own, so that it could not share a mistake with `verdict chaos`.
+That cost 2,080 lines, and each judge had rules that the other lacked. The runs that CI and the simulator make by the thousand
+were held to fewer rules than the few on real machines, and those could not judge more than one group.
+
+**The options.** The audit's judge steps through time in ticks of 10 ms over every subset of at most eight nodes, in one group. The
+lab's works in spans, for each group, and serves the simulator. Teaching the first about groups meant rewriting it, so the second stayed.
+What is lost is the independence: a mistake in the one judge now goes unseen by a second. Its tests are what stands against that.
+
+| where they differed | the lab | the audit | now |
+|---|---|---|---|
+| begun before the majority had settled, and refused after | allowed | a breach | a breach |
+| refused in the last 2 s before the next fault | a breach | not judged | a breach |
+| a waiting read's deadline, if it began before the majority had settled | 2 s after the later of the two | its whole wait later | the lab's |
+| a node that has run for 5 s breaks a connection | only if it owed an answer | a breach | a breach |
+| "undecided" before a read's wait is over | not judged | a breach | a breach |
+| the type, media type and caching of an error | not judged | judged | judged |
+| the Go client gives up before its context ends | a refusal | a breach of the contract | the audit's |
+| a rebooted or emptied node counts | when it says that it is ready | by deadlines of 7 s and a minute; at once with four of five | whichever comes first |
+| a disk that was full counts | when it says that it is ready | once it has room | once it has room |
+| a slow disk | excused its votes | excused nothing, and was played up to 150 ms | excuses nothing up to 150 ms |
+| "undecided" from one node that hears nobody, or from the Go client with no majority anywhere | missed | a breach | a breach |
+| linearizability | Porcupine | two rules that amount to it | Porcupine |
+| reading back | from a slot's holders, on a cluster of somebody else's | from every node, in batches | from every node, in batches |
+| winners ask again at the end | the probes' | all that have a key | both |
+| a member that is down at the end, or stops listening unasked | a breach | allowed, or seen only by its requests | a breach |
+| a stall of the recording machine | excuses deadlines | excuses nothing | excuses them only if the nodes share that machine, and never in a `--record` |
+| the first 5 s of a record, and the reading back | no deadlines | deadlines | deadlines, but not on a cluster that the run starts |
+| `/readyz`, an export, a request that could not be sent | not judged, or only if an answer was owed | judged | judged, but not on a cluster that the run starts |
+
+Three things are not as strict as the audit's were. While a seat changes hands, the old and the new node both count as absent, where the audit took
+any three of six nodes for a majority. Faults are timed by each machine's clock and widened by 0.1 s, where a server on each recorder timed them. And
+a recorder no longer says how late it began a call: waits count from the real start.
+
+**That it catches what either did.** The lab's bad histories stay in `history_test.go`, where one that was allowed is now a breach. The audit's
+are in `judge_test.go`, and pass through record files and a fault log. Only its test of a missing read-back did not move, since the recorder now
+judges that as it goes: `TestARunningClusterThatLosesItsDisksIsFoundOut`. The audit's planted bugs, which take real losses of power, were not played again.
+
+**What the stricter rules found.** One of the simulator's first 1,500 seeds, number 40. All three nodes rebooted, and comparing their disks took 6.8 s,
+so a read was refused just as an answer fell due. That seed shrinks the journal to two entries and a connection's window to 1 KiB, and passes
+with the five constants that matter as they are shipped. So the simulator holds nodes to the deadlines for catching up only in runs that change no
+constant, and otherwise takes their word, as it did before. After a reboot of all nodes, promise 4 does depend on how fast they can compare.

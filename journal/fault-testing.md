@@ -245,3 +245,10 @@ holds back is not in the record.
 - *The refusals while members change come from admission.* We guessed that twice. Admission was right to shed, and the
   cause was [a leaving node that asked nobody](#the-refusals-while-members-changed).
 - *The 77 s after a blackout were slow copying.* The nodes were nearly idle, and the Go client was starving the proxies.
+
+## The bad disk leaves the binary
+
+Every release had a hidden `serve-on-bad-disk`, which let a file steer the node's disk into losing writes. It is now behind the build tag
+`baddisk`. A second `main` would have needed the flags of `serve` in a package of their own, and a mounted bad disk needs root. A run that
+fails disks builds the tagged binary itself inside a checkout, and elsewhere says what it needs. It never swaps a binary that was named with
+`--binary`. Every run used to take the bad disk, since each ends by mending all disks; those that fail none now run the nodes as they are shipped.

@@ -15,6 +15,8 @@ import (
 // concurrent use.
 type chronicle struct {
 	now func() time.Duration
+	// slowCopies says that catching up has no deadline: a node counts only once it says that it is ready.
+	slowCopies bool
 
 	mu      sync.Mutex
 	periods []period
@@ -135,7 +137,11 @@ func (c *chronicle) withDeadlines(end time.Duration, holders []int) *chronicle {
 	first := c.periods[0].latest()
 	needs := map[memory][][]int{rebooted: first.smallerMinorities(holders), doubted: first.minorities(holders)}
 	used, overdue, seen := map[int]time.Duration{}, map[int]bool{}, map[int]int{}
-	out := &chronicle{now: c.now, faults: slices.Clone(c.faults), hiccups: slices.Clone(c.hiccups)}
+	out := &chronicle{now: c.now, slowCopies: c.slowCopies, faults: slices.Clone(c.faults), hiccups: slices.Clone(c.hiccups)}
+	if c.slowCopies {
+		out.periods = slices.Clone(c.periods)
+		return out
+	}
 	for i, p := range c.periods {
 		until := end
 		if i+1 < len(c.periods) {
@@ -185,6 +191,9 @@ func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reac
 	}
 	absentees := slices.Concat(first.minorities(holders), first.smallerMinorities(holders))
 	sides := slices.Concat(absentees, c.smallSides(holders, first.tolerance))
+	if c.slowCopies {
+		absentees = first.minorities(holders)
+	}
 	all := map[int]history.Reach{}
 	for node := history.AnyNode; node < len(first.faults); node++ {
 		var r history.Reach

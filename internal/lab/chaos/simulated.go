@@ -61,6 +61,10 @@ func (r *Record) Recovered(node int) {
 	r.chronicle.recovered(node, version)
 }
 
+// AllowSlowCopies lifts the deadlines for catching up. They are claims about the nodes as they are
+// shipped, and a run that shrinks their pages and logs makes each copy take many more round trips.
+func (r *Record) AllowSlowCopies() { r.chronicle.slowCopies = true }
+
 // Findings holds what the caller has judged. Judge adds to it.
 func (r *Record) Findings() history.Findings { return r.findings }
 

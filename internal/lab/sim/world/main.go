@@ -230,6 +230,9 @@ func (w *world) finish() {
 	}
 	hash := *hook.Runtime.History
 	w.record.Findings().Add(w.findings)
+	if len(hook.Constants) > 0 {
+		w.record.AllowSlowCopies()
+	}
 	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout, w.excused)
 	if hook.Starved {
 		delete(report.Findings, history.Progress)
