@@ -35,6 +35,7 @@ type summary struct {
 	Held         [][]int // see outside.held
 	Sightings    []sighting
 	LoadEnd, End time.Duration
+	Decisions    int
 	Unsent       int64
 	Findings     history.Findings // from reading back
 }
@@ -157,6 +158,7 @@ func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.
 			o.held[group] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.held[group], holders))))
 		}
 		loadEnd, end = max(loadEnd, s.LoadEnd+offset), max(end, s.End+offset)
+		r.decisions += s.Decisions
 		r.unsent.Add(s.Unsent)
 		r.findings.Add(s.Findings)
 	}

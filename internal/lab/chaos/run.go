@@ -75,6 +75,7 @@ type run struct {
 	origin    time.Time
 	prober    *prober
 	chronicle *chronicle
+	decisions int      // that some client was told under load
 	outside   *outside // nil without a FaultLog or a Record
 
 	cluster  *local.Cluster // nil with Endpoints, as is rig
@@ -177,6 +178,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		members = o.present()
 	}
 	confirmed := r.history.Confirmed()
+	r.decisions = len(confirmed)
 	r.say("reading %d decisions back from each node", len(confirmed))
 	r.dropIdle()
 	if r.readBack(ctx, confirmed, members); ctx.Err() != nil {
@@ -187,7 +189,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		end = loadEnd // stalls of the machine were watched for only until then
 	}
 	if o := r.outside; r.file != nil {
-		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.sightings, loadEnd, end, r.unsent.Load(), r.findings}
+		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.sightings, loadEnd, end, r.decisions, r.unsent.Load(), r.findings}
 		if err := r.file.finish(s); err != nil {
 			return nil, err
 		}
@@ -303,7 +305,7 @@ func (r *run) judge(loadEnd, end time.Duration) (*Report, error) {
 	served := r.chronicle.judge(cohorts, end, r.findings)
 	report := &Report{
 		Name: r.Workload.Name, Seconds: loadEnd.Seconds(), Faults: r.struck,
-		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: len(r.history.Confirmed()), Findings: r.findings, Effects: effects,
+		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: r.decisions, Findings: r.findings, Effects: effects,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
 	for _, span := range r.chronicle.hiccups {

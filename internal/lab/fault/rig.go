@@ -108,8 +108,9 @@ func (r *Rig) fitBadDisks() error {
 
 // withBadDisk returns a binary that has ServeCommand: the given one if it has. If that is
 // this very program, it builds one into dir, from the source in the working directory.
+// A cluster without a binary is left as it is, for its owner to give it one.
 func withBadDisk(binary, dir string) (string, error) {
-	if exec.Command(binary, ServeCommand, "--help").Run() == nil {
+	if binary == "" || exec.Command(binary, ServeCommand, "--help").Run() == nil {
 		return binary, nil
 	}
 	missing := fmt.Errorf("%s cannot fail its own disk, as this workload needs: run the command inside Verdict's source, "+
