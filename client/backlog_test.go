@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 const forever = 2 * time.Minute

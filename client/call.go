@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // There is one way to retry. A call whose attempt fails goes to the next of its slot's replicas at

@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // For those who change this package: a call (call.go) makes attempts on links (link.go), which the map

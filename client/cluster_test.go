@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
 )
 
 // patience is far longer than any machine should need.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // The errors that calls return, to be tested with [errors.Is].

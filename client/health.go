@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // There is one way to detect a slow or failed node: another replica does what it did not.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 func TestTwoFrozenNodesCostCallersAFewHedgeDelays(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // There is one bound on what is in flight: each link's window. Calls beyond it queue in the client,

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 type (

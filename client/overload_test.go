@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // standIn starts a node that decides nothing, and gives every proposal the outcome

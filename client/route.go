@@ -8,9 +8,9 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/service/stream"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // layout is the cluster's map, and the link to the holder of each seat of each group.

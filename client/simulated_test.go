@@ -11,8 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // simulation is a client and some nodes that decide nothing, but take their time over it. It is

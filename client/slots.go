@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/stream"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // DefaultTimeout limits a Propose or Read whose context has no deadline.

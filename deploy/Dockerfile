@@ -8,7 +8,7 @@ RUN go mod download
 COPY . .
 ARG COMMIT
 RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
-    -ldflags "-X github.com/verdict-project/verdict/internal/service/release.commit=$COMMIT" ./cmd/verdict
+    -ldflags "-X github.com/verdict-project/verdict/internal/process.commit=$COMMIT" ./cmd/verdict
 
 FROM alpine:3
 RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /mark

@@ -75,8 +75,9 @@ func TestEachFunctionOnAProposalsWayIsInAFileThatItsRowNames(t *testing.T) {
 	for row := range strings.Lines(read(t, "architecture.md")) {
 		var source string
 		for _, file := range goFile.FindAllStringSubmatch(row, -1) {
-			paths, _ := filepath.Glob("../internal/*/" + file[1]) // only a bad pattern is an error
-			source += read(t, paths...)
+			paths, _ := filepath.Glob("../internal/" + file[1]) // only a bad pattern is an error
+			nested, _ := filepath.Glob("../internal/*/" + file[1])
+			source += read(t, append(paths, nested...)...)
 		}
 		for _, name := range function.FindAllStringSubmatch(row, -1) {
 			declaration := `\nfunc ` + name[2] + `\(`

@@ -40,7 +40,7 @@ func readDiagram(t *testing.T) diagram {
 }
 
 func folderNamed(t *testing.T, name string) string {
-	for _, folder := range []string{"internal/service/" + name, "internal/" + name, name} {
+	for _, folder := range []string{"internal/" + name, name} {
 		if _, err := os.Stat("../" + folder); err == nil {
 			return folder
 		}
@@ -84,19 +84,20 @@ func (d diagram) breaches(f file) (breaches []string) {
 	return breaches
 }
 
-var drawn = []string{"check", "client", "cmd", "internal/core", "internal/lab", "internal/model", "internal/service"}
+var drawn = []string{"check", "client", "cmd", "internal/admin", "internal/cluster", "internal/core", "internal/lab", "internal/model",
+	"internal/node", "internal/process", "internal/proxy", "internal/server", "internal/store", "internal/transport"}
 
 func TestPackagesImportOnlyAlongTheDiagramsArrows(t *testing.T) {
 	layered := rule(readDiagram(t).breaches)
 	layered.holdsFor(t, readSource(t, drawn...))
 
 	for name, forbidden := range map[string]string{
-		"client/new.go":                     "internal/service/store", // a client would have to link Pebble
-		"internal/model/new.go":             "internal/service/node",
-		"internal/service/server/new.go":    "internal/lab/fault", // a node would hold a switch for faults
-		"internal/service/node/host/new.go": "internal/service/node/records",
-		"internal/service/store/new.go":     "internal/service/peer",
-		"internal/service/undrawn/new.go":   "internal/core/wire",
+		"client/new.go":           "internal/store", // a client would have to link Pebble
+		"internal/model/new.go":   "internal/node",
+		"internal/server/new.go":  "internal/lab/fault", // a node would hold a switch for faults
+		"internal/node/new.go":    "internal/server",
+		"internal/store/new.go":   "internal/transport/peer",
+		"internal/undrawn/new.go": "internal/core/wire",
 	} {
 		layered.catches(t, name, `import "`+module+forbidden+`"`)
 	}

@@ -39,7 +39,7 @@ func TestTheCoreHasNoClockChanceNetworkOrDisk(t *testing.T) {
 
 	for _, code := range []string{
 		`import "time"`, `import "math/rand/v2"`, `import "hash/maphash"`, `import "net"`, `import "os"`, `import "sync"`,
-		`import "` + module + `internal/service/topology"`, // which has a way to all of those
+		`import "` + module + `internal/cluster/topology"`, // which has a way to all of those
 		`import "fmt"; func f() { fmt.Scan() }`, `import f "fmt"`, `func f() { go f() }`,
 	} {
 		pure.catches(t, "internal/core/replica/new.go", code)

@@ -7,7 +7,7 @@ you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [one 
 An entry tells how things stood on its day, and says at the top if a later one has replaced it. [docs/](../docs) has the
 present design and figures. To go from a file to its reasons, use the tables in
 [the architecture](../docs/architecture.md#answering-in-time). Paths are today's, and before `bddecb3` the packages of
-`internal/core` and `internal/service` lay directly in `internal/`. The entries use the words of
+`internal/core` and `internal` lay directly in `internal/`. The entries use the words of
 [docs/concepts.md](../docs/concepts.md), and [a few more](#words).
 
 ## The protocol

@@ -7,7 +7,7 @@ is told as soon as three votes are flushed: the mark "decided" is written lazily
 We built the cautious version, and then took each precaution out again (with `go test -overlay`) to see whether it is
 needed. The process test exports 24 times under load, each time just after a kill, a wipe, a pause or a restore.
 
-| version | stories in `internal/service/node` | `TestEveryExportIsCompleteWhileNodesFailAndForget` |
+| version | stories in `internal/node` | `TestEveryExportIsCompleteWhileNodesFailAndForget` |
 |---|---|---|
 | one replica's disk | 3 fail | loses a decision in the third export, after two nodes return |
 | a majority, but only records marked decided | 2 fail | passes 15 exports, and loses a decision after all five are killed |

@@ -334,7 +334,7 @@ We expected rival rounds. They were the smallest part. From `perf`, in percent o
   from (`store/cache.go`).
 - **Repair chased what was on its way.** Under load two replicas always differ. Comparing them took 4% at the source,
   and 3% went on the repair loop. A busy node now compares itself with a seat that was level every 10 s, not every 5
-  (`node/host/copying.go`).
+  (`node/copying.go`).
 
 ### What says that the processor is behind
 
@@ -350,7 +350,7 @@ second.
 | the wait of answered calls, as in CoDel | grows, half as fast as the queue | So it does on slow disks, where refusing cures nothing. |
 | **strain: how long a flush computes, leaving out its sync** | 100 to 300 ms; up to 60 in the closed loop | Kept. At the peak on disks of 450 ms it is mostly 5 to 40. |
 
-A flush takes all that has piled up, whichever node admitted it, so strain needs no baseline (`node/host/strain.go`).
+A flush takes all that has piled up, whichever node admitted it, so strain needs no baseline (`node/strain.go`).
 The door (`node/admission/line.go`) begins to shed when 512 calls are in flight, Little's law says that they will wait
 300 ms, and strain is a quarter of that. The Go client's calls have a line of their own, with half of those times: it
 keeps what is refused, and so its backlog never causes a `429` for anyone else.

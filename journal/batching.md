@@ -25,7 +25,7 @@ one change to the third.
 
 - **Tables.** Writing one took half of the core for a tenth of a second. Pauses for that existed, but only with one
   thread, which a node has not had [for long](runtime-settings.md). They now follow the rate of commits, so that
-  compaction cannot fall behind (`store/files/paced.go`).
+  compaction cannot fall behind (`store/paced.go`).
 - **`SCHED_BATCH`.** Linux lets a thread that wakes preempt the one that woke it, so each hand-off interrupted work that
   was nearly done. Under this policy a thread finishes, and the next finds all that has queued.
 
@@ -114,10 +114,10 @@ Proposal p99 in ms at peak through the Go client, 6 to 8 s a run, builds in turn
 
 The rows from the third on also hedge only against a node that has gone silent, or after seven usual waits (`f84d059`).
 
-- **The budget** (`internal/service/node/turn/outbox.go`) is not a timer that waits to fill. Output leaves at once until
+- **The budget** (`internal/node/outbox.go`) is not a timer that waits to fill. Output leaves at once until
   the node has written more than its cores can afford; only then do the outputs of several events share their packets
   and their flush.
-- **Raw socket calls** (`internal/service/socket`) took the process from 31% of the core to 25%, by leaving the
+- **Raw socket calls** (`internal/transport/socket`) took the process from 31% of the core to 25%, by leaving the
   runtime's monitor thread asleep. They did not move the tail by themselves.
 - **A second thread on one core** helped, probably because a goroutine that compacts or collects otherwise keeps the
   only thread for 10 ms, whereas the kernel lets a waking thread in at once.
@@ -294,7 +294,7 @@ The [budget of writes](#earlier-a-budget-of-writes) was again the only large lev
 
 So a small budget lengthens waits on a machine with room, and shortens them on one without. It did shrink already once
 64 calls queued, but by then the host has been stalling the machine for some time. Now it also shrinks while less than
-0.6 of a core is idle, by the kernel's account (`node/turn/budget.go`). The process's own time would miss half of the
+0.6 of a core is idle, by the kernel's account (`node/budget.go`). The process's own time would miss half of the
 cost. Light traffic is exempt, since the machine may be busy with something else, and so are writes that carry 16
 messages already, which leaves a flood its speed.
 

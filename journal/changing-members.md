@@ -36,7 +36,7 @@ Cancelling has a trap of its own. The newcomer may have claimed the seat unseen,
 with it a catch-up, during which it does not vote. With two others down that would stop a working group. So it keeps
 its old replica until there are enough others to catch up from.
 
-Each of these is a story in `internal/service/node/members_test.go`. Without the previous holder, or without that last
+Each of these is a story in `internal/node/members_test.go`. Without the previous holder, or without that last
 guard, the matching story fails.
 
 ## Under load

@@ -8,7 +8,7 @@ answer within seconds of a healed cut cannot be left to TCP, whose back-off grow
 The usual shape in Go is a writing goroutine for each connection (799f6fc). The other is for whoever flushes to call
 `write` on the non-blocking socket, and to start a goroutine only for what the kernel has no room for (fd73492).
 
-`go test ./internal/service/peer -run - -bench Quorum -benchtime 4000x` sends 120 bytes to four other processes, waits
+`go test ./internal/transport/peer -run - -bench Quorum -benchtime 4000x` sends 120 bytes to four other processes, waits
 for two answers, and rests. All five processes were pinned to the cores shown, on a quiet 32-core virtual machine, and
 the two builds ran alternately. Times are in µs, for each of three runs; CPU is that of the asking process.
 

@@ -18,10 +18,10 @@ proposal from the socket to the disk and back showed what no count of lines does
 | commit | | largest package after, in files |
 |---|---|--:|
 | `bddecb3` | `internal/` is `core`, `service`, `model` and `lab` | |
-| `42ec8cf` | `node` routes; `node/host` runs the replicas, and sees of its node only what `host.Node` lists; `turn`, `pace`, `inquiry` and `records` stand alone | 13 |
+| `42ec8cf` | `node` routes; `node` runs the replicas, and sees of its node only what `host.Node` lists; `turn`, `pace`, `inquiry` and `records` stand alone | 13 |
 | `33dec23` | `server` is a `port`, three fronts, and the one `gate` behind them | 8 |
 | `4d53bed` | the operator's HTTP client left `cmd/verdict` for `admin`, with a method for each route | |
-| `da590f6` | `store/mark`, and the file systems under Pebble in `store/files` | 18 |
+| `da590f6` | `store`, and the file systems under Pebble in `store` | 18 |
 
 Two seams were not obvious. The router and the host both add to a *turn*, so that had to be a third package beneath
 both. And each message is now read in the file that sends it, so `inbox.go` only dispatches.

@@ -114,7 +114,7 @@ Again with the home ballot, and with `flat-out --duration 5s` on 12 cores and on
 | own, written by whoever learns | 516, 1.41 | 328, 18,400 | 227, 15,500, 7.2 |
 | the same, one burst for all connections | 522, 1.47 | 295, 23,000 | 207, 17,300, 3.2 |
 
-Serving alone, client included (`go test ./internal/service/server -run - -bench . -cpu 1`): 15-18 µs and 16 allocations
+Serving alone, client included (`go test ./internal/server -run - -bench . -cpu 1`): 15-18 µs and 16 allocations
 a read, against 26-28 µs and 38 through net/http.
 
 ### Why it was chosen

@@ -7,8 +7,8 @@ Flat out, the store was about 65% of a node's processor time. All figures are fr
 else running on it, so we compared processor time, and ran rivals side by side. Waits from it are given only in such
 pairs.
 
-    CGO_ENABLED=0 go test ./internal/service/store -run - -bench FlatOut -benchtime 2000000x -cpu 4
-    CGO_ENABLED=0 go test ./internal/service/store -run - -bench FullStore -benchtime 1x -cpu 4 -records 5000000
+    CGO_ENABLED=0 go test ./internal/store -run - -bench FlatOut -benchtime 2000000x -cpu 4
+    CGO_ENABLED=0 go test ./internal/store -run - -bench FullStore -benchtime 1x -cpu 4 -records 5000000
 
 ## Result
 

@@ -36,7 +36,7 @@ Failures of runs of a whole package. The last column counts further repeats of c
 | `lab/chaos` | 0 of 15 | 0 of 6 | 6 of 8 | |
 | `lab/load`, `local`, `netfault` | 0 of 90, 100, 123 | 0 of 87, 89, 100 | | |
 | `node` | 1 of 133 | 4 of 22 | 0 of 25 | 2,400 |
-| `node/host` | 0 of 125 | 1 of 102 | | 520 |
+| `node` | 0 of 125 | 1 of 102 | | 520 |
 | `peer` | 0 of 92 | 0 of 87 | | 240 |
 | `server` | 0 of 53 | 0 of 44 | | |
 | `server/port` | 0 of 72 | 0 of 68 | | 4,940 |

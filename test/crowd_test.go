@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/load"
-	"github.com/verdict-project/verdict/internal/service/socket"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 func TestOneNodeHoldsTenThousandClientsAndTheirAllReconnecting(t *testing.T) {

@@ -30,8 +30,8 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/service/socket"
-	"github.com/verdict-project/verdict/internal/service/stream"
+	"github.com/verdict-project/verdict/internal/transport/socket"
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/service/archive"
 )
 
 // verdict runs a command against the cluster, and returns its output.
@@ -105,7 +105,7 @@ func (c *cluster) expectAll(tr *traffic, command ...string) (decisions int) {
 	}
 	exported := map[string]string{}
 	for line := range bytes.Lines(out) {
-		var d archive.Decision
+		var d admin.Decision
 		err := json.Unmarshal(line, &d)
 		if _, twice := exported[d.Slot]; err != nil || twice || !tr.agrees(d.Slot, d.Value) {
 			c.t.Fatalf("a wrong or repeated line (%v): %s", err, line)

@@ -13,8 +13,8 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/plant"
-	"github.com/verdict-project/verdict/internal/service/peer"
-	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // These follow docs/upgrading.md, with later releases made from this source.
@@ -23,13 +23,13 @@ import (
 func buildRelease(t *testing.T, disk, wire int) string {
 	changes, err := plant.Parse("release", fmt.Sprintf(`A later release.
 
---- internal/service/release/release.go
+--- internal/process/version.go
 -var commit string
 +var commit = "v9"
---- internal/service/store/keys.go
+--- internal/store/keys.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
---- internal/service/peer/hello.go
+--- internal/transport/peer/hello.go
 -const Protocol = %d
 +const Protocol = %[3]d + %d
 `, store.FormatVersion, disk, peer.Protocol, wire))

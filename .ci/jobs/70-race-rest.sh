@@ -4,5 +4,5 @@
 apart=TestAPowerLossAtAnySync
 .ci/together 2 <<-END
 	.ci/race $(go list ./... | grep -E -f .ci/computing | xargs) -skip $apart
-	.ci/race ./internal/service/store -run $apart
+	.ci/race ./internal/store -run $apart
 END

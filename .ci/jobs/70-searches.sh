@@ -3,7 +3,7 @@
 crosscheck=check/search programs=TestEveryMixOfReductionsAgreesOnRandomPrograms
 {
 	echo .ci/test-long internal/lab/plant
-	echo .ci/test-long internal/service/store
+	echo .ci/test-long internal/store
 	echo .ci/test-long $crosscheck -skip $programs
 	# The cross-check's many tiny searches queue for the allocator's lock if they share
 	# a process. So its numbered programs are shared out among ten, by their last digit.

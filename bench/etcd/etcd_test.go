@@ -13,10 +13,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/verdict-project/verdict/bench/etcd"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // TestMain lets the test binary be a member.

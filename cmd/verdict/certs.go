@@ -13,8 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 type certsCommand struct {

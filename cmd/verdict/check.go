@@ -11,12 +11,11 @@ import (
 	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/check/trace"
 	"github.com/verdict-project/verdict/internal/model"
-	"github.com/verdict-project/verdict/internal/model/ladder"
 )
 
 // checker holds the flags of "verdict check".
 type checker struct {
-	plan      ladder.Plan
+	plan      model.Plan
 	scenario  model.Scenario
 	stateless bool
 	cases     bool
@@ -92,16 +91,16 @@ func (c *checker) completePlan(given func(flag string) bool) (err error) {
 	if bounded || c.stateless || c.cases || p.Samples > 0 || p.Certificate != "" {
 		p.Goal = &c.scenario
 	}
-	if s := &c.scenario; ladder.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
+	if s := &c.scenario; model.NeedsRestrictions(*s) && p.Samples == 0 && !given("restarted") && !given("no-joins") {
 		s.Restarted, s.NoJoins = true, true
 	}
 	switch {
 	case c.stateless:
-		p.Method = ladder.Stateless
+		p.Method = model.Stateless
 	case c.cases:
-		p.Method = ladder.ByCases
+		p.Method = model.ByCases
 	case !given("cases") && !given("without"):
-		p.Method = ladder.MethodFor(c.scenario)
+		p.Method = model.MethodFor(c.scenario)
 	}
 	p.Without, err = search.ParseReductions(c.without)
 	return err
@@ -125,7 +124,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 }
 
 // explain shrinks and replays a violation, and only then reports it.
-func (c *checker) explain(out *checkOutput, result ladder.Result) error {
+func (c *checker) explain(out *checkOutput, result model.Result) error {
 	system, err := openScenario(result.System)
 	if err != nil {
 		return err

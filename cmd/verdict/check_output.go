@@ -10,7 +10,7 @@ import (
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/trace"
-	"github.com/verdict-project/verdict/internal/model/ladder"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 // checkOutput tells how a ladder of searches goes, and chooses the exit code.
@@ -60,7 +60,7 @@ func (o *checkOutput) searched(r check.Report, left int) {
 	}
 }
 
-func (o *checkOutput) violation(r ladder.Result, shrunk *trace.Trace, path string) error {
+func (o *checkOutput) violation(r model.Result, shrunk *trace.Trace, path string) error {
 	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
 	if r.Outcome == check.Doubtful {
 		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
@@ -69,7 +69,7 @@ func (o *checkOutput) violation(r ladder.Result, shrunk *trace.Trace, path strin
 }
 
 // conclude reports a check that found no violation.
-func (o *checkOutput) conclude(r ladder.Result, summary ladder.Summary) error {
+func (o *checkOutput) conclude(r model.Result, summary model.Summary) error {
 	status := exit(exitUnknown, nil)
 	switch r.Outcome {
 	case check.Safe:
@@ -84,11 +84,11 @@ func (o *checkOutput) conclude(r ladder.Result, summary ladder.Summary) error {
 	return errors.Join(o.print(r, &summary, "", text+summary.String()), status)
 }
 
-func (o *checkOutput) print(r ladder.Result, summary *ladder.Summary, tracePath, text string) error {
+func (o *checkOutput) print(r model.Result, summary *model.Summary, tracePath, text string) error {
 	report := struct {
-		ladder.Result
-		Summary *ladder.Summary `json:"summary,omitempty"`
-		Trace   string          `json:"trace,omitempty"`
+		model.Result
+		Summary *model.Summary `json:"summary,omitempty"`
+		Trace   string         `json:"trace,omitempty"`
 	}{r, summary, tracePath}
 	return printReport(o.stdout, o.json, report, "\n"+text)
 }

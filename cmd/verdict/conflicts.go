@@ -7,8 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/admin"
-	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 func newConflictsCommand() *cobra.Command {
@@ -45,7 +44,7 @@ Exit codes:
 	return cmd
 }
 
-func listConflicts(ctx context.Context, nodes *endpoints) (*admin.Client, []archive.Conflict, error) {
+func listConflicts(ctx context.Context, nodes *endpoints) (*admin.Client, []admin.Conflict, error) {
 	cluster, err := nodes.admin()
 	if err != nil {
 		return nil, nil, err
@@ -89,7 +88,7 @@ Exit codes:
 				return usagef("nothing was done; confirm with --yes")
 			}
 			for i, c := range chosen {
-				settled, err := cluster.Settle(cmd.Context(), archive.Settlement{Slot: c.Slot, Keep: ids[i]})
+				settled, err := cluster.Settle(cmd.Context(), admin.Settlement{Slot: c.Slot, Keep: ids[i]})
 				if err != nil {
 					return err
 				}
@@ -108,8 +107,8 @@ Exit codes:
 }
 
 // conflictsWith returns the conflict that has each id.
-func conflictsWith(ids []string, conflicts []archive.Conflict) (chosen []archive.Conflict, err error) {
-	byID, taken := map[string]archive.Conflict{}, map[string]bool{}
+func conflictsWith(ids []string, conflicts []admin.Conflict) (chosen []admin.Conflict, err error) {
+	byID, taken := map[string]admin.Conflict{}, map[string]bool{}
 	for _, c := range conflicts {
 		for _, choice := range c.Choices {
 			byID[choice.ID] = c

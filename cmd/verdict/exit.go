@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/admin"
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 // Exit codes mean the same in every subcommand. A RunE that returns a plain

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 type exportOptions struct {
@@ -60,10 +60,10 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	groups, meter := len(layout.Groups), newMeter(cmd)
-	exporter := archive.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Progress: func(at archive.Position) {
+	exporter := admin.Exporter{Map: layout, Prefix: o.prefix, Fetch: cluster.Export, Progress: func(at admin.Position) {
 		meter.set(int64(at.Group), int64(groups), fmt.Sprintf("%d of %d groups, %d decisions", at.Group, groups, at.Written))
 	}}
-	var at archive.Position
+	var at admin.Position
 	if o.output == "" {
 		at, err = exporter.Export(cmd.Context(), at, cmd.OutOrStdout())
 	} else {

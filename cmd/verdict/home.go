@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 func newHomeCommand() *cobra.Command {

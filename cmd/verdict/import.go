@@ -9,13 +9,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/archive"
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 type importOptions struct {
 	endpoints
 	skip int
-	keys archive.Keys
+	keys admin.Keys
 }
 
 func newImportCommand() *cobra.Command {
@@ -67,10 +67,10 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	}
 	cluster.PreferReady(cmd.Context())
 	conflicts, meter := 0, newMeter(cmd)
-	send := func(ctx context.Context, batch []byte) (archive.Imported, error) {
+	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
 		return cluster.Import(ctx, batch, o.keys)
 	}
-	importer := archive.Importer{Send: send, Progress: func(line int, result archive.Imported) {
+	importer := admin.Importer{Send: send, Progress: func(line int, result admin.Imported) {
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)

@@ -13,9 +13,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/peer"
-	"github.com/verdict-project/verdict/internal/service/release"
-	"github.com/verdict-project/verdict/internal/service/store"
+	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // labCommands are those that only a build tag adds. A release has none.
@@ -30,7 +30,7 @@ a slot and be told its one decision, which never changes.`,
 		Example: `  verdict dev                              # a cluster on this machine, until Ctrl-C
   verdict propose batch/42/owner worker-a  # in another terminal
   verdict read batch/42/owner`,
-		Version:       fmt.Sprintf("%s (disk format %d, peer protocol %d)", release.Version(), store.FormatVersion, peer.Protocol),
+		Version:       fmt.Sprintf("%s (disk format %d, peer protocol %d)", process.Version(), store.FormatVersion, peer.Protocol),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 type proposeOptions struct {

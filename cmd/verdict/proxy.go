@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/process"
-	"github.com/verdict-project/verdict/internal/service/proxy"
+	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/proxy"
 )
 
 func newProxyCommand() *cobra.Command {

@@ -9,10 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/process"
-	"github.com/verdict-project/verdict/internal/service/server"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/server"
 )
 
 type serveOptions struct {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/service/overview"
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 const clearScreen = "\x1b[H\x1b[2J"
@@ -72,7 +72,7 @@ func (o *statusOptions) run(cmd *cobra.Command) error {
 }
 
 // print returns the exit that goes with what it has printed.
-func (o *statusOptions) print(out io.Writer, view overview.Overview) error {
+func (o *statusOptions) print(out io.Writer, view admin.Overview) error {
 	var subject any = view
 	text, good := view.String(), view.Well()
 	if o.canStop != "" {

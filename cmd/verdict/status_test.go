@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
-	"github.com/verdict-project/verdict/internal/service/overview"
 )
 
 func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
@@ -24,7 +24,7 @@ func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
 		t.Fatal(err)
 	}
 	views := json.NewDecoder(out)
-	await := func(health overview.Health) (view overview.Overview) {
+	await := func(health admin.Health) (view admin.Overview) {
 		for view.Health != health {
 			if err := views.Decode(&view); err != nil {
 				t.Fatalf("the watch ended before it said %s: %v", health, err)
@@ -33,13 +33,13 @@ func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
 		return view
 	}
 
-	asked := await(overview.Full).SeenFrom
+	asked := await(admin.Full).SeenFrom
 	for i, n := range cluster.Nodes {
 		if n.Name == asked {
 			localtest.Apply(t, cluster, "kill", i)
 		}
 	}
-	await(overview.Fragile)
+	await(admin.Fragile)
 	watch.Process.Signal(os.Interrupt)
 	if err := watch.Wait(); err != nil {
 		t.Errorf("after Ctrl-C: %v", err)

@@ -36,7 +36,7 @@ func TestMain(m *testing.M) {
 	dir := must(os.MkdirTemp("", "probe"))
 	defer os.RemoveAll(dir)
 	verdict = build(dir+"/verdict", "/cmd/verdict")
-	nextVerdict = build(dir+"/next", "/cmd/verdict", "-ldflags=-X "+module+"/internal/service/release.commit=v9.9.9")
+	nextVerdict = build(dir+"/next", "/cmd/verdict", "-ldflags=-X "+module+"/internal/process.commit=v9.9.9")
 	m.Run()
 }
 

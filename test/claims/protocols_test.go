@@ -7,9 +7,9 @@ import (
 	"crypto/tls"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // statusCode is an HTTP status, to which the other protocols are mapped, or 0 without a well-formed answer.

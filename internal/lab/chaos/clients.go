@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/proxy"
+	"github.com/verdict-project/verdict/internal/proxy"
 )
 
 const (

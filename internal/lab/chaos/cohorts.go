@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // cohort is the record of some groups, and the nodes among which their seats are.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // story is what callers saw of one slot, and the faults meanwhile, on the nodes a, b, c and so on.

@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 const (

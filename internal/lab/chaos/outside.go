@@ -10,11 +10,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // outside is what a run knows of a cluster that somebody else fails, and keeps a

@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/archive"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // A record file lets several machines load one cluster, and one judge all that they saw.
@@ -175,7 +175,7 @@ func (r *run) judgeExport(export Export) error {
 	defer file.Close()
 	r.history.CheckExport(func(yield func(history.Decision) bool) {
 		for lines := json.NewDecoder(bufio.NewReader(file)); lines.More(); {
-			var d archive.Decision
+			var d admin.Decision
 			if err = lines.Decode(&d); err != nil || !yield(history.Decision{Slot: d.Slot, Key: d.Key, Value: d.Value}) {
 				return
 			}

@@ -27,11 +27,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // Config describes a run.

@@ -17,7 +17,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/netfault"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/peer"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // ServeCommand is "serve" on a bad disk. Only a binary built with the tag BuildTag has it.

@@ -15,8 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // HTTP is a Target that asks one node over plain HTTP/1.1, with a kept-alive

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/socket"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // Config describes a run. Workload and Targets are required, and so is Inject

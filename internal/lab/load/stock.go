@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
 )
 
 // maxStockConnections is the most that a Stock target opens to its node. Five

@@ -18,7 +18,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
 // crowd is the number of nodes beyond which each runs Go code on one thread only.

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/service/access"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
 // stopPatience is how long a node may take to obey SIGTERM.

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
-	"github.com/verdict-project/verdict/internal/service/archive"
 )
 
 // Beyond what docs/failures.md says is survived, a slot may be decided twice. That excuses only
@@ -137,7 +137,7 @@ func (w *world) settleSplits() {
 	}
 	w.result.Faults["split"] += len(splits)
 	ctx := context.Background()
-	var listed []archive.Conflict
+	var listed []admin.Conflict
 	var err error
 	// A node may have written a conflict a moment before it counts it.
 	w.await(time.Second, func() bool {
@@ -146,13 +146,13 @@ func (w *world) settleSplits() {
 	})
 	kept := map[string]string{}
 	for _, name := range splits {
-		i := slices.IndexFunc(listed, func(c archive.Conflict) bool { return c.Slot == name })
+		i := slices.IndexFunc(listed, func(c admin.Conflict) bool { return c.Slot == name })
 		a := w.ask(w.anyone(), w.slotNamed[name], w.slotNamed[name].read())
 		refused := errors.Is(a.Err, client.ErrConflict) || a.Err != nil && strings.Contains(a.Err.Error(), "conflicting-decisions")
 		if w.judge(history.ShowsSplit, i >= 0 && refused, name, "listed: %t (%v); a read gets %.40q, with the error %v", i >= 0, err, a.Value, a.Err) {
 			s := w.slotNamed[name]
 			keep := pick(w.random, w.machines[w.layout.Groups[s.group][0].Node-1].replicas[s.group].records[name].Decisions()...)
-			_, err := w.admin().Settle(ctx, archive.Settlement{Slot: name, Keep: archive.ChoiceID(name, keep)})
+			_, err := w.admin().Settle(ctx, admin.Settlement{Slot: name, Keep: admin.ChoiceID(name, keep)})
 			w.judge(history.ShowsSplit, err == nil, name, "it cannot be settled: %v", err)
 			kept[name] = keep.Value
 		}

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // Callers look for wrong answers. They ask any node whatever its state, over HTTP or through

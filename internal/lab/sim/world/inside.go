@@ -9,15 +9,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/diskfault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
-	"github.com/verdict-project/verdict/internal/service/admin"
-	"github.com/verdict-project/verdict/internal/service/store"
-	"github.com/verdict-project/verdict/internal/service/store/mark"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 // The checks from inside. They stand where the core trusts the code around it, and so see a
@@ -58,8 +57,8 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 	defer p.uninterrupted()()
 	m, after := p.machine, func() {}
 	switch function {
-	case "mark.Open":
-		argument[mark.Options](args).Boot = m.bootID()
+	case "OpenRollbackCounter":
+		argument[store.RollbackOptions](args).Boot = m.bootID()
 	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
 		after = func() { *argument[bool](args) = false }
 	case "admission.enter":

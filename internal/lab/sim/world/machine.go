@@ -8,11 +8,11 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
-	"github.com/verdict-project/verdict/internal/service/node"
-	"github.com/verdict-project/verdict/internal/service/server"
-	"github.com/verdict-project/verdict/internal/service/topology"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/server"
 )
 
 const clientPort, zones = 7400, 3

@@ -13,15 +13,14 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
-	"github.com/verdict-project/verdict/internal/service/access"
-	"github.com/verdict-project/verdict/internal/service/admin"
-	"github.com/verdict-project/verdict/internal/service/archive"
-	"github.com/verdict-project/verdict/internal/service/topology"
 )
 
 // What an operator does, through the routes that the verdict command uses.
@@ -200,10 +199,10 @@ func (w *world) readMany() {
 
 func (w *world) export(prefix string, found func(slot, value string)) error {
 	var out bytes.Buffer
-	e := archive.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(archive.Position) {}}
-	_, err := e.Export(context.Background(), archive.Position{}, &out)
+	e := admin.Exporter{Map: w.layout, Prefix: prefix, Fetch: w.admin().Export, Progress: func(admin.Position) {}}
+	_, err := e.Export(context.Background(), admin.Position{}, &out)
 	for line := range bytes.Lines(out.Bytes()) {
-		var d archive.Decision
+		var d admin.Decision
 		if err := json.Unmarshal(line, &d); err != nil {
 			var split struct{ Slot string }
 			check(json.Unmarshal(line, &split))
@@ -228,17 +227,17 @@ func (w *world) list(prefix string, found func(slot, value string)) error {
 // importSome imports new slots, which others race for. An import that meets no conflict has won them all.
 func (a action) importSome() {
 	a.say(a.nodes[:1], "import")
-	var batch []archive.Decision
+	var batch []admin.Decision
 	for range 1 + a.r.IntN(4) {
 		s := a.newSlot()
-		batch = append(batch, archive.Decision{Slot: s.name, Proposal: paxos.Proposal{Key: "imported", Value: "imported " + s.name}})
+		batch = append(batch, admin.Decision{Slot: s.name, Proposal: paxos.Proposal{Key: "imported", Value: "imported " + s.name}})
 		a.crowd(1, 4*a.setup.Latency, func() { a.question(a.anyone(), s) })
 	}
 	a.call(func() {
 		text, err := json.Marshal(batch)
 		check(err)
 		began := time.Now()
-		result, err := a.admin().Import(context.Background(), text, archive.Keys{})
+		result, err := a.admin().Import(context.Background(), text, admin.Keys{})
 		for _, d := range batch {
 			r := history.Request{Node: operator, Slot: d.Slot, Propose: true, Key: d.Key, Value: []byte(d.Value), Start: began, End: time.Now(), Outcome: history.NoAnswer}
 			if err == nil && !slices.Contains(result.Conflicts, d.Slot) {

@@ -1,0 +1,110 @@
+// Package admin is the client of the routes for operators, as the verdict command
+// uses them. The routes are in this file, and the way to a node in call.go.
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// Client reaches a cluster through some of its nodes. It is for one goroutine.
+type Client struct {
+	Addresses []string
+	Access    access.Client
+	// Timeout bounds one try, and the time in which further tries may begin.
+	Timeout time.Duration
+	// Hint is added to the error when no node can be reached at all.
+	Hint string
+
+	next int // the address to try first
+}
+
+// Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
+func (c *Client) Map(ctx context.Context) (*topology.Map, error) {
+	file, err := c.callAny(ctx, http.MethodGet, "/v1/cluster", nil)
+	if err != nil {
+		return nil, err
+	}
+	return topology.Parse(file)
+}
+
+// Overview has one node survey all the others.
+func (c *Client) Overview(ctx context.Context) (Overview, error) {
+	return decode[Overview](c.callAny(ctx, http.MethodGet, "/v1/overview", nil))
+}
+
+// Inspect returns what a slot's replicas hold for it.
+func (c *Client) Inspect(ctx context.Context, slot string) (Inspection, error) {
+	return decode[Inspection](c.callAny(ctx, http.MethodGet, "/v1/inspect?slot="+url.QueryEscape(slot), nil))
+}
+
+// Export returns a group's first decisions that have the prefix and sort after a slot.
+func (c *Client) Export(ctx context.Context, group uint32, prefix, after string) (Page, error) {
+	query := url.Values{"group": {fmt.Sprint(group)}, "prefix": {prefix}, "after": {after}}
+	return decode[Page](c.callAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil))
+}
+
+// Import proposes a JSON array of decisions.
+func (c *Client) Import(ctx context.Context, batch []byte, keys Keys) (Imported, error) {
+	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}}
+	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
+}
+
+// Conflicts returns the slots that were decided more than once, of the groups whose replicas report any.
+func (c *Client) Conflicts(ctx context.Context) (all []Conflict, err error) {
+	view, err := c.Overview(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for id, group := range view.Groups {
+		for after, more := "", group.Conflicts > 0; more; more = after != "" {
+			query := url.Values{"group": {fmt.Sprint(id)}, "after": {after}}
+			page, err := decode[Conflicts](c.callAny(ctx, http.MethodGet, "/v1/conflicts?"+query.Encode(), nil))
+			if err != nil {
+				return nil, err
+			}
+			all, after = append(all, page.Conflicts...), page.Next
+		}
+	}
+	return all, nil
+}
+
+// Settle has a slot keep one of its conflicting decisions.
+func (c *Client) Settle(ctx context.Context, s Settlement) (Settled, error) {
+	request, _ := json.Marshal(s) // strings always encode
+	return decode[Settled](c.callAny(ctx, http.MethodPost, "/v1/settle", request))
+}
+
+// ChangeMembers begins a change if it has not begun, and says how far it has come.
+func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (node.Progress, error) {
+	request, _ := json.Marshal(change) // strings always encode
+	return decode[node.Progress](c.callAny(ctx, http.MethodPost, "/v1/members", request))
+}
+
+// StatusOf returns the status of the node at an address.
+func (c *Client) StatusOf(ctx context.Context, address string) (node.Status, error) {
+	return decode[node.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
+}
+
+// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how
+// many of its replicas were waiting for that. Without names the nodes that a loss may do without.
+func (c *Client) Overrule(ctx context.Context, address, name, verb string, without []string) (int, error) {
+	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{"without": without}.Encode()}
+	done, err := decode[node.Overruled](c.call(ctx, http.MethodPost, address, path.String(), nil))
+	return done.Replicas, err
+}
+
+func decode[T any](body []byte, err error) (answer T, _ error) {
+	if err == nil {
+		err = json.Unmarshal(body, &answer)
+	}
+	return answer, err
+}

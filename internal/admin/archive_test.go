@@ -1,0 +1,152 @@
+package admin_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+func TestAnyKeyAndValueSurviveALine(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		text := rapid.OneOf(rapid.StringN(0, 20, 100), rapid.Map(rapid.SliceOfN(rapid.Byte(), 0, 100), func(b []byte) string { return string(b) }))
+		want := admin.Decision{Slot: "a/<é>", Proposal: paxos.Proposal{
+			Key: "k" + text.Draw(t, "key"), Value: text.Draw(t, "value"), At: rapid.Uint64Max(1<<44).Draw(t, "at"),
+		}}
+		line, err := json.Marshal(want)
+		var got admin.Decision
+		if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got != want {
+			t.Fatalf("%s became %+v: %v", line, got, err)
+		}
+	})
+}
+
+func TestEscapesThatMeanOneThingAreAccepted(t *testing.T) {
+	var got admin.Decision
+	if err := json.Unmarshal([]byte(`{"slot": "a", "value": "\ud83d\uDE00 \\udcff", "key": "k"}`), &got); err != nil || got.Value != `😀 \udcff` {
+		t.Errorf("got %q, %v", got.Value, err)
+	}
+}
+
+func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
+	for _, line := range []string{
+		`null`,
+		`{"slot": "a", "value": "v", "value": "w", "key": "k"}`,
+		`{"slot": "a", "key": "k"}`,
+		`{"slot": "a", "value": "v"}`,
+		`{"slot": "a", "value": "v", "key": ""}`,
+		`{"slot": "a", "value": "v", "value_base64": "dw==", "key": "k"}`,
+		`{"slot": "a", "value": "v", "key": "k", "from_a_later_release": 1}`,
+		`{"slot": "a", "value": "` + "\xff" + `", "key": "k"}`,
+		`{"slot": "a", "value": "` + strings.Repeat("v", topology.MaxValue+1) + `", "key": "k"}`,
+		`{"slot": "a\udcff", "value": "v", "key": "k"}`,
+		`{"slot": "a", "value": "\\\ud83d", "key": "k"}`,
+		`{"slot": "\u0000map/1", "value": "v", "key": "k"}`,
+	} {
+		if json.Unmarshal([]byte(line), new(admin.Decision)) == nil {
+			t.Errorf("accepted %.80s", line)
+		}
+	}
+}
+
+// exporter pages through twenty decisions in three groups, two at a time.
+func exporter(t *testing.T) admin.Exporter {
+	layout, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 3)
+	if err != nil {
+		t.Fatal(err)
+	}
+	fetch := func(_ context.Context, group uint32, _, after string) (page admin.Page, err error) {
+		page.Cluster = layout.Cluster.String()
+		for i := range 20 {
+			if slot := fmt.Sprintf("slot/%02d", i); layout.Locate(slot).Group == group && slot > after && page.Next == "" {
+				page.Decisions = append(page.Decisions, admin.Decision{Slot: slot, Proposal: paxos.Proposal{Key: "k", Value: "v"}})
+				if len(page.Decisions) == 2 {
+					page.Next = slot
+				}
+			}
+		}
+		return page, nil
+	}
+	return admin.Exporter{Map: layout, Fetch: fetch, Progress: func(admin.Position) {}}
+}
+
+func TestAnExportCutAtAnyByteResumesToTheSameFile(t *testing.T) {
+	e := exporter(t)
+	var whole bytes.Buffer
+	if at, err := e.Export(t.Context(), admin.Position{}, &whole); err != nil || at.Written != 20 {
+		t.Fatalf("exported %d: %v", at.Written, err)
+	}
+	for cut := range whole.Len() + 1 {
+		at, kept, err := e.Recover(bytes.NewReader(whole.Bytes()[:cut]))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file := bytes.NewBuffer(slices.Clone(whole.Bytes()[:kept]))
+		if at, err = e.Export(t.Context(), at, file); err != nil || at.Written != 20 || file.String() != whole.String() {
+			t.Fatalf("cut at byte %d, it counts %d (%v) and holds\n%s", cut, at.Written, err, file)
+		}
+	}
+}
+
+func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
+	var file strings.Builder
+	const lines = 2500
+	for i := range lines {
+		size := 1
+		if i < 100 {
+			size = topology.MaxValue
+		}
+		fmt.Fprintf(&file, `{"slot": "%d", "value": "%s", "key": "k"}`+"\n", i, strings.Repeat("v", size))
+	}
+	var arrived []admin.Decision
+	var batches int
+	importer := admin.Importer{Progress: func(int, admin.Imported) {}}
+	importer.Send = func(_ context.Context, batch []byte) (admin.Imported, error) {
+		if batches++; batches == 3 {
+			return admin.Imported{}, errors.New("unavailable")
+		}
+		var decisions []admin.Decision
+		if err := json.Unmarshal(batch, &decisions); err != nil || len(batch) > admin.MaxBatchBytes || len(decisions) > admin.MaxBatchDecisions {
+			t.Fatalf("a batch of %d decisions and %d bytes: %v", len(decisions), len(batch), err)
+		}
+		arrived = append(arrived, decisions...)
+		return admin.Imported{}, nil
+	}
+
+	done, err := importer.Import(t.Context(), strings.NewReader(file.String()), 0)
+	if err == nil || done != len(arrived) {
+		t.Fatalf("%d arrived, and it says %d: %v", len(arrived), done, err)
+	}
+	if done, err = importer.Import(t.Context(), strings.NewReader(file.String()), done); err != nil || done != lines || len(arrived) != lines {
+		t.Fatalf("%d arrived, and it says %d: %v", len(arrived), done, err)
+	}
+	for i, d := range arrived {
+		if d.Slot != fmt.Sprint(i) {
+			t.Fatalf("line %d arrived as slot %s", i, d.Slot)
+		}
+	}
+}
+
+func TestAnExportThatFailsOverToAnotherClusterStops(t *testing.T) {
+	e, other := exporter(t), exporter(t)
+	own := e.Fetch
+	e.Fetch = func(ctx context.Context, group uint32, prefix, after string) (admin.Page, error) {
+		if group > 0 {
+			return other.Fetch(ctx, group, prefix, after)
+		}
+		return own(ctx, group, prefix, after)
+	}
+	if at, err := e.Export(t.Context(), admin.Position{}, new(bytes.Buffer)); err == nil || at.Group != 1 {
+		t.Errorf("it came to %+v: %v", at, err)
+	}
+}

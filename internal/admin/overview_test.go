@@ -1,0 +1,109 @@
+package admin_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/admin/admintest"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// expect checks a cluster's health, and which of its nodes must not be stopped.
+func expect(t *testing.T, c *admintest.Cluster, health admin.Health, needed string) admin.Overview {
+	t.Helper()
+	view := c.Overview()
+	var names []string
+	for _, n := range view.Nodes {
+		if !n.CanStop {
+			names = append(names, n.Name)
+		}
+	}
+	if got := strings.Join(names, " "); view.Health != health || got != needed {
+		t.Errorf("%s, and it needs %q; want %s and %q:\n%v", view.Health, got, health, needed, view)
+	}
+	return view
+}
+
+func TestAClusterLosesOneVoterAfterAnother(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	expect(t, c, admin.Full, "")
+
+	delete(c.Reports, 5)
+	expect(t, c, admin.Short, "")
+
+	c.Edit(4, func(s *node.ReplicaStatus) { s.State, s.Records = node.Behind, admintest.Records/4 })
+	if text := expect(t, c, admin.Fragile, "n1 n2 n3").String(); !strings.Contains(text, "catching-up 25%") {
+		t.Errorf("no progress in\n%s", text)
+	}
+
+	full := c.Reports[3]
+	full.DiskFull = true
+	c.Reports[3] = full
+	expect(t, c, admin.Stopped, "n1 n2 n3 n4 n5")
+}
+
+func TestAVoterThatLacksRecordsIsNotYetWell(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	c.Edit(4, func(s *node.ReplicaStatus) { s.Repairing, s.Records = true, admintest.Records/2 })
+	if view := expect(t, c, admin.Full, ""); view.Well() || !strings.Contains(view.String(), "catching-up 50%") {
+		t.Errorf("got\n%v", view)
+	}
+}
+
+func TestVotersThatCannotReachEachOtherDoNotCount(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	for id := range c.Reports {
+		c.Edit(id, func(s *node.ReplicaStatus) { s.Voters = 3 })
+	}
+	expect(t, c, admin.Fragile, "n1 n2 n3 n4 n5")
+}
+
+func TestASeatThatIsBeingHandedOverHasOneVote(t *testing.T) {
+	c := admintest.New(t, 3, 2)
+	var err error
+	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
+		t.Fatal(err)
+	}
+	if view := expect(t, c, admin.Full, ""); view.Well() {
+		t.Error("all is said to be well, though the new node has not started")
+	}
+
+	// The old holder has not heard yet that the new one votes.
+	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
+		{Group: 0, Term: 1, State: node.Voting, Voters: 3}, {Group: 1, Term: 1, State: node.Voting, Voters: 3},
+	}}}
+	delete(c.Reports, 2)
+	expect(t, c, admin.Fragile, "n1 n3 n4")
+}
+
+func TestAThousandNodesFitAScreenWithTheTroubleFirst(t *testing.T) {
+	c := admintest.New(t, 1000, 200)
+	delete(c.Reports, 900)
+	text := expect(t, c, admin.Short, "").String()
+	if lines := strings.Split(text, "\n"); len(lines) > 25 || !strings.HasPrefix(lines[8], "n900 ") {
+		t.Errorf("got\n%s", text)
+	}
+}
+
+func TestWaitsArePooledOverTheNodes(t *testing.T) {
+	c := admintest.New(t, 3, 1)
+	c.Reports[1] = admin.NodeReport{Rates: admin.Tally{Decisions: 98, Waits: []admin.Bucket{{Within: 0.001, Count: 98}, {Within: 0.003, Count: 98}}}}
+	c.Reports[2] = admin.NodeReport{Rates: admin.Tally{Decisions: 2, Waits: []admin.Bucket{{Within: 0.001}, {Within: 0.003, Count: 2}}}}
+	delete(c.Reports, 3)
+	if got := c.Overview().Traffic; got.Decisions != 100 || got.P50 > 0.001 || math.Abs(got.P99-0.002) > 1e-9 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheSummaryNamesTheNodesThatAreDown(t *testing.T) {
+	c := admintest.New(t, 9, 20)
+	for i, want := range []string{"every replica votes.", " Node n1 is down.", " Nodes n1 and n2 are down.", 5: "n3, n4 and n5 are down.", 7: "n3, n4 and 3 more are down."} {
+		delete(c.Reports, uint32(i))
+		if got := c.Overview().Summary; !strings.HasSuffix(got, want) {
+			t.Errorf("got %q, want it to end with %q", got, want)
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package access
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// reloadPeriod is how often a Guard looks at its files.
+const reloadPeriod = 500 * time.Millisecond
+
+// Guard holds one node's certificate, and checks the credentials of others.
+type Guard struct {
+	dir, node string
+	cluster   topology.ClusterID
+	trust     atomic.Pointer[trust]
+}
+
+// files is what a Guard's files hold.
+type files struct{ ca, own, access string }
+
+// trust is one reading of the files. It never changes.
+type trust struct {
+	files
+	cluster     topology.ClusterID
+	authorities *x509.CertPool
+	policy      *policy
+	certificate tls.Certificate
+	expires     time.Time // of that certificate, or of its authority if sooner
+	verified    sync.Map  // the *holder of each certificate that these files have accepted
+}
+
+// NewGuard reads the named node's files from dir.
+func NewGuard(dir string, cluster topology.ClusterID, node string) (*Guard, error) {
+	g := &Guard{dir: dir, node: node, cluster: cluster}
+	f, err := g.read()
+	if err == nil {
+		err = g.adopt(f)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; copy %s, %s and %s from the directory that 'verdict certs' made", err, CAFile, AccessFile, nodeRole.file(node))
+	}
+	return g, nil
+}
+
+func (g *Guard) read() (f files, err error) {
+	// read takes the first of the names that exists. The second is cert-manager's.
+	read := func(names ...string) string {
+		b, failure := readPEM(filepath.Join(g.dir, names[0]))
+		if len(names) > 1 && errors.Is(failure, os.ErrNotExist) {
+			if other, err := readPEM(filepath.Join(g.dir, names[1])); err == nil {
+				return string(other)
+			}
+		}
+		if err == nil {
+			err = failure
+		}
+		return string(b)
+	}
+	f = files{read(CAFile, "ca.crt"), read(nodeRole.file(g.node), "tls.crt"), read(AccessFile)}
+	return f, err
+}
+
+func (g *Guard) adopt(f files) (err error) {
+	t := &trust{files: f, cluster: g.cluster}
+	if t.authorities, err = parseAuthorities([]byte(f.ca)); err != nil {
+		return fmt.Errorf("%s: %w", CAFile, err)
+	}
+	if t.policy, err = parsePolicy([]byte(f.access)); err != nil {
+		return fmt.Errorf("%s: %w", AccessFile, err)
+	}
+	if err := t.takeCertificate(g.node); err != nil {
+		return fmt.Errorf("%s: %w", nodeRole.file(g.node), err)
+	}
+	g.trust.Store(t)
+	return nil
+}
+
+// takeCertificate holds the node's own certificate to what its peers will ask.
+func (t *trust) takeCertificate(node string) (err error) {
+	if t.certificate, err = tls.X509KeyPair([]byte(t.own), []byte(t.own)); err != nil {
+		return err
+	}
+	chain := make([]*x509.Certificate, len(t.certificate.Certificate))
+	for i, der := range t.certificate.Certificate {
+		if chain[i], err = x509.ParseCertificate(der); err != nil {
+			return err
+		}
+	}
+	h, err := t.verify(chain, nodeRole)
+	if err != nil {
+		return err
+	}
+	if h.name != node {
+		return fmt.Errorf("the certificate is that of node %s", h.name)
+	}
+	t.expires = h.expires
+	return nil
+}
+
+func parseAuthorities(file []byte) (*x509.CertPool, error) {
+	pool := x509.NewCertPool()
+	if !pool.AppendCertsFromPEM(file) {
+		return nil, errors.New("it holds no certificate in PEM")
+	}
+	return pool, nil
+}
+
+// Watch takes up changes to the files until ctx ends. Files that are not valid
+// leave the last good ones in force. A change counts once it has been read twice
+// alike, for half of an access file might grant more than the whole.
+// It calls enforce before it logs a change, since operators wait for that line.
+func (g *Guard) Watch(ctx context.Context, log *slog.Logger, enforce func()) {
+	var previous files
+	var complaint string
+	for tick := time.Tick(reloadPeriod); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick:
+		}
+		f, err := g.read()
+		settled := f == previous
+		if previous = f; !settled || f == g.trust.Load().files {
+			complaint = ""
+			continue
+		}
+		if err == nil {
+			err = g.adopt(f)
+		}
+		if err == nil {
+			enforce()
+			log.Info("reloaded the certificates and rights", "expires", g.Expires())
+		} else if complaint == "" {
+			complaint = err.Error()
+			log.Error("cannot reload the certificates and rights; the old ones stay in force", "error", complaint)
+		}
+	}
+}
+
+// Expires returns when the other nodes will begin to refuse this one.
+func (g *Guard) Expires() time.Time { return g.trust.Load().expires }
+
+// Identify returns the client that has sent an Authorization header or, if that
+// is empty, shown the chain. The error is fit to tell the caller.
+func (g *Guard) Identify(authorization string, chain *Chain) (*Identity, error) {
+	t := g.trust.Load()
+	if authorization != "" {
+		return t.identifyBearer(authorization)
+	}
+	if chain == nil {
+		return nil, errors.New("send a bearer token or a client certificate; 'verdict certs --client' makes them")
+	}
+	h, err := chain.holderFor(t, clientRole)
+	if err != nil {
+		return nil, err
+	}
+	id := t.policy.Identities[h.name]
+	if id == nil {
+		return nil, fmt.Errorf("this node's %s has no identity %s", AccessFile, h.name)
+	}
+	return id, nil
+}
+
+func (t *trust) identifyBearer(authorization string) (*Identity, error) {
+	scheme, token, _ := strings.Cut(authorization, " ")
+	// How long the look-up takes says something of a hash at most, and nothing of a token.
+	b, known := t.policy.bearers[hashToken(token)]
+	switch {
+	case !strings.EqualFold(scheme, "Bearer"):
+		return nil, errors.New("write the header as Authorization: Bearer TOKEN")
+	case !known:
+		return nil, errors.New("this node's " + AccessFile + " has no such token")
+	case time.Now().After(b.expires):
+		return nil, errors.New("the token has expired; 'verdict certs --client' makes another")
+	}
+	return b.identity, nil
+}
+
+// AccessDigest returns the SHA-256 of the access file that is in force.
+func (g *Guard) AccessDigest() string {
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(g.trust.Load().access)))
+}
+
+// HasIdentity reports whether the access file names the identity.
+func (g *Guard) HasIdentity(name string) bool { return g.trust.Load().policy.Identities[name] != nil }
+
+// Peer returns the name of the node of this cluster that has shown the chain.
+func (g *Guard) Peer(chain *Chain) (string, error) {
+	h, err := chain.holderFor(g.trust.Load(), nodeRole)
+	if err != nil {
+		return "", err
+	}
+	return h.name, nil
+}
+
+// ForClients returns the TLS of the port for clients. It takes any certificate or
+// none, so that Identify's reason can reach the caller in words.
+func (g *Guard) ForClients() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		NextProtos:     []string{"h2", "http/1.1"},
+		ClientAuth:     tls.RequestClientCert,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &g.trust.Load().certificate, nil },
+	}
+}
+
+// ForPeers returns the TLS for either end of one connection between nodes. Its
+// handshake succeeds only with a node of this cluster; Peer then says which.
+func (g *Guard) ForPeers() *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{g.trust.Load().certificate},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // a node is known by its name and not its host, so the check is ours
+		VerifyConnection: func(state tls.ConnectionState) error {
+			_, err := g.Peer(NewChain(state.PeerCertificates))
+			return err
+		},
+	}
+}

@@ -1,0 +1,162 @@
+// Package access says who is at the other end of a connection, and what they may
+// do. An Authority makes credentials, a node's Guard checks them, and a Client
+// presents one. They share the layout of one directory:
+//
+//	ca.pem             the authorities that everyone trusts
+//	access.yaml        identities, their rights and the hashes of their tokens
+//	node-NAME.pem      a node's certificate and key
+//	client-NAME.pem    a client's, or else client-NAME.token
+//	authority.key      makes more of them, and belongs on no node
+//
+// A certificate and its key are one file, so that one rename replaces both.
+package access
+
+import (
+	"bytes"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// The files that every node needs, besides its own certificate.
+const (
+	CAFile     = "ca.pem"
+	AccessFile = "access.yaml"
+)
+
+// Rights are what an identity may do. The empty prefix covers every slot.
+type Rights struct {
+	Admin   bool     `yaml:"admin,omitempty"`
+	Observe bool     `yaml:"observe,omitempty"`
+	Read    []string `yaml:"read,omitempty,flow"`
+	Propose []string `yaml:"propose,omitempty,flow"`
+	// Rate, unless zero, is the most calls a second that each node takes from the identity.
+	Rate uint `yaml:"rate,omitempty"`
+}
+
+// MayObserve reports whether the rights cover the cluster's status and everybody's metrics, which show no slot.
+func (r Rights) MayObserve() bool { return r.Observe || r.Admin }
+
+// MayPropose reports whether the rights cover proposing for the slot.
+func (r Rights) MayPropose(slot string) bool { return covers(r.Propose, slot) }
+
+// MayRead is true of a proposer too, who is told the decision anyway.
+func (r Rights) MayRead(slot string) bool { return covers(r.Read, slot) || r.MayPropose(slot) }
+
+func covers(prefixes []string, slot string) bool {
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(slot, prefix) })
+}
+
+// Identity is a client. It outlives its credentials, and may have several at once.
+type Identity struct {
+	Name   string `yaml:"-"`
+	Rights `yaml:",inline"`
+	Tokens []tokenEntry `yaml:"tokens,omitempty"`
+}
+
+// MaxOwnedKey is the most bytes that Own returns.
+const MaxOwnedKey = topology.MaxLabel + len(":") + topology.MaxKey
+
+// Own returns an idempotency key as it is decided: NAME:KEY. No name has a
+// colon, so no other identity can produce it, and any credential of this one can.
+func (id *Identity) Own(key string) string {
+	if key == "" {
+		key = rand.Text()
+	}
+	return id.Name + ":" + key
+}
+
+// tokenEntry is all that a node knows of a token. A fast hash will do, since a
+// token is 128 random bits and no password.
+type tokenEntry struct {
+	SHA256  string    `yaml:"sha256"`
+	Expires time.Time `yaml:"expires"`
+}
+
+type tokenHash = [sha256.Size]byte
+
+func hashToken(token string) tokenHash { return sha256.Sum256([]byte(token)) }
+
+// policy is the access file.
+type policy struct {
+	Revoked    []string             `yaml:"revoked,flow"`
+	Identities map[string]*Identity `yaml:"identities"`
+
+	revoked []*big.Int
+	bearers map[tokenHash]bearer
+}
+
+type bearer struct {
+	identity *Identity
+	expires  time.Time
+}
+
+const policyHeader = `# Who may do what. Copy it to every node; they read it again by themselves.
+# To revoke a token, delete its entry. To revoke a certificate, list its serial number.
+`
+
+func parsePolicy(file []byte) (*policy, error) {
+	p := &policy{Identities: map[string]*Identity{}, bearers: map[tokenHash]bearer{}}
+	decoder := yaml.NewDecoder(bytes.NewReader(file))
+	decoder.KnownFields(true)
+	if err := decoder.Decode(p); errors.Is(err, io.EOF) {
+		return nil, errors.New("it is empty")
+	} else if err != nil {
+		return nil, err
+	}
+	for i, text := range p.Revoked {
+		serial, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
+		if !ok {
+			return nil, fmt.Errorf("entry %d of revoked is no serial number in hex", i+1)
+		}
+		p.revoked = append(p.revoked, serial)
+	}
+	for name, id := range p.Identities {
+		if id == nil { // a name alone has no rights, and may still read the node's own metrics
+			id = new(Identity)
+			p.Identities[name] = id
+		}
+		id.Name = name
+		if err := p.index(id); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+// index quotes no hash in its errors, in case a token was pasted in its place.
+func (p *policy) index(id *Identity) error {
+	if err := topology.CheckLabel(id.Name, "an identity"); err != nil {
+		return err
+	}
+	for i, entry := range id.Tokens {
+		hash, err := hex.DecodeString(entry.SHA256)
+		if err != nil || len(hash) != sha256.Size || entry.Expires.IsZero() {
+			return fmt.Errorf("token %d of %s needs a sha256 of 64 hex digits, and the time when it expires", i+1, id.Name)
+		}
+		if other, taken := p.bearers[tokenHash(hash)]; taken {
+			return fmt.Errorf("%s and %s have the same token; give each its own", id.Name, other.identity.Name)
+		}
+		p.bearers[tokenHash(hash)] = bearer{id, entry.Expires}
+	}
+	return nil
+}
+
+func (p *policy) marshal() ([]byte, error) {
+	file := bytes.NewBufferString(policyHeader)
+	encoder := yaml.NewEncoder(file)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(p), encoder.Close())
+	return file.Bytes(), err
+}

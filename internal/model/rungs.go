@@ -1,0 +1,249 @@
+package model
+
+import (
+	"slices"
+)
+
+// rung is one search of a ladder. A bug spoils the reductions and lengthens its
+// own trace in a large scenario, so it is best met in the smallest that shows it.
+type rung struct {
+	Scenario
+	// samples is the number of random runs to make, or 0 for a complete search.
+	samples int64
+	// narrow is set if a sampled rung mixes so little that many more runs of it are affordable.
+	narrow bool
+	// byCases is set for a complete search that merging would not finish.
+	byCases bool
+}
+
+// The runs of a sampled rung.
+const (
+	calmSamples  = 5000 // each is slow
+	pairSamples  = 10_000
+	swarmSamples = 40_000
+	longSamples  = 400_000
+)
+
+// standard returns the searches of a plain "verdict check". Those that find the most
+// for their cost come first: docs/planted-bugs.md shows which rung catches what.
+func standard() []rung {
+	return slices.Concat(
+		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
+		rungs(0, small), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]),
+		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
+		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
+		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
+	)
+}
+
+func rungs(samples int64, scenarios []Scenario) (ladder []rung) {
+	for _, s := range scenarios {
+		s.Hurried = s.ChangesEpoch() && !s.Prompt
+		s.AnyBoot = s.AnyBoot || samples > 0 && s.DiskLosses > 0
+		ladder = append(ladder, rung{Scenario: s, samples: samples})
+	}
+	return ladder
+}
+
+func narrow(samples int64, scenarios []Scenario) []rung {
+	ladder := rungs(samples, scenarios)
+	for i := range ladder {
+		ladder[i].narrow = true
+	}
+	return ladder
+}
+
+func byCases(scenarios []Scenario) []rung {
+	ladder := rungs(0, scenarios)
+	for i := range ladder {
+		ladder[i].byCases = true
+	}
+	return ladder
+}
+
+// These are searched completely. Each adds one kind of trouble, and says what needs it.
+var (
+	tiny = []Scenario{
+		{Replicas: 3, Proposers: 1},                          // validity, the codec
+		{Replicas: 3, Proposers: 1, Reads: 1},                // a stale "undecided"
+		{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1},    // a vote that outran its flush
+		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
+	}
+	small = []Scenario{
+		{Replicas: 3, Proposers: 2},                                                                                      // the rules of Paxos
+		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                           // the highest of several votes; who is told that they won
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                             // two winners with one key
+		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                              // a ballot used again by a later process
+		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                              // or by the same one
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                                // a reader that finishes a vote
+		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                          // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                                // two slots in one batch
+		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                                // a reply taken for a later read's
+		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                              // counting, where two are no majority
+		{Replicas: 3, Proposers: 3, Prompt: true},                                                                        // three values
+		{Replicas: 3, Proposers: 2, Retries: 2, Prompt: true},                                                            // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                 // an ordinary ballot used twice
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                                // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                                // a change of members
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the witnesses of an export
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true},  // an error in a copy
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                          // two who believe that they are the home
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true}, // a survivor that is passed over
+	}
+	calms = []Scenario{
+		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Forming: true, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Crashes: 1, Progress: true},
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1, Prompt: true, Progress: true},
+		{Replicas: 5, Proposers: 1, Crashes: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
+	}
+	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
+	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
+	fences = withoutJoins([]Scenario{
+		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
+		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended life
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
+	})
+	rehomings = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Retries: 1},                 // the order of two homes' votes
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Forming: true},              // a late founder
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, DiskLosses: 1, Wipes: true}, // a promise lost with its disk
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Crashes: 1},                 // or with its process
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Move: true},                 // a home whose seat changes hands
+	})
+	medium = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 2, Reads: 2, Retries: 1, OneReader: true, Prompt: true}, // a read that joins an old round
+		{Replicas: 5, Proposers: 2},
+		{Replicas: 3, Proposers: 2, Retries: 1},
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1},                           // flushing while catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Crashes: 1, Prompt: true}, // a crash while catching up
+		{Replicas: 3, Proposers: 2, Retries: 1, Crashes: 1},                                             // a restarted proposer's ballot
+	})
+	large = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1},
+		{Replicas: 3, Proposers: 1, Move: true, Reboots: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Reboots: 1, DiskLosses: 1, Wipes: true, AnyBoot: true, Prompt: true, Progress: true}, // a forgotten claim that turns up late
+		{Replicas: 3, Proposers: 3},
+		{Replicas: 3, Proposers: 2, Anywhere: true, Reads: 1}, // a read that meets a vote that lost
+	})
+)
+
+func withoutJoins(scenarios []Scenario) []Scenario {
+	for i := range scenarios {
+		scenarios[i].NoJoins = true
+	}
+	return scenarios
+}
+
+// wideCalms mix too much to be searched completely.
+var wideCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
+	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Forming: true, Prompt: true, Progress: true},
+})
+
+var costlyCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 2, Crashes: 1, DiskLosses: 1, Rehome: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 2, Slots: 2, Crashes: 1, Reboots: 1, Forming: true, Paged: true, Progress: true},
+	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
+})
+
+// twoRollbacks are survived only if a catch-up waits for the one replica that still holds the decision.
+var twoRollbacks = []Scenario{
+	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, InReach: true, Prompt: true},
+}
+
+// troubles and costlyTroubles are all that the model can do to a group, a kind at a time.
+var troubles = []feature{
+	func(s *Scenario) { s.Proposers, s.Repairs, s.Restarted = 3, 1, true }, // after a restart, a repair renews a life
+	func(s *Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
+	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
+	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },
+	func(s *Scenario) { s.Reboots, s.Vouches, s.Wipes, s.Paged = 1, true, true, true },
+	func(s *Scenario) { s.DiskLosses++ },
+	func(s *Scenario) { s.Forming = true },
+}
+
+var costlyTroubles = []feature{
+	func(s *Scenario) { s.Rehome, s.Crashes = true, 1 },
+	func(s *Scenario) { s.Move, s.Crashes = true, 1 },
+	func(s *Scenario) { s.Slots, s.Paged = 2, true },
+}
+
+// The settings in which a swarm meets each trouble.
+var (
+	lossOfThree = Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Prompt: true, NoJoins: true}
+	slowThree   = Scenario{Replicas: 3, Proposers: 2, Reboots: 1, NoJoins: true}
+	lossOfFive  = Scenario{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true, NoJoins: true}
+)
+
+// swarm adds each trouble in turn to each setting. One scenario with all of them would
+// seldom repeat a state, and sampling lives on that.
+func swarm(troubles []feature, settings ...Scenario) (scenarios []Scenario) {
+	for _, setting := range settings {
+		for _, trouble := range troubles {
+			s := setting
+			trouble(&s)
+			s.AcceptLoss = s.DiskLosses == 0 && !s.Move && !s.Forming // where it must be harmless
+			scenarios = append(scenarios, s)
+		}
+	}
+	return scenarios
+}
+
+// pursuit returns the searches that try to make a broken promise of a lemma that broke
+// in r. They add a read, which shows a lost vote at once, and then two more seats,
+// since quorums of three overlap too much for some bugs to show.
+func (r rung) pursuit() []rung {
+	if !r.narrow {
+		return nil
+	}
+	r.Reads, r.samples, r.narrow = max(r.Reads, 1), max(longSamples, 5*r.samples), false
+	five := r
+	five.Replicas, five.samples = 5, longSamples
+	return slices.Compact([]rung{r, five})
+}
+
+// scouting returns samples to take before a complete search of s, if that is a long one.
+func scouting(s Scenario) []rung {
+	if s.Progress || s.Retries == 0 && !s.ChangesEpoch() {
+		return nil
+	}
+	return []rung{{Scenario: s, samples: 2 * swarmSamples}}
+}
+
+// NeedsRestrictions reports whether s is so large that it has been proved only with Restarted and NoJoins.
+func NeedsRestrictions(s Scenario) bool {
+	return s.Replicas == 5 && s.Proposers > 2 && s.Crashes > 1
+}
+
+// approach returns searches that lead up to a complete one of s, and end with it.
+func approach(s Scenario) (ladder []rung) {
+	quiet := Scenario{Replicas: 3, Proposers: min(s.Proposers, 2), Twins: s.Twins}
+	tame := s
+	tame.Retries, tame.Each = min(s.Retries, 1), false
+	least, five, three := tame, tame, tame
+	least.Replicas, least.Proposers = 3, quiet.Proposers
+	five.Proposers = quiet.Proposers
+	three.Replicas, three.Proposers = 3, min(s.Proposers, 3)
+	if s.Replicas > 3 {
+		three.Crashes = 0
+	}
+	for _, step := range []Scenario{quiet, least, five, three} {
+		if step.Replicas < s.Replicas || step.Proposers < s.Proposers {
+			step.Restarted, step.NoJoins = false, false // so what a restriction hides is searched at the smaller sizes
+		}
+		if r := (rung{Scenario: step}); step != s && step.Validate() == nil && !slices.Contains(ladder, r) {
+			ladder = append(ladder, r)
+		}
+	}
+	return append(ladder, rung{Scenario: s})
+}

@@ -1,0 +1,67 @@
+package model
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/check"
+)
+
+// A setting that is added to the model, and to no list of features, would go unchecked by default.
+func TestEveryTwoSettingsMeetOnTheLadder(t *testing.T) {
+	// These narrow a scenario, or mean something only beside a certain other setting.
+	apart := []string{"each", "vouches", "accept-loss", "in-reach", "snapshots", "hurried", "any-boot", "one-reader",
+		"prompt", "wipes", "restarted", "no-joins", "progress"}
+	met := map[[2]string]bool{}
+	for _, r := range standard() {
+		if err := r.Validate(); err != nil {
+			t.Errorf("%v: %v", r.Scenario, err)
+		}
+		if r.NoJoins || r.Restarted {
+			continue
+		}
+		r.Replicas, r.Proposers = r.Replicas/5, r.Proposers/3 // only the larger sizes count
+		on := slices.DeleteFunc(r.Settings(), func(s Setting) bool { return s.Count != nil && *s.Count == 0 || s.Flag != nil && !*s.Flag })
+		for _, a := range on {
+			for _, b := range on {
+				met[[2]string{a.Name, b.Name}] = true
+			}
+		}
+	}
+	all := slices.DeleteFunc(new(Scenario).Settings(), func(s Setting) bool { return slices.Contains(apart, s.Name) })
+	for i, a := range all {
+		for _, b := range all[:i] {
+			if !met[[2]string{a.Name, b.Name}] {
+				t.Errorf("no unrestricted rung has both %s and %s", a.Name, b.Name)
+			}
+		}
+	}
+}
+
+func TestSmallerSizesComeBeforeARestrictedProofAndAreNotRestricted(t *testing.T) {
+	goal := Scenario{Replicas: 5, Proposers: 3, Crashes: 2, Restarted: true, NoJoins: true}
+	ladder := Plan{Goal: &goal}.rungs()
+	for _, replicas := range []int{3, 5} {
+		if want := (Scenario{Replicas: replicas, Proposers: 2, Crashes: 2}); !slices.Contains(ladder, rung{Scenario: want}) {
+			t.Errorf("%v is not searched first: %v", want, ladder)
+		}
+	}
+}
+
+func TestTheSummaryTellsProofsFromSamples(t *testing.T) {
+	var result Result
+	for _, r := range standard() {
+		outcome := check.Safe
+		if r.samples > 0 {
+			outcome = check.Sampled
+		}
+		result.Searches = append(result.Searches, check.Report{System: r.Scenario.String(), Outcome: outcome})
+	}
+	summary := Plan{}.Summary(result)
+	t.Log("\n", summary)
+	proved, sampled := strings.Join(summary.Proved, "\n"), strings.Join(summary.Sampled, "\n")
+	if !strings.Contains(proved, "2 crashes") || strings.Contains(proved, "3 reboots") || !strings.Contains(sampled, "3 reboots") {
+		t.Errorf("two crashes are proved, and three reboots only sampled:\n%v", summary)
+	}
+}

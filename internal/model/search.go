@@ -1,0 +1,77 @@
+package model
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+
+	"github.com/verdict-project/verdict/check"
+	"github.com/verdict-project/verdict/check/search"
+)
+
+// Method is a way to prove safety. docs/checker.md compares them.
+type Method int
+
+// Package search has a function for each.
+const (
+	Merging Method = iota
+	ByCases
+	Stateless
+)
+
+// MethodFor returns the method that is most likely to finish a scenario.
+// The merging search suits all but a lost disk at five replicas and a change of home, on which it does not end.
+func MethodFor(s Scenario) Method {
+	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome {
+		return ByCases
+	}
+	return Merging
+}
+
+func (p Plan) search(ctx context.Context, r rung, last bool) (check.Report, error) {
+	opts := p.Options
+	switch system := r.System(); {
+	case r.samples > 0:
+		opts.Seed, opts.Runs = p.Seed, r.samples
+		return search.Sample(ctx, system, opts)
+	case len(system.Endings) > 0:
+		return search.Exhaustive(ctx, system, opts)
+	case p.Method == Stateless:
+		report, err := search.Stateless(ctx, system, opts)
+		if err == nil && last && report.Outcome == check.Safe {
+			report.UnreducedRuns, _ = search.EstimateUnreduced(ctx, system, 2000) // 0 if time is up
+		}
+		return report, err
+	case last && p.Certificate != "":
+		return p.certify(ctx, system)
+	case r.byCases:
+		return search.ByCases(ctx, system, opts)
+	default:
+		return p.prove(ctx, system, nil)
+	}
+}
+
+// prove runs one of the searches that can write a certificate.
+func (p Plan) prove(ctx context.Context, system *check.System, certificate io.Writer) (check.Report, error) {
+	opts := p.Options
+	opts.Without, opts.Certificate = p.Without, certificate
+	if p.Method == ByCases {
+		return search.ByCases(ctx, system, opts)
+	}
+	return search.Merge(ctx, system, opts)
+}
+
+// certify leaves a certificate only if the system is safe.
+func (p Plan) certify(ctx context.Context, system *check.System) (check.Report, error) {
+	file, err := os.Create(p.Certificate)
+	if err != nil {
+		return check.Report{}, err
+	}
+	report, err := p.prove(ctx, system, file)
+	err = errors.Join(err, file.Close())
+	if written, _ := os.Lstat(p.Certificate); written != nil && written.Mode().IsRegular() && (err != nil || report.Outcome != check.Safe) {
+		err = errors.Join(err, os.Remove(p.Certificate))
+	}
+	return report, err
+}

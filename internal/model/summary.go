@@ -1,0 +1,169 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/verdict-project/verdict/check"
+)
+
+// Summary says in plain words what a check that found no violation has shown. It is made
+// from the reports, so it cannot claim a search that was not run or did not end.
+type Summary struct {
+	Proved     []string `json:"proved"`
+	Sampled    []string `json:"only_sampled"`
+	NotCovered []string `json:"not_covered"`
+}
+
+// Summary sums up the searches. If bounds were given and proved, those that led up to them are left out.
+func (p Plan) Summary(result Result) Summary {
+	reports := result.Searches
+	if p.Goal != nil && result.Outcome == check.Safe {
+		reports = []check.Report{result.Report}
+	}
+	var proved, tried []Scenario
+	var s Summary
+	for _, report := range reports {
+		scenario, _ := Parse(report.System) // it is the name that a scenario gave itself
+		if report.Outcome == check.Safe {
+			proved = append(proved, scenario)
+		} else {
+			tried = append(tried, scenario)
+		}
+	}
+	s.Proved, s.Sampled = describe(proved, nil), describe(tried, proved)
+
+	all := slices.Concat(proved, tried)
+	var absent []string
+	for _, e := range events {
+		if e.most(all) == 0 && e.none != "" {
+			absent = append(absent, e.none)
+		}
+	}
+	if len(absent) > 0 {
+		s.NotCovered = append(s.NotCovered, strings.Join(absent, ", "))
+	}
+	for _, r := range restrictions {
+		if !slices.ContainsFunc(all, func(s Scenario) bool { return !r.applies(s) }) {
+			s.NotCovered = append(s.NotCovered, r.hides)
+		}
+	}
+	s.NotCovered = append(s.NotCovered, "larger numbers, and other mixes",
+		"all that is outside the replica: the store, the network code and the timers ('verdict chaos' tests those)")
+	return s
+}
+
+// describe gives a line to each size of group, with the most of each event in any of its scenarios.
+// Of several scenarios it leaves out the events that the earlier ones, described before, have as often.
+func describe(scenarios, earlier []Scenario) (lines []string) {
+	for _, size := range []int{3, 5} {
+		otherSize := func(s Scenario) bool { return s.Replicas != size }
+		sized, told := slices.DeleteFunc(slices.Clone(scenarios), otherSize), slices.DeleteFunc(slices.Clone(earlier), otherSize)
+		if len(sized) < 2 {
+			told = nil
+		}
+		var parts []string
+		for _, e := range events {
+			switch n := e.most(sized); {
+			case n <= e.most(told):
+			case n == 1:
+				parts = append(parts, e.one)
+			default:
+				parts = append(parts, fmt.Sprintf("%d %s", n, e.many))
+			}
+		}
+		switch list := strings.Join(parts, ", "); {
+		case len(sized) == 0:
+		case len(sized) == 1:
+			lines = append(lines, fmt.Sprintf("%d replicas with %s", size, list))
+		case len(told) == 0:
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d scenarios that each have a few of: %s", size, len(sized), list))
+		case list == "":
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d larger mixes of the same", size, len(sized)))
+		default:
+			lines = append(lines, fmt.Sprintf("%d replicas, in %d larger mixes of the same, and of %s", size, len(sized), list))
+		}
+	}
+	return lines
+}
+
+// event is something that may happen in a scenario, with the words for one, several and none of it.
+type event struct {
+	one, many, none string
+	count           func(Scenario) int
+}
+
+func (e event) most(scenarios []Scenario) (most int) {
+	for _, s := range scenarios {
+		most = max(most, e.count(s))
+	}
+	return most
+}
+
+var events = []event{
+	{"one proposer", "competing proposers", "", func(s Scenario) int { return s.Proposers }},
+	{"a retry", "retries", "retries", func(s Scenario) int { return s.Retries * max(1, once(s.Each)*s.Proposers) }},
+	{"a read", "reads", "reads", func(s Scenario) int { return s.Reads }},
+	{"a cancelled call", "cancelled calls", "cancelled calls", func(s Scenario) int { return s.Cancels }},
+	{"a second slot", "", "a second slot", func(s Scenario) int { return once(s.Slots > 1) }},
+	{"a crash", "crashes", "crashes", func(s Scenario) int { return s.Crashes }},
+	{"a reboot", "reboots", "reboots", func(s Scenario) int { return s.Reboots }},
+	{"a lost disk", "lost disks", "lost disks", func(s Scenario) int { return s.DiskLosses }},
+	{"a disk error", "disk errors", "disk errors", func(s Scenario) int { return s.ReadErrors }},
+	{"a background repair", "background repairs", "background repair", func(s Scenario) int { return s.Repairs }},
+	{"a change of members", "", "changes of members", func(s Scenario) int { return once(s.Move) }},
+	{"a change of home", "", "changes of home", func(s Scenario) int { return once(s.Rehome) }},
+	{"the group's first start", "", "the group's first start", func(s Scenario) int { return once(s.Forming) }},
+	{"an export", "", "exports", func(s Scenario) int { return once(s.Export) }},
+	{"an operator's override", "", "operators' overrides", func(s Scenario) int { return once(s.Vouches || s.AcceptLoss) }},
+	{"answers in time once faults stop", "", "answers in time", func(s Scenario) int { return once(s.Progress) }},
+}
+
+func once(happens bool) int {
+	if happens {
+		return 1
+	}
+	return 0
+}
+
+// restrictions make a search cheaper, and each hides something.
+var restrictions = []struct {
+	hides   string
+	applies func(Scenario) bool
+}{
+	{"writes that wait for a flush (--prompt)", func(s Scenario) bool { return s.Prompt }},
+	{"rivals that join an open round (--no-joins)", func(s Scenario) bool { return s.NoJoins }},
+	{"replicas other than the home before their first restart (--restarted)", func(s Scenario) bool { return s.Restarted }},
+	{"disks put back to an earlier state (--wipes)", func(s Scenario) bool { return s.Wipes }},
+	{"reads at all nodes but one (--one-reader)", func(s Scenario) bool { return s.OneReader }},
+}
+
+// String lays the summary out in lines of at most about a hundred columns.
+func (s Summary) String() string {
+	const indent, width = 15, 100
+	var b strings.Builder
+	section := func(label string, items []string) {
+		if len(items) == 0 {
+			items = []string{"nothing"}
+		}
+		for _, item := range items {
+			line := fmt.Sprintf("%-*s", indent-1, label)
+			for word := range strings.FieldsSeq(item) {
+				if len(line)+len(word) >= width {
+					b.WriteString(line + "\n")
+					line = strings.Repeat(" ", indent+1)
+				}
+				line += " " + word
+			}
+			b.WriteString(line + "\n")
+			label = ""
+		}
+	}
+	section("Proved safe:", s.Proved)
+	if len(s.Sampled) > 0 {
+		section("Only sampled:", s.Sampled)
+	}
+	section("Not covered:", s.NotCovered)
+	return b.String()
+}

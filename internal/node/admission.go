@@ -1,0 +1,76 @@
+package node
+
+import (
+	"container/list"
+	"sync"
+	"time"
+)
+
+// Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
+// place in order of arrival, and one that has waited for maxQueueWait is refused as overloaded.
+//
+// A call keeps its place until the replicas have answered, so the rule holds whichever machine or
+// disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
+// answer, and a caller that is refused at once asks again at once.
+const (
+	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms,
+	// and few enough that one core gets through them in a third of a second.
+	maxCalls = 2048
+	// maxQueueWait lets a burst through, and leaves most of Deadline to the replicas.
+	maxQueueWait = 400 * time.Millisecond
+	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
+	busyCalls = 64
+)
+
+// admission counts the calls at work, and queues the rest. The server bounds their memory.
+type admission struct {
+	mu      sync.Mutex
+	working int
+	queue   list.List // of *call
+}
+
+// enter reports whether c has a place. If not it is queued, until leave returns it or it is withdrawn.
+func (a *admission) enter(c *call) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.working < maxCalls {
+		a.working++
+		return true
+	}
+	c.queued = a.queue.PushBack(c)
+	return false
+}
+
+// withdraw reports whether c was still queued.
+func (a *admission) withdraw(c *call) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if c.queued == nil {
+		return false
+	}
+	a.queue.Remove(c.queued)
+	c.queued = nil
+	return true
+}
+
+// leave gives a place up, and returns the call that it passes to, if any.
+func (a *admission) leave() *call {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.queue.Len() == 0 {
+		a.working--
+		return nil
+	}
+	next := a.queue.Remove(a.queue.Front()).(*call)
+	next.queued = nil
+	return next
+}
+
+// Busy reports whether many calls are at work.
+func (n *Node) Busy() bool { return n.admission.busy() }
+
+func (a *admission) busy() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.working >= busyCalls
+}

@@ -1,0 +1,140 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// split has node 0 decide the slots twice/N for their own names, and then, by way of a rolled-back disk
+// that is trusted, has nodes 1 and 2 decide them for "other". Node 0 is left stopped.
+func split(t *testing.T, slots int) *cluster {
+	c := startCluster(t, 3, 2)
+	c.decide(0, "once/", 50)
+	for group := range uint32(2) {
+		c.eventually(func() error { // until the others have stored that they joined
+			if s, _ := c.members[0].Replicas().StatusOf(group); s.Voters < 3 {
+				return fmt.Errorf("%+v", s)
+			}
+			return nil
+		})
+	}
+	c.stop(2)
+	before := c.snapshot(1)
+	c.decide(0, "twice/", slots)
+	c.challenge(0, "twice/", slots)
+	c.decide(0, "later/", 1) // its flush stores the decisions, for which nothing else waits
+	c.stop(0, 1)
+	c.setDisk(1, before)
+	c.reboot(1)
+	c.members[1].trustDisk = true
+	c.start(1, 2)
+	c.ready(1, 2)
+	each("twice/", slots, func(slot string) { c.expect(1, propose(slot, "second", "other"), node.Won, "other") })
+	c.decide(1, "later still/", 1)
+	return c
+}
+
+// awaitConflicts asks for no slot, and waits until the nodes' disks hold so many conflicts.
+func (c *cluster) awaitConflicts(want int, nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.eventually(func() error {
+			var got int
+			for _, s := range c.members[i].Replicas().Status().Replicas {
+				got += s.Conflicts
+			}
+			if got != want {
+				return fmt.Errorf("node %d holds %d conflicts, want %d", i, got, want)
+			}
+			return nil
+		})
+	}
+}
+
+func TestRepairFindsEverySlotThatWasDecidedTwice(t *testing.T) {
+	const slots = 2500 // more than a sketch tells, or one page lists
+	c := split(t, slots)
+	c.start(0)
+	c.awaitConflicts(slots, c.all()...)
+
+	c.stop(c.all()...)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.awaitConflicts(slots, c.all()...)
+	for _, i := range c.all() {
+		for _, req := range []node.Request{read("twice/1"), propose("twice/2", "first", "twice/2"), {Slot: "twice/3", Wait: 1 << 50}} {
+			if got := c.do(i, req); got.Outcome != node.Conflict || got.Value != "" {
+				t.Errorf("%+v at node %d: %+v", req, i, got)
+			}
+		}
+		c.challenge(i, "once/", 50)
+	}
+
+	var listed int
+	for group := range uint32(2) {
+		for after, more := "", true; more; more = after != "" {
+			found, next, err := c.members[2].Records().Conflicts(t.Context(), group, after)
+			if err != nil {
+				t.Fatal(err)
+			}
+			listed, after = listed+len(found), next
+		}
+	}
+	if listed != slots {
+		t.Errorf("%d conflicts are listed, want %d", listed, slots)
+	}
+}
+
+func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
+	c := split(t, 1)
+	c.stop(1, 2)
+	knowsOnlyItsOwn := c.snapshot(0)
+	stall := c.stallable(2)
+	c.start(c.all()...)
+	c.awaitConflicts(1, c.all()...)
+	settle := func(slot, key string) ([]string, error) {
+		return c.members[1].Records().Settle(t.Context(), slot, func(p paxos.Proposal) bool { return p.Key == key })
+	}
+
+	c.stop(0)
+	mend := stall()
+	defer mend()
+	if _, err := settle("twice/0", "second"); err == nil {
+		t.Error("a settlement was confirmed with one disk of three")
+	}
+	mend()
+	c.eventually(func() error {
+		unconfirmed, err := settle("twice/0", "second")
+		if err == nil && !slices.Equal(unconfirmed, []string{"n0"}) {
+			t.Fatal("unconfirmed:", unconfirmed)
+		}
+		return err
+	})
+	for _, slot := range []string{"twice/0", "once/0"} {
+		if _, err := settle(slot, "first"); err == nil {
+			t.Errorf("%s was settled, though it is not in conflict", slot)
+		}
+	}
+	afterPowerLoss := c.snapshot(2)
+	c.stop(1, 2)
+	c.setDisk(2, afterPowerLoss)
+	c.reboot(2)
+	c.members[2].trustDisk = true
+	c.start(0, 2)
+	c.ready(0, 2)
+	c.awaitConflicts(0, 0, 2)
+	c.expect(0, read("twice/0"), node.Decided, "other")
+
+	c.stop(0)
+	c.setDisk(0, knowsOnlyItsOwn)
+	c.start(0, 1)
+	c.ready(c.all()...)
+	for _, i := range c.all() {
+		c.expect(i, propose("twice/0", "first", "twice/0"), node.Lost, "other")
+		c.expect(i, propose("twice/0", "second", "other"), node.Won, "other")
+	}
+}

@@ -1,0 +1,160 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+func TestCallsBeyondTheLimitWaitInOrderAndAreRefusedOnlyIfNoPlaceComes(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.expect(0, propose("known", "key", "value"), node.Won, "value")
+	release := c.members[0].Occupy(node.MaxCalls)
+	began := time.Now()
+	if r := c.do(0, propose("shed", "key", "value")); r.Outcome != node.Overloaded || time.Since(began) < 100*time.Millisecond {
+		t.Errorf("a call that finds no place gets %+v after %v", r, time.Since(began))
+	}
+	if r := c.do(0, read("known")); r.Outcome != node.Decided {
+		t.Errorf("a known decision, which needs no place, is answered with %+v", r)
+	}
+	release()
+	c.expect(0, read("shed"), node.Undecided, "")
+
+	defer c.members[0].Occupy(node.MaxCalls - 1)()
+	tries := 0
+	c.eventually(func() error {
+		tries++
+		release, slot := c.members[0].Occupy(1), fmt.Sprint("queued/", tries)
+		var results []<-chan node.Result
+		for i := range 10 {
+			results = append(results, c.begin(0, propose(slot, fmt.Sprint(i), fmt.Sprint(i))))
+		}
+		release()
+		for _, result := range results {
+			if r := <-result; r.Value != "0" {
+				return fmt.Errorf("one of ten rivals that queued for one place got %+v", r)
+			}
+		}
+		return nil
+	})
+}
+
+func TestNothingIsDoneForACallerThatLeftWhileItsCallWasQueued(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	release := c.members[0].Occupy(node.MaxCalls)
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	c.members[0].Do(gone, propose("cancelled", "key", "value"))
+	impatient := propose("expired", "key", "value")
+	impatient.Deadline = time.Now()
+	expired := c.begin(0, impatient)
+	release()
+	<-expired
+	c.expect(0, propose("cancelled", "other", "other"), node.Won, "other")
+	c.expect(0, propose("expired", "other", "other"), node.Won, "other")
+}
+
+func TestALostMajorityIsNotTakenForOverload(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.stop(1, 2)
+	c.refuses(0, read("slot"), "1 of 3 replicas")
+	defer c.members[0].Occupy(node.MaxCalls)()
+	c.refuses(0, read("slot"), "1 of 3 replicas")
+}
+
+func TestGroupsWithoutAMajorityTakeNoPlacesFromThoseWithOne(t *testing.T) {
+	c := newCluster(t, 5, 1)
+	c.start(0)
+	c.eventually(func() error {
+		for i := range 2 * node.MaxCalls {
+			if len(c.begin(0, read(fmt.Sprint("crowd/", i)))) == 0 {
+				return errors.New("a call waits, though no majority is in reach")
+			}
+		}
+		return nil
+	})
+}
+
+// standInsFor takes the place of every replica of a slot, in the slot's order.
+func (c *cluster) standInsFor(slot string) (replicas []*standIn) {
+	for rank := range 5 {
+		replicas = append(replicas, c.standIn(c.seatHolder(slot, rank)))
+	}
+	return replicas
+}
+
+func TestACallGetsPastTwoReplicasThatTalkButDoNotAnswerAndNotAtOnce(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	replicas, tries := c.standInsFor("slot"), 0
+	c.start(outsider)
+	c.eventually(func() error {
+		tries++
+		for _, r := range replicas {
+			r.settle(c, outsider)
+		}
+		began := time.Now()
+		result := c.begin(outsider, read("slot"))
+		for rank, r := range replicas[:3] {
+			id, err := r.forwarded("slot")
+			if age := time.Since(began); err != nil || age < time.Duration(rank)*node.Patience {
+				<-result
+				return fmt.Errorf("replica %d was asked after %v, or not at all: %v", rank, age, err)
+			} else if rank == 2 {
+				time.Sleep(300 * time.Millisecond) // three round trips between continents
+				r.tell(outsider, reply(id, replica.Chosen, "value"))
+			}
+		}
+		if r := <-result; r.Outcome != node.Decided {
+			return fmt.Errorf("the call got %+v", r)
+		}
+		return nil
+	})
+}
+
+func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	replicas := c.standInsFor("slot")
+	home, next := replicas[0], replicas[1]
+	c.start(outsider)
+	go func() { // the next seat answers at once, so a call that goes there first never reaches the home
+		for t.Context().Err() == nil {
+			if id, err := next.forwarded("slot"); err == nil {
+				next.tell(outsider, reply(id, replica.Chosen, "value"))
+			}
+		}
+	}()
+	askedFirst := func() bool { return c.members[outsider].Candidates("slot")[0] == c.seatHolder("slot", 0) }
+	c.eventually(func() error {
+		home.settle(c, outsider)
+		home.frozen.Lock()
+		defer home.frozen.Unlock()
+		began := time.Now()
+		if c.expect(outsider, read("slot"), node.Decided, "value"); time.Since(began) > node.Patience/2 || askedFirst() {
+			return errors.New("calls wait for the frozen home")
+		}
+		return nil
+	})
+	c.eventually(func() error {
+		home.settle(c, outsider)
+		if c.expect(outsider, read("slot"), node.Decided, "value"); !home.wasAsked() {
+			return errors.New("the home is still passed over")
+		}
+		return nil
+	})
+}
+
+func TestACallThatHasQueuedOutsideTheNodeIsGivenUpSooner(t *testing.T) {
+	for queued, want := range map[time.Duration]time.Duration{0: node.Deadline, node.Patience: 2 * node.Patience, time.Minute: node.Patience} {
+		req := read("slot")
+		req.Queued = queued
+		now := time.Now()
+		if got := req.DeadlineFrom(now).Sub(now); got != want {
+			t.Errorf("after queueing for %v, a call is given %v, want %v", queued, got, want)
+		}
+	}
+}

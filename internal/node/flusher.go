@@ -1,0 +1,209 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+const (
+	// lazyDelay is how long writes that nothing waits for may wait for company.
+	// A node of one replica sees a vote every 70 ms or so, at the planned peak.
+	lazyDelay = 200 * time.Millisecond
+	// maxBacklog bounds the memory that piles up behind a stalled disk.
+	maxBacklog = 64 << 20
+	// writeOverhead is roughly the memory of a write, besides its name and value.
+	writeOverhead = 256
+	// fullRetry is how often a full disk is asked whether it has room again.
+	fullRetry = 250 * time.Millisecond
+)
+
+// flusher is the node's one flush stream. A flush takes whatever all replicas
+// have waiting, be it one write or many thousands, and on a sound disk never waits to fill.
+type flusher struct {
+	host    *host
+	wakeUp  chan struct{}
+	backlog atomic.Int64 // bytes taken in since the last flush began
+	charges atomic.Int64 // messages and requests taken in since the repair loop last looked
+	full    atomic.Bool
+	// began is when the flush in progress began, from the host's own beginning, or 0. took is how long the last one took.
+	began, took atomic.Int64
+
+	flushing sync.Mutex // held throughout a flush
+
+	mu    sync.Mutex
+	queue []*group
+	lazy  *time.Timer // runs while the queue holds only what can wait
+}
+
+func newFlusher(h *host) *flusher {
+	f := &flusher{host: h, wakeUp: make(chan struct{}, 1)}
+	f.lazy = time.AfterFunc(lazyDelay, f.Wake)
+	return f
+}
+
+// enqueue notes what a group has to write, and reports whether that calls for
+// a wake. The group must be entered.
+func (f *flusher) enqueue(g *group) bool {
+	urgency := g.replica.Urgency()
+	if urgency <= g.queued {
+		return false
+	}
+	if g.queued == replica.Clean {
+		f.mu.Lock()
+		if f.queue = append(f.queue, g); len(f.queue) == 1 && urgency == replica.Lazy {
+			f.lazy.Reset(lazyDelay)
+		}
+		f.mu.Unlock()
+	}
+	g.queued = urgency
+	return urgency == replica.Urgent
+}
+
+// Wake starts a flush, or another after the one in progress.
+func (f *flusher) Wake() {
+	select {
+	case f.wakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// FlushTime returns how long this node's disk now takes for a flush.
+func (rs *Replicas) FlushTime() time.Duration {
+	if h := rs.host.Load(); h != nil {
+		return h.flusher.flushTime()
+	}
+	return 0
+}
+
+// flushTime returns how long the last flush took, or the one in progress if that is longer.
+func (f *flusher) flushTime() time.Duration {
+	return max(time.Duration(f.took.Load()), f.running())
+}
+
+// running returns how long the flush in progress has taken, if there is one.
+func (f *flusher) running() time.Duration {
+	if began := time.Duration(f.began.Load()); began != 0 {
+		return time.Since(f.host.began) - began
+	}
+	return 0
+}
+
+// charge counts a message or request that may lead to a write.
+func (f *flusher) charge(size int) {
+	f.backlog.Add(int64(size + writeOverhead))
+	f.charges.Add(1)
+}
+
+// stalled reports whether the replicas should take on no more writes.
+func (f *flusher) stalled() bool {
+	if f.backlog.Load() > maxBacklog {
+		f.Wake() // what was charged may have led to no write, and so to no flush
+		return true
+	}
+	return f.full.Load()
+}
+
+func (f *flusher) run(ctx context.Context) {
+	for {
+		if err := f.flush(ctx); err != nil {
+			f.host.fail(err)
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-f.wakeUp:
+		}
+	}
+}
+
+// between calls change when no flush is in progress, and starts none meanwhile.
+func (f *flusher) between(change func()) {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
+	change()
+}
+
+// flush makes durable all that the replicas have staged, and releases the replies that rest on it.
+func (f *flusher) flush(ctx context.Context) error {
+	f.flushing.Lock()
+	defer f.flushing.Unlock()
+	groups, updates, writes := f.collect()
+	if len(updates) == 0 {
+		return nil
+	}
+
+	start := time.Since(f.host.began)
+	f.began.Store(int64(start))
+	if err := f.commit(ctx, updates); err != nil {
+		return err
+	}
+	took := time.Since(f.host.began) - start
+	f.took.Store(int64(took))
+	f.began.Store(0)
+
+	f.release(groups)
+	f.host.metrics.flushSeconds.Observe(took.Seconds())
+	f.host.metrics.flushWrites.Observe(float64(writes))
+	return nil
+}
+
+// collect empties the queue, and begins a flush of each group in it.
+func (f *flusher) collect() (groups []*group, updates []store.Update, writes int) {
+	f.backlog.Store(0)
+	f.mu.Lock()
+	queue := f.queue
+	f.queue = nil
+	f.lazy.Stop()
+	f.mu.Unlock()
+
+	groups, updates = queue[:0], make([]store.Update, 0, len(queue))
+	for _, g := range queue {
+		if g.enter() {
+			batch := g.beginFlush()
+			g.mu.Unlock()
+			groups, updates = append(groups, g), append(updates, store.Update{Group: g.disk, Batch: batch})
+			writes += len(batch.Writes)
+		}
+	}
+	return groups, updates, writes
+}
+
+// release tells the groups that their writes are durable, all in one turn.
+func (f *flusher) release(groups []*group) {
+	t := f.host.node.Outbox.Begin()
+	defer t.End()
+	for _, g := range groups {
+		if g.enter() {
+			g.endFlush()
+			g.leave(t)
+		}
+	}
+}
+
+// commit waits for room on a full disk, where nothing was written. Any other
+// failure is final: after a failed sync the kernel may call lost pages clean.
+func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
+	log := f.host.node.Log
+	for {
+		err := f.host.store.Commit(updates)
+		if !errors.Is(err, store.ErrFull) {
+			if err == nil && f.full.Swap(false) {
+				log.Info("the disk has room again; voting resumes")
+			}
+			return err
+		}
+		if !f.full.Swap(true) {
+			log.Error("the disk is full; this node does not vote until there is room", "error", err)
+		}
+		if !sleep(ctx, fullRetry) {
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// How maps spread. A node tells another its version, and whichever of the two
+// has the newer map sends it. It does so when a neighbour comes up, when it is sent
+// something for a replica that it lacks, when it learns a map, and now and then.
+// Only decided maps exist (members.go), so the newer one is always right.
+
+const (
+	// gossipInterval is how often a node tells its version to one other at random.
+	gossipInterval = 5 * time.Second
+	// gossipFanOut is how many strangers hear of a new map from each node.
+	// Neighbours alone would not do: groups may form islands.
+	gossipFanOut = 3
+	// resendMapAfter keeps a burst of stale messages from costing a map each.
+	resendMapAfter = 500 * time.Millisecond
+)
+
+// gossip is what a node needs to spread its map. The map itself is Node.layout.
+type gossip struct {
+	// spread and reseat signal a new map, to Node.keepMap and to the replicas.
+	spread, reseat chan struct{}
+
+	mu      sync.Mutex
+	message []byte               // the present map as it is sent; made on first use
+	sent    map[uint32]time.Time // to whom, and when
+}
+
+func (m *gossip) init() {
+	m.spread, m.reseat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
+}
+
+// learn takes a cluster file as the node's map, if it is newer.
+func (n *Node) learn(file []byte) error {
+	layout, err := topology.Parse(file)
+	if err != nil {
+		return err
+	}
+	n.gossip.mu.Lock()
+	defer n.gossip.mu.Unlock()
+	if layout.Fingerprint() != n.Map().Fingerprint() || layout.Version <= n.Map().Version {
+		return nil
+	}
+	n.layout.Store(layout.WithAddressesOf(n.cfg.Map))
+	n.gossip.message = nil
+	clear(n.gossip.sent)
+	n.log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
+	if _, member := layout.Node(n.id); !member {
+		n.log.Warn("this node has been removed from the cluster, and only passes requests on; stop it for good")
+	}
+	for _, signal := range []chan struct{}{n.gossip.spread, n.gossip.reseat} {
+		select {
+		case signal <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// keepMap spreads the map, and ends the changes in which this node takes seats.
+func (n *Node) keepMap(ctx context.Context) {
+	ticker := time.NewTicker(gossipInterval)
+	defer ticker.Stop()
+	for {
+		var poll <-chan time.Time
+		if layout := n.Map(); len(layout.Arrivals()[n.id]) > 0 {
+			n.trySettle(ctx, layout)
+			poll = time.After(settlePoll)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-poll:
+		case <-ticker.C:
+			if n.Map().Version > 0 {
+				n.announce(n.strangers(1)...)
+			}
+		case <-n.gossip.spread:
+			neighbours := n.neighbours()
+			n.peers.Keep(neighbours)
+			n.announce(slices.Concat(neighbours, n.strangers(gossipFanOut))...)
+		}
+	}
+}
+
+func (n *Node) strangers(count int) (ids []uint32) {
+	nodes := n.Map().Nodes
+	for range count {
+		ids = append(ids, nodes[rand.N(len(nodes))].ID)
+	}
+	return ids
+}
+
+// greet is for a node that is said to be up. That is also said of a dead stranger
+// once it is forgotten, and to greet it would start the dialling all over again.
+func (n *Node) greet(id uint32) {
+	if slices.Contains(n.neighbours(), id) {
+		n.announce(id)
+	}
+}
+
+func (n *Node) announce(to ...uint32) {
+	t := n.outbox.Begin()
+	defer t.End()
+	for _, id := range to {
+		if id != n.id {
+			n.sendVersion(t, id)
+		}
+	}
+}
+
+func (n *Node) sendVersion(t *Turn, to uint32) {
+	t.Send(to, peer.Urgent, wire.AppendUint(t.Message(TagVersion), uint64(n.Map().Version)))
+}
+
+// receiveVersion has whichever of the two nodes has the newer map send it.
+func (n *Node) receiveVersion(t *Turn, from uint32, r *wire.Reader) error {
+	theirs, ours := r.Uint32(), n.Map().Version
+	switch err := r.Finish(); {
+	case err != nil:
+		return err
+	case theirs > ours:
+		n.sendVersion(t, from)
+	case theirs < ours:
+		n.sendMap(t, from)
+	}
+	return nil
+}
+
+func (n *Node) sendMap(t *Turn, to uint32) {
+	m := &n.gossip
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if time.Since(m.sent[to]) < resendMapAfter {
+		return
+	}
+	if layout := n.Map(); m.message == nil {
+		m.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
+	}
+	m.sent[to] = time.Now()
+	t.Send(to, peer.Bulk, append(t.Message(TagMap), m.message...))
+}
+
+func (n *Node) receiveMap(r *wire.Reader) error {
+	version, file := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil || version <= n.Map().Version {
+		return err
+	}
+	return n.learn([]byte(file))
+}
+
+// neighbourhood is a node's neighbours by one map, which take a walk over all groups to find.
+type neighbourhood struct {
+	layout *topology.Map
+	nodes  []uint32
+}
+
+// neighbours returns the nodes that share a group with this one. Any other is a stranger.
+func (n *Node) neighbours() []uint32 {
+	known, layout := n.neighbourhood.Load(), n.Map()
+	if known == nil || known.layout != layout {
+		known = &neighbourhood{layout, layout.Neighbours(n.id)}
+		n.neighbourhood.Store(known)
+	}
+	return known.nodes
+}

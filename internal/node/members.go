@@ -1,0 +1,141 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// How members change. Each version of the map is the decision of a slot of its
+// own, so it has one content however many operators propose one; that gives
+// each term of a seat one holder, which is all that safety needs from here.
+//
+// For the sake of availability the next version waits until every new holder
+// votes. It is those nodes that propose it, so a change that has begun comes to
+// its end whether or not anyone is watching.
+
+// settlePoll is how often a node that takes seats over sees whether all have.
+const settlePoll = 200 * time.Millisecond
+
+// mapSlot names the slot that decides a version. No client can name it, as it
+// starts with a control character.
+func mapSlot(version uint32) string { return fmt.Sprint("\x00map/", version) }
+
+// Progress is how far a change of members has come.
+type Progress struct {
+	Version uint32 `json:"version"`
+	// Begun is false while the change waits for an earlier one, which the other
+	// fields then describe.
+	Begun bool `json:"begun"`
+	Done  bool `json:"done"`
+	// Seats are being handed over, and in Seated of them the new holder votes.
+	Seats  int    `json:"seats"`
+	Seated int    `json:"seated"`
+	Copied uint64 `json:"copied"` // records that the new holders have of those groups
+	// Silent names the new holders that do not answer.
+	Silent []string `json:"silent,omitempty"`
+	// Warnings are about the placement that a finished change has left.
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// ChangeMembers begins the change if it can and has not yet, and says how far
+// it has come. The caller repeats the call, at any node, until it is Done.
+func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progress, error) {
+	for {
+		layout, err := n.LatestMap(ctx)
+		if err != nil {
+			return Progress{}, err
+		}
+		next, err := layout.Begin(change)
+		if err != nil {
+			return Progress{}, err
+		}
+		// A home rule need not wait for seats that are moving, as they may be for long.
+		onlyRules := change.Add.Name == "" && change.Remove == ""
+		if next == layout || layout.Moving() && !onlyRules && !n.isDown(ctx, layout, change.Remove) {
+			progress := n.progress(ctx, layout)
+			progress.Begun = next == layout
+			if progress.Done = progress.Begun && progress.Seats == 0; progress.Done {
+				progress.Warnings = layout.Warnings()
+			}
+			return progress, nil
+		}
+		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
+		if _, err := n.askMap(ctx, proposeMap(next)); err != nil {
+			return Progress{}, err
+		}
+	}
+}
+
+// isDown reports whether there is such a node, and it does not answer.
+func (n *Node) isDown(ctx context.Context, layout *topology.Map, name string) bool {
+	other, ok := layout.NodeNamed(name)
+	return ok && len(n.survey(ctx, other.ID)) == 0 && ctx.Err() == nil
+}
+
+func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
+	arrivals := layout.Arrivals()
+	nodes := slices.Sorted(maps.Keys(arrivals))
+	reports := n.survey(ctx, nodes...)
+	progress := Progress{Version: layout.Version}
+	for _, id := range nodes {
+		progress.Seats += len(arrivals[id])
+		switch rep, answered := reports[id]; {
+		case !answered:
+			silent, _ := layout.Node(id)
+			progress.Silent = append(progress.Silent, silent.Name)
+		case rep.version == layout.Version:
+			progress.Seated += rep.seated
+			progress.Copied += rep.records
+		}
+	}
+	return progress
+}
+
+// trySettle proposes the next version if all of this one's hand-overs have ended.
+func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
+	if n.report().seated < len(layout.Arrivals()[n.id]) {
+		return
+	}
+	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats {
+		if _, err := n.askMap(ctx, proposeMap(layout.Settle())); err != nil && ctx.Err() == nil {
+			n.log.Warn("cannot end the change of members yet", "error", err)
+		}
+	}
+}
+
+// LatestMap returns a map that was the newest at some time during the call.
+// With an error, it returns the newest that this node knows.
+func (n *Node) LatestMap(ctx context.Context) (*topology.Map, error) {
+	for {
+		layout := n.Map()
+		if newer, err := n.askMap(ctx, Request{Slot: mapSlot(layout.Version + 1)}); !newer {
+			return layout, err
+		}
+	}
+}
+
+func proposeMap(next *topology.Map) Request {
+	return Request{Slot: mapSlot(next.Version), Propose: true, Proposal: paxos.Proposal{Value: string(next.Marshal())}}
+}
+
+// askMap makes a request of a map's slot, and learns the map if it is decided.
+func (n *Node) askMap(ctx context.Context, req Request) (decided bool, err error) {
+	switch result := n.Do(ctx, req); result.Outcome {
+	case Undecided:
+		return false, nil
+	case Conflict:
+		return false, errors.New("the next map was decided more than once; see 'verdict conflicts'")
+	case Unavailable, Overloaded:
+		return false, fmt.Errorf("the group that decides the next map is %s: %s", result.Outcome, result.Reason)
+	default:
+		err := n.learn([]byte(result.Value))
+		return err == nil, err
+	}
+}

@@ -1,0 +1,323 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// newcomer describes one more machine, which is no member yet.
+func (c *cluster) newcomer() topology.Node {
+	ports, err := local.Reserve(2)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(ports.Release)
+	i := len(c.members)
+	c.members = append(c.members, &member{markDir: c.t.TempDir()})
+	c.t.Cleanup(func() { c.stop(i) })
+	c.setDisk(i, vfs.NewCrashableMem())
+	return topology.Node{Name: "n" + strconv.Itoa(i), Address: ports.Addr()}
+}
+
+// join starts a newcomer with the map of another node as its cluster file.
+func (c *cluster) join(i, from int) {
+	c.members[i].file = c.members[from].Map()
+	c.start(i)
+}
+
+// changeUntil repeats a change at one node until its progress is as wanted.
+func (c *cluster) changeUntil(at int, change topology.Change, wanted func(node.Progress) bool) {
+	c.t.Helper()
+	c.eventually(func() error {
+		progress, err := c.members[at].ChangeMembers(context.Background(), change)
+		if err == nil && !wanted(progress) {
+			err = fmt.Errorf("%+v is at %+v", change, progress)
+		}
+		return err
+	})
+}
+
+func begun(p node.Progress) bool { return p.Begun }
+func done(p node.Progress) bool  { return p.Done }
+
+// follow waits until the nodes have the version, and vote exactly where it seats them.
+func (c *cluster) follow(version uint32, nodes ...int) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.eventually(func() error {
+			layout, status := c.members[i].Map(), c.members[i].Replicas().Status()
+			self, _ := layout.NodeNamed(status.Node)
+			var want []uint32
+			if self.ID != 0 {
+				want = layout.GroupsOf(self.ID)
+			}
+			votes := func(s node.ReplicaStatus, group uint32) bool { return s.Group == group && s.State == node.Voting }
+			if layout.Version != version || !slices.EqualFunc(status.Replicas, want, votes) {
+				return fmt.Errorf("at version %d of %d, with seats in %v: %+v", layout.Version, version, want, status)
+			}
+			return nil
+		})
+	}
+}
+
+func TestDecisionsOutliveEveryFounder(t *testing.T) {
+	c := startCluster(t, 3, 4)
+	for old := range 3 {
+		c.decide(old, fmt.Sprint("before", old, "/"), 50)
+		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newcomer()}
+		c.changeUntil(old, change, begun)
+		c.join(3+old, old)
+		c.changeUntil(old, change, done)
+		c.stop(old)
+	}
+	for old := range 3 {
+		c.challenge(3+old, fmt.Sprint("before", old, "/"), 50)
+	}
+
+	// The founders' disks are whole, but together they are no longer a group.
+	c.stop(3, 4, 5)
+	c.start(0, 1, 2)
+	if got := c.do(0, propose("fresh", "k", "v")); got.Outcome != node.Unavailable {
+		t.Errorf("the removed nodes answered %+v", got)
+	}
+}
+
+func TestANodeThatMissedAChangeGivesTheMapThatNamesTheNewcomer(t *testing.T) {
+	c := startCluster(t, 3, 4)
+	c.stop(2)
+	newcomer := c.newcomer()
+	c.changeUntil(0, topology.Change{Add: newcomer}, begun)
+	c.start(2)
+	var layout *topology.Map
+	c.eventually(func() (err error) {
+		layout, err = c.members[2].LatestMap(t.Context())
+		return err
+	})
+	if _, named := layout.NodeNamed(newcomer.Name); !named {
+		t.Errorf("version %d of the map lacks %s", layout.Version, newcomer.Name)
+	}
+}
+
+func TestAChangeEndsWithNobodyWatchingAndSurvivesARestartOfAll(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.decide(0, "s", 200)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.join(5, 0)
+	c.stop(c.all()...)
+	c.start(c.all()...)
+	c.follow(2, c.all()...)
+
+	c.stop(0, 1)
+	c.challenge(5, "s", 200)
+}
+
+// A Go client that finds fault with the other nodes turns to the one that is leaving.
+func TestANodeThatIsHandingOverAnswersThoseWhoChoseIt(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	each("s", 32, func(slot string) {
+		req := propose(slot, "k", "v")
+		req.Direct = true
+		c.expect(0, req, node.Won, "v")
+	})
+}
+
+// The heir and the emptied disks have never joined, but the old holder has.
+func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.holds(21, 0) // the other two could have decided without it
+	c.members[3].file = c.members[0].Map()
+	c.stop(0, 1, 2)
+	c.reboot(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(1, 2, 3)
+	for range 4 {
+		if got := c.do(1, propose("s0", "rival", "other")); got.Outcome != node.Unavailable {
+			t.Fatalf("with the only full disk away: %+v", got)
+		}
+	}
+
+	// Only an operator can go on from here, and loses nothing if the old holder is copied first.
+	c.start(0)
+	c.eventually(func() error {
+		for _, i := range []int{1, 2} {
+			if s, _ := c.members[i].Replicas().StatusOf(0); s.Records < 20 {
+				return fmt.Errorf("node %d has copied %d records", i, s.Records)
+			}
+			c.members[i].Replicas().AcceptLoss(nil)
+		}
+		return c.members[3].Replicas().Ready()
+	})
+	c.challenge(3, "s", 20)
+}
+
+func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.holds(21, 0) // the other two could have decided without it
+	c.stop(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.start(1)
+	c.join(3, 0)
+	c.holds(21, 1, 3) // with the map's own slot
+
+	heir := c.members[3].Replicas()
+	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "accept-loss") {
+		t.Errorf("one disk is lost, and the heir says: %s", advice)
+	}
+	c.eventually(func() error {
+		if !c.members[3].Reaches(c.layout.Nodes[0].ID) {
+			return errors.New("the heir does not reach the old holder")
+		}
+		return nil
+	})
+	if waiting := heir.AcceptLoss([]string{"n0"}); waiting != 0 {
+		t.Errorf("the heir accepted a loss for %d replicas", waiting)
+	}
+
+	c.start(2)
+	c.follow(2, 1, 2, 3)
+	c.challenge(3, "s", 20)
+}
+
+func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	replaced, err := c.layout.Begin(topology.Change{Remove: "n0", Add: c.newcomer()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.layout = replaced
+	c.start(1, 2, 3)
+	c.eventually(func() error {
+		for _, i := range []int{1, 3} {
+			c.members[i].Replicas().AcceptLoss([]string{"n0"})
+		}
+		return c.members[2].Replicas().Ready()
+	})
+	c.decide(2, "s", 20)
+}
+
+func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.follow(1, 0, 1, 2)
+	c.stop(0, 1, 2, 3, 4)
+	c.start(0, 1, 2)
+	c.decide(1, "s", 20)
+}
+
+func TestADeadNodeIsReplacedAndLearnsOfItWhenItReturns(t *testing.T) {
+	c := startCluster(t, 5, 8)
+	c.decide(0, "before", 100)
+	c.stop(4)
+	change := topology.Change{Remove: "n4", Add: c.newcomer()}
+	c.changeUntil(0, change, begun)
+	c.join(5, 0)
+	c.changeUntil(0, change, done)
+	c.decide(0, "after", 100)
+
+	c.start(4)
+	c.challenge(4, "before", 100)
+	c.challenge(4, "after", 100)
+	c.follow(2, 4)
+	if c.members[4].Replicas().Ready() == nil {
+		t.Error("a removed node says that it is ready")
+	}
+}
+
+func TestAWipedNodeWithItsFirstClusterFileFindsItsPresentSeats(t *testing.T) {
+	c := startCluster(t, 7, 14)
+	c.decide(0, "s", 200)
+	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
+	version := c.members[0].Map().Version
+	c.stop(6, 1)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.start(1)
+	c.follow(version, 0, 1, 2, 3, 4, 5)
+	c.stop(2, 3)
+	c.challenge(1, "s", 200)
+}
+
+func TestChangesMadeAtOnceAreEachMadeOnce(t *testing.T) {
+	c := startCluster(t, 7, 14)
+	c.decide(0, "s", 100)
+	var operators sync.WaitGroup
+	for at, name := range []string{"n5", "n5", "n6", "n6"} {
+		operators.Go(func() { c.changeUntil(at, topology.Change{Remove: name}, done) })
+	}
+	operators.Wait()
+	c.follow(4, c.all()...)
+	c.stop(5, 6, 0, 1)
+	c.challenge(2, "s", 100)
+}
+
+func TestANodeThatNeverCameHoldsUpOtherChangesUntilItIsRemoved(t *testing.T) {
+	c := startCluster(t, 6, 12)
+	c.decide(0, "s", 100)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.changeUntil(1, topology.Change{Remove: "n5"}, func(p node.Progress) bool {
+		return !p.Begun && slices.Equal(p.Silent, []string{"n6"})
+	})
+	c.changeUntil(2, topology.Change{Remove: "n6"}, done)
+	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
+	c.stop(5, 0, 1)
+	c.challenge(2, "s", 100)
+}
+
+// The newcomer needs three other seats to copy from, and only two are left.
+func TestAChangeThatTwoDeathsHaveStalledEndsOnceOneIsReplaced(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "before", 50)
+	c.stop(3, 4)
+	first := topology.Change{Remove: "n0", Add: c.newcomer()}
+	c.changeUntil(1, first, begun)
+	c.join(5, 1)
+	c.decide(5, "during", 50)
+
+	second := topology.Change{Remove: "n4", Add: c.newcomer()}
+	c.changeUntil(1, second, begun)
+	c.join(6, 1)
+	c.changeUntil(1, first, done)
+	c.stop(0, 1)
+	c.challenge(2, "before", 50)
+	c.challenge(2, "during", 50)
+}
+
+func TestASeatIsNotTakenBackAfreshWhileItsGroupNeedsIt(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.stop(3, 4)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
+	c.decide(0, "s", 100)
+	c.start(3, 4)
+	c.follow(3, 0, 1, 2, 3, 4)
+}
+
+func TestNorIsASeatTakenBackAfreshByARestart(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.stop(3, 4)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, begun)
+	c.decide(0, "before", 100)
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2)
+	c.decide(0, "after", 30)
+	c.start(3, 4)
+	c.follow(3, 0, 1, 2, 3, 4)
+}

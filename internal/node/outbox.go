@@ -1,0 +1,107 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+const (
+	// maxGap bounds the delay that batching adds to one hop.
+	maxGap = 2 * time.Millisecond
+	// burst is how many batches may leave back to back after a quiet spell, so light traffic is never held.
+	burst = 4
+)
+
+// Outbox ends turns: it writes to their peers and wakes the flusher.
+//
+// A packet or a flush costs far more than a decision in it, so output leaves in batches, at most
+// one for each round trip to the nearest neighbour, as in Nagle's algorithm. Where packets are
+// cheap and cores idle, that round trip is shorter than the time between events, and nothing is
+// held. Where packets are dear or queue for a core it is longer, and the batches grow with it.
+type Outbox struct {
+	network OutboxNetwork
+	began   time.Time
+
+	mu      sync.Mutex
+	next    time.Duration // when the next batch may leave, from began
+	peers   []uint32      // those with messages queued
+	flusher Flusher       // set if a flush is due
+	timer   *time.Timer
+	holding bool // the timer is set
+}
+
+// OutboxNetwork is the part of a [peer.Network] that an Outbox uses.
+type OutboxNetwork interface {
+	Send(to uint32, lane peer.Lane, message []byte)
+	Flush(to uint32)
+	Nearest() time.Duration
+}
+
+// NewOutbox returns an outbox, which must be connected before its first turn ends.
+func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
+
+// Connect gives the outbox its network.
+func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
+
+// Gap returns the least time between two batches.
+func (o *Outbox) Gap() time.Duration { return min(o.network.Nearest(), maxGap) }
+
+// release lets t's output go, with whatever was held, or else holds it too.
+func (o *Outbox) release(t *Turn) {
+	now := time.Since(o.began)
+	var flusher Flusher
+	o.mu.Lock()
+	o.collect(t)
+	switch {
+	case len(o.peers) == 0 && o.flusher == nil:
+	case now >= o.next:
+		gap := o.Gap()
+		o.next = max(o.next, now-burst*gap) + gap
+		t.peers, o.peers = o.peers, t.peers
+		flusher, o.flusher = o.flusher, nil
+	case !o.holding:
+		o.hold(o.next - now)
+	}
+	o.mu.Unlock()
+
+	for _, to := range t.peers {
+		o.network.Flush(to)
+	}
+	if flusher != nil {
+		flusher.Wake()
+	}
+}
+
+// collect moves what t has to do into the outbox.
+func (o *Outbox) collect(t *Turn) {
+	for _, to := range t.peers {
+		if !slices.Contains(o.peers, to) {
+			o.peers = append(o.peers, to)
+		}
+	}
+	t.peers = t.peers[:0]
+	if t.flusher != nil {
+		o.flusher = t.flusher
+	}
+}
+
+func (o *Outbox) hold(delay time.Duration) {
+	if o.holding = true; o.timer == nil {
+		o.timer = time.AfterFunc(delay, o.expired)
+	} else {
+		o.timer.Reset(delay)
+	}
+}
+
+func (o *Outbox) expired() {
+	o.mu.Lock()
+	o.holding = false
+	o.mu.Unlock()
+	t := o.Begin()
+	o.release(t)
+	t.peers = t.peers[:0]
+	t.End()
+}

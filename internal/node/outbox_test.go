@@ -1,0 +1,71 @@
+package node_test
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// machine counts how often its disk is told to flush, and its network to write.
+type machine struct {
+	*node.Outbox
+	roundTrip       time.Duration
+	flushes, writes atomic.Int64
+}
+
+func (m *machine) Wake()                          { m.flushes.Add(1) }
+func (m *machine) Send(uint32, peer.Lane, []byte) {}
+func (m *machine) Flush(uint32)                   { m.writes.Add(1) }
+func (m *machine) Nearest() time.Duration         { return m.roundTrip }
+
+func newMachine(roundTrip time.Duration) *machine {
+	m := &machine{Outbox: node.NewOutbox(), roundTrip: roundTrip}
+	m.Connect(m)
+	time.Sleep(time.Second)
+	return m
+}
+
+// busy ends turns that each need a write and a flush, a given time apart.
+func (m *machine) busy(turns int, apart time.Duration) {
+	for range turns {
+		time.Sleep(apart)
+		t := m.Begin()
+		t.Send(1, peer.Urgent, nil)
+		t.NeedFlush(m)
+		t.End()
+	}
+}
+
+func TestLightTrafficIsNeverHeldAndHeavyTrafficSharesItsFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(80 * time.Millisecond)
+		if m.busy(4, 0); m.flushes.Load() != 4 || m.writes.Load() != 4 {
+			t.Errorf("4 turns had %d flushes and %d writes at once", m.flushes.Load(), m.writes.Load())
+		}
+		m.busy(1000, 0)
+		flushes := m.flushes.Load()
+		if flushes > 10 {
+			t.Errorf("1,000 turns in one instant had %d flushes", flushes)
+		}
+		time.Sleep(5 * time.Millisecond)
+		if later := m.flushes.Load() - flushes; later != 1 || m.writes.Load() != flushes+1 {
+			t.Errorf("those that were held had %d flushes in 5 ms, want one flush and one write for all", later)
+		}
+	})
+}
+
+func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
+	const turns, apart = 1000, 200 * time.Microsecond
+	synctest.Test(t, func(t *testing.T) {
+		quick, slow := newMachine(apart/2), newMachine(10*apart)
+		quick.busy(turns, apart)
+		slow.busy(turns, apart)
+		if quick.writes.Load() != turns || slow.writes.Load() > turns/8 {
+			t.Errorf("%d turns had %d writes on a quick network, and %d on a slow one", turns, quick.writes.Load(), slow.writes.Load())
+		}
+	})
+}

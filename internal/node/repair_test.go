@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+func TestAVoterIsCalledAFullCopyOnlyOnceItIsOne(t *testing.T) {
+	c := startCluster(t, 5, 1)
+	c.stop(0)
+	c.decide(1, "s", 2000)
+	c.start(0)
+	var s node.ReplicaStatus
+	c.eventually(func() error {
+		if s, _ = c.members[0].Replicas().StatusOf(0); s.State != node.Voting || s.Repairing {
+			return fmt.Errorf("%+v", s)
+		}
+		return nil
+	})
+	if s.Records != 2000 {
+		t.Errorf("a full copy has %d records of 2000", s.Records)
+	}
+}
+
+func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.decide(0, "s", 300)
+	c.stop(4)
+	change := topology.Change{Add: c.newcomer()}
+	c.changeUntil(0, change, begun)
+	c.join(5, 0)
+	c.changeUntil(0, change, done)
+	c.follow(2, 0, 1, 2, 3, 5)
+	c.challenge(0, "s", 300)
+	if c.members[0].Replicas().Status().Spare == 0 {
+		t.Fatal("they are gone, though a node of their groups is down")
+	}
+
+	c.start(4)
+	c.eventually(func() error {
+		if spare := c.members[0].Replicas().Status().Spare; spare > 0 {
+			return fmt.Errorf("%d are still there", spare)
+		}
+		return nil
+	})
+
+	// The seats come back, and are copied anew.
+	c.stop(0)
+	c.start(0)
+	c.changeUntil(1, topology.Change{Remove: "n5"}, done)
+	c.follow(4, 0, 1, 2, 3, 4)
+	c.stop(3, 4, 5)
+	c.challenge(0, "s", 300)
+}

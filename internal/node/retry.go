@@ -1,0 +1,254 @@
+package node
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
+//
+// That time has passed is no reason to act. A live connection loses nothing, so on slow disks or
+// a busy machine the replies are on their way, and a new ballot would undo a round that is nearly
+// over. A replica therefore has two rules:
+//
+//   - It asks again when a connection has broken, or after Patience.
+//   - It begins no ballot while another replica's round is at work on the slot.
+//
+// A proposer asks every seat, so a round that has not asked this replica is not at work. That is
+// how the rounds that an outage has left half done are told from slow ones, and finished. A
+// replica that drops its round undecided, as a read does that finds no vote, tells the others.
+
+const (
+	// Deadline is when a call is given up. Clients are promised 2 s, and a request
+	// may have queued in the kernel before a node sees it.
+	Deadline = 1500 * time.Millisecond
+	// Patience is how long a node that is not suspected may take. Two replicas can
+	// be at fault while an answer is owed, and the third must have as long.
+	Patience = Deadline / 3
+	// roundLasts is how long a round counts as at work after it has asked this
+	// replica. A phase may wait for the flush in progress, and then for its own.
+	roundLasts = 2 * Patience
+)
+
+// backoff returns how long to sleep before the next look at something that has been awaited
+// for a while: a link's timeout at first, and then as long again as it has waited.
+func backoff(timeout, waited time.Duration) time.Duration {
+	return min(max(timeout, waited), Patience/2)
+}
+
+// openSlot is a slot for which requests wait here.
+type openSlot struct {
+	timer *time.Timer
+	asked time.Time // when the replica last asked the other seats
+	asks  []replica.RequestID
+	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
+	parked      []parked
+	pin         *pin         // so that no reply and no timeout has to wait for the disk
+	rejectedFor paxos.Ballot // the highest that a rejection has named
+	prepared    bool         // the replica has asked for promises
+}
+
+type parked struct {
+	replicaRequest
+	asker Asker
+	since time.Time
+}
+
+// openSlot returns the slot's entry. It makes one, and sets its timer, if need be.
+func (g *group) openSlot(slot string) *openSlot {
+	s := g.open[slot]
+	if s == nil {
+		s = &openSlot{pin: g.pin(slot), asked: time.Now()}
+		s.timer = time.AfterFunc(g.nextLook(0), func() { g.look(slot, s) })
+		g.open[slot] = s
+	}
+	return s
+}
+
+// nextLook has a random part, which lets one of two proposers that cannot hear each other get ahead.
+func (g *group) nextLook(waited time.Duration) time.Duration {
+	delay := backoff(g.node.LongestTimeout(), waited)
+	return delay + rand.N(delay/4)
+}
+
+// closeIfDone drops the slot's entry if nobody waits for the slot any more.
+func (g *group) closeIfDone(t *Turn, slot string) {
+	s := g.open[slot]
+	if s == nil || g.replica.Open(slot) {
+		return
+	}
+	if s.prepared && !g.replica.Knows(slot) {
+		g.sendAbandoned(t, slot)
+	}
+	if s.prepared = false; len(s.parked) == 0 {
+		s.timer.Stop()
+		g.unpin(s.pin)
+		delete(g.open, slot)
+	}
+}
+
+// sendAbandoned tells the other seats to wait no longer for this replica's round.
+func (g *group) sendAbandoned(t *Turn, slot string) {
+	epoch := g.replica.Header().Epoch
+	for _, life := range epoch[:epoch.Size()] {
+		if life.Holder != g.node.ID {
+			t.Send(life.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(t.Message(TagAbandoned), uint64(g.id)), slot))
+		}
+	}
+}
+
+// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
+func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
+	group, slot := r.Uint32(), r.Text()
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if g := rs.group(group); g.enter() {
+		defer g.mu.Unlock()
+		if g.rivals.rounds[slot].node == from {
+			delete(g.rivals.rounds, slot)
+		}
+	}
+	return nil
+}
+
+func (g *group) look(slot string, s *openSlot) {
+	t := g.node.Outbox.Begin()
+	defer t.End()
+	if !g.enter() {
+		return
+	}
+	defer g.leave(t)
+	if g.open[slot] != s {
+		return // the timer fired just as the slot was closed
+	}
+	now := time.Now()
+	g.expire(slot, s, now)
+	needsBallot, waited := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked)
+	switch {
+	case needsBallot && g.rivalAtWork(slot):
+	case len(s.parked) > 0:
+		s.asked = now
+		g.unpark(slot)
+	case needsBallot || waited >= Patience || g.linkBrokeWithin(waited):
+		s.asked = now
+		g.host.metrics.retries.Inc()
+		g.replica.Timeout(slot)
+	}
+	s.timer.Reset(g.nextLook(now.Sub(s.asked)))
+	g.closeIfDone(t, slot)
+}
+
+func (g *group) linkBrokeWithin(while time.Duration) bool {
+	epoch := g.replica.Header().Epoch
+	for _, life := range epoch[:epoch.Size()] {
+		// What is sent to a node that stays down is lost again.
+		if g.node.BrokeWithin(life.Holder, while) && g.node.Up(life.Holder) {
+			return true
+		}
+	}
+	return false
+}
+
+// park sets a proposal aside until the slot is decided, or its rival is no longer at work.
+func (g *group) park(req *replicaRequest, from Asker) {
+	s := g.openSlot(req.Slot)
+	s.parked = append(s.parked, parked{*req, from, time.Now()})
+}
+
+// unpark hands the slot's parked proposals to the replica.
+func (g *group) unpark(slot string) {
+	s := g.open[slot]
+	for i := range s.parked {
+		g.ask(&s.parked[i].replicaRequest, s.parked[i].asker)
+	}
+	s.parked = nil
+}
+
+// solicitAgain follows a change of epoch, which strikes a seat's promises and votes
+// from the rounds under way. A bare majority needs them, and would wait for Patience.
+func (g *group) solicitAgain() {
+	for slot := range g.open {
+		if !g.replica.NeedsBallot(slot) || !g.rivalAtWork(slot) {
+			g.replica.Timeout(slot)
+		}
+	}
+}
+
+// proposes reports whether a proposal waits for the slot, which then has a round here.
+func (g *group) proposes(slot string) bool {
+	s := g.open[slot]
+	return s != nil && slices.ContainsFunc(s.asks, func(id replica.RequestID) bool { return g.asks[id].proposes })
+}
+
+// expire cancels the requests whose callers were told Unavailable long ago. Until
+// then the round goes on, so that on very slow disks a retry finds it finished.
+func (g *group) expire(slot string, s *openSlot, now time.Time) {
+	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline })
+	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
+		a, waiting := g.asks[id]
+		if waiting && now.Sub(a.since) < 2*Deadline {
+			return false
+		}
+		delete(g.asks, id)
+		g.replica.Cancel(id, slot)
+		return true
+	})
+}
+
+// rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.
+type rivals struct {
+	rounds map[string]rival
+	swept  time.Time
+}
+
+type rival struct {
+	ballot paxos.Ballot
+	node   uint32
+	heard  time.Time
+}
+
+func (rs *rivals) hear(m *replica.Message, now time.Time) {
+	if now.Sub(rs.swept) > roundLasts {
+		rs.swept = now
+		maps.DeleteFunc(rs.rounds, func(_ string, r rival) bool { return now.Sub(r.heard) > roundLasts })
+	}
+	if !m.Ballot.Less(rs.rounds[m.Slot].ballot) {
+		rs.rounds[m.Slot] = rival{m.Ballot, m.From, now}
+	}
+}
+
+// noteRival takes in what a message shows of other replicas' rounds.
+func (g *group) noteRival(m *replica.Message) {
+	switch m.Kind {
+	case replica.Prepare, replica.Accept:
+		g.rivals.hear(m, time.Now())
+	case replica.Decided:
+		delete(g.rivals.rounds, m.Slot)
+	case replica.Reject:
+		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
+			s.rejectedFor = m.Other
+			s.timer.Reset(g.nextLook(0)) // the back-off was for replies that will now not come
+		}
+	}
+}
+
+// rivalAtWork reports whether another replica's round is likely to decide the slot.
+// One below the ballot for which this replica was rejected is as stuck as its own.
+func (g *group) rivalAtWork(slot string) bool {
+	r, heard := g.rivals.rounds[slot]
+	if s := g.open[slot]; !heard || s != nil && r.ballot.Less(s.rejectedFor) {
+		return false
+	}
+	silence := time.Since(r.heard)
+	// A round over a link that no distance explains would outlast the calls that wait for it.
+	inTime := g.node.RoundTrip(r.node) < Deadline/4
+	return inTime && silence < roundLasts && !g.node.Suspects(r.node) && !g.node.BrokeWithin(r.node, silence)
+}

@@ -1,0 +1,202 @@
+// Package proxy is the sidecar behind "verdict proxy". It serves the slots' HTTP interface in plain
+// text to callers on its own machine, and passes each call through the Go client (backend.go).
+//
+// It keeps no state. It lends its identity to whoever reaches it, so it listens only on loopback
+// or a Unix socket, and refuses what a web page could make a browser send.
+package proxy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// These limits bound the proxy's memory.
+const (
+	maxConnections = 10_000 // more wait to be accepted
+	maxHeaderBytes = 16 << 10
+	maxStreams     = 4096 // on one HTTP/2 connection
+
+	// budgetBytes is what all requests together may hold. Beyond it they are told 429.
+	budgetBytes = 256 << 20
+	callBytes   = 16 << 10 // for a request, or a call of a batch: its goroutine, headers and timers
+	bodyCopies  = 4        // as read, as decoded, in the client's call and in its stream
+	pageBytes   = 4 << 20  // for a page of a listing
+
+	readTimeout = 10 * time.Second
+	idleTimeout = 2 * time.Minute
+)
+
+// ErrAddress rejects an address that other machines could reach, or that cannot be read.
+var ErrAddress = errors.New("the proxy lends its identity to whoever reaches it, so it listens only on 127.0.0.1:PORT, [::1]:PORT, localhost:PORT or unix:PATH")
+
+// Listen opens a loopback HOST:PORT, or unix:PATH.
+func Listen(address string) (net.Listener, error) {
+	if path, ok := strings.CutPrefix(address, "unix:"); ok {
+		return listenUnix(path)
+	}
+	tcp, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || !tcp.IP.IsLoopback() {
+		return nil, fmt.Errorf("cannot listen on %q: %w", address, ErrAddress)
+	}
+	return net.Listen("tcp", tcp.String())
+}
+
+// listenUnix replaces a socket that a killed proxy has left behind, and no other file.
+func listenUnix(path string) (net.Listener, error) {
+	if path == "" || strings.HasPrefix(path, "@") { // an abstract socket has no permissions
+		return nil, fmt.Errorf("a socket needs a file: %w", ErrAddress)
+	}
+	if info, err := os.Lstat(path); err == nil && info.Mode().Type() == fs.ModeSocket {
+		if conn, err := net.Dial("unix", path); err == nil {
+			conn.Close()
+		} else if errors.Is(err, syscall.ECONNREFUSED) {
+			os.Remove(path) // if this fails, so does Listen
+		}
+	}
+	return net.Listen("unix", path)
+}
+
+// Serve answers callers until ctx ends. Calls in progress are then given time to finish.
+func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
+	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
+	server := &http.Server{
+		Handler: p, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
+		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, DisableGeneralOptionsHandler: true,
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	defer server.Close()
+
+	go p.backend.ping(ctx) // so that the first caller finds the client connected
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
+	select {
+	case err := <-failed:
+		return err
+	case <-ctx.Done():
+	}
+	grace, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	server.Shutdown(grace) // whoever is cut off retries with the same key
+	return nil
+}
+
+type proxy struct {
+	backend backend
+	overTCP bool
+	held    atomic.Int64 // of the budget
+}
+
+func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if problem := p.checkCaller(r); problem != nil {
+		problem.ServeHTTP(w, r)
+		return
+	}
+	b := p.backend
+	b.memory = &reservation{held: &p.held}
+	defer b.memory.release()
+	if !b.memory.grow(callBytes + bodyCopies*bodyBytes(r)) {
+		errBusy.ServeHTTP(w, r)
+		return
+	}
+	if r.ProtoMajor == 1 {
+		// The end of input looks the same whether the caller has gone, or has closed only its half and wants the answer.
+		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
+		defer cancel()
+		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(readTimeout, cancel) })()
+		r = r.WithContext(ctx)
+	}
+	if r.URL.Path == stream.ListPath {
+		b.serveListing(w, r)
+		return
+	}
+	server.SlotHandler{Backend: b, Next: http.HandlerFunc(p.serveReady)}.ServeHTTP(w, r)
+}
+
+// checkCaller refuses web pages. A browser names the page's site in Origin or Sec-Fetch-Site,
+// unless the page has pointed its own name at loopback, and then that name is the Host.
+func (p *proxy) checkCaller(r *http.Request) *server.Problem {
+	site, origin := r.Header.Get("Sec-Fetch-Site"), r.Header.Get("Origin")
+	switch {
+	case p.overTCP && !isLoopback(r.Host):
+		return server.Misdirected.Because("the proxy answers only requests for localhost or a loopback address, since a web page could have sent any other")
+	case site != "" && site != "none" && site != "same-origin", origin != "" && origin != "http://"+r.Host:
+		return server.Forbidden.Because("a web page may not use the proxy")
+	}
+	return nil
+}
+
+func isLoopback(hostPort string) bool {
+	host, _, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		host = strings.Trim(hostPort, "[]")
+	}
+	address, _ := netip.ParseAddr(host)
+	return address.IsLoopback() || host == "" || strings.EqualFold(host, "localhost") // a browser always sends a host
+}
+
+// bodyBytes returns the most of r's body that will be read.
+func bodyBytes(r *http.Request) int {
+	limit := int64(topology.MaxValue)
+	if r.Method == http.MethodPost {
+		limit = server.MaxBatchBytes
+	}
+	if r.ContentLength < 0 {
+		return int(limit)
+	}
+	return int(min(r.ContentLength, limit))
+}
+
+func (p *proxy) serveReady(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path != "/readyz" {
+		server.ErrNoSuchRoute.ServeHTTP(w, r)
+	} else if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		server.RefuseMethod(w, r, "GET, HEAD")
+	} else if err := p.backend.ping(r.Context()); err != nil {
+		server.NotReady.Because("%v", err).ServeHTTP(w, r)
+	} else {
+		w.Header().Set("Cache-Control", "no-store")
+		io.WriteString(w, "ready\n")
+	}
+}
+
+var errBusy = server.Overloaded.Because("the proxy holds as many requests as it may; pause and ask again. A proposal may still win, so use the same key")
+
+// reservation is what one request holds of the budget.
+type reservation struct {
+	held  *atomic.Int64 // by all requests
+	bytes atomic.Int64
+}
+
+// grow reserves n more bytes, and reports whether there was room for them.
+func (r *reservation) grow(n int) bool {
+	if r.held.Add(int64(n)) > budgetBytes {
+		r.held.Add(-int64(n))
+		return false
+	}
+	r.bytes.Add(int64(n))
+	return true
+}
+
+// mayWait reports whether a read may stay. Such reads can last for hours, so they leave half of the budget to the rest.
+func (r *reservation) mayWait() bool { return r.held.Load() <= budgetBytes/2 }
+
+func (r *reservation) release() { r.held.Add(-r.bytes.Load()) }

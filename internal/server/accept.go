@@ -1,0 +1,116 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/process"
+	"github.com/verdict-project/verdict/internal/transport/socket"
+)
+
+// acceptor is the listener that net/http serves. It bounds the number of connections, and hands
+// each over once its TLS handshake is done and its client has begun to speak.
+type acceptor struct {
+	net.Listener
+	tls      *tls.Config // nil for plain text
+	maxConns int
+	conns    *connSet
+	log      *slog.Logger
+
+	ready chan net.Conn
+	open  context.Context
+	stop  context.CancelFunc
+}
+
+func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
+	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
+	a.open, a.stop = context.WithCancel(context.Background())
+	if guard != nil {
+		a.tls = guard.ForClients()
+		a.tls.GetConfigForClient = newHandshakeLimit(process.Cores, new(process.CPUMeter).Share).admit
+	}
+	return a
+}
+
+// maxConns leaves descriptors for the store and the peers, since a store that
+// cannot open a file stops the node.
+func maxConns() int {
+	room := socket.MakeRoom()
+	return room - min(room/2, 4096)
+}
+
+// Accept implements net.Listener.
+func (a *acceptor) Accept() (net.Conn, error) {
+	select {
+	case c := <-a.ready:
+		return c, nil
+	case <-a.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+// Close also closes the connections that have not been handed over.
+func (a *acceptor) Close() error {
+	a.stop()
+	return a.Listener.Close()
+}
+
+var errTooManyConns = Overloaded.Because("this node has as many connections as it can hold; reuse them, or raise its limit on open files")
+
+// run accepts connections until the acceptor is closed.
+func (a *acceptor) run() {
+	for {
+		tcp, err := a.Listener.Accept()
+		switch {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			a.log.Warn("cannot accept a client; is the limit on open files too low?", "error", err)
+			time.Sleep(100 * time.Millisecond)
+		case a.conns.count() < a.maxConns:
+			go a.handOver(a.conns.add(socket.Wrap(tcp)))
+		default:
+			if a.tls == nil { // a handshake is too dear to spend on a refusal
+				tcp.Write(errTooManyConns.Last()) // a new socket has room for it
+			}
+			tcp.Close()
+		}
+	}
+}
+
+func (a *acceptor) handOver(c *conn) {
+	defer containPanic(a.log, c)
+	keep := context.AfterFunc(a.open, func() { c.Close() })
+	served, err := a.prepare(c)
+	if !keep() || err != nil {
+		c.Close()
+		return
+	}
+	select {
+	case a.ready <- served:
+	case <-a.open.Done():
+		c.Close()
+	}
+}
+
+// prepare returns c as net/http is to see it.
+func (a *acceptor) prepare(c *conn) (net.Conn, error) {
+	h := &http1Conn{Conn: c, base: c, unread: make([]byte, 1)}
+	if a.tls != nil {
+		secure, err := a.handshake(c)
+		if err != nil || secure.ConnectionState().NegotiatedProtocol == "h2" {
+			return secure, err
+		}
+		h.Conn = secure
+	}
+	c.http1 = h
+	// Pools open connections ahead of need, and net/http would close a silent one after requestTimeout.
+	c.SetReadDeadline(time.Now().Add(idleTimeout))
+	_, err := h.Conn.Read(h.unread)
+	return h, err
+}

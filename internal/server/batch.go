@@ -1,0 +1,241 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"encoding/base64"
+	"errors"
+	"io"
+	"net/http"
+	"regexp"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// The limits of one batch, over HTTP and gRPC alike.
+const (
+	MaxBatchCalls = 1000
+	MaxBatchBytes = 4 << 20
+)
+
+// The two paths differ in one thing: at the older, "value" and "key" hold base64.
+const (
+	batchPath       = "/v2/batch"
+	base64BatchPath = "/v1/batch"
+)
+
+// The problems of a batch, or of one call of it.
+var (
+	ErrBatchTooLarge = BadRequest.Because("a batch has at most %d calls and %d bytes; nothing was proposed", MaxBatchCalls, MaxBatchBytes)
+	ErrNeitherCall   = BadRequest.Because("a call must be either a propose or a read")
+	ErrWaitInBatch   = BadWait.Because("a read that waits would hold up the whole batch; send it alone")
+
+	// The decoder's own error would quote the body, and so perhaps a value.
+	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
+		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
+	errNoValue   = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errNotBase64 = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
+		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
+)
+
+// Call is one call of a batch: a request, or the problem that keeps it from being one.
+type Call struct {
+	Request node.Request
+	Problem *Problem
+}
+
+// DoBatch answers each call as if it had come alone.
+func (h SlotHandler) DoBatch(ctx context.Context, calls []Call) []Answer {
+	answers, valid := make([]Answer, len(calls)), make([]node.Request, 0, len(calls))
+	for i, call := range calls {
+		if call.Problem == nil {
+			call.Problem = Check(call.Request)
+		}
+		if call.Problem != nil {
+			answers[i].Problem = h.reject(call.Request, call.Problem)
+		} else {
+			valid = append(valid, call.Request)
+		}
+	}
+	done := h.Backend.DoAll(ctx, valid)
+	for i := range answers {
+		if answers[i].Problem == nil {
+			answers[i], done = done[0], done[1:]
+		}
+	}
+	return answers
+}
+
+func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *http.Request) {
+	if r.Method != http.MethodPost {
+		RefuseMethod(w, r, "POST")
+		return
+	}
+	inBase64 := r.URL.Path == base64BatchPath
+	calls, p := readBatch(w, r, inBase64)
+	if p != nil {
+		p.ServeHTTP(w, r)
+		return
+	}
+	answers := h.DoBatch(ctx, calls)
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	// One result at a time, since in JSON a value may take six times its size.
+	io.WriteString(w, `{"results":[`)
+	for i, answer := range answers {
+		if i > 0 {
+			io.WriteString(w, ",")
+		}
+		if json.MarshalWrite(w, resultOf(answer, inBase64)) != nil {
+			panic(http.ErrAbortHandler) // the client has gone
+		}
+	}
+	io.WriteString(w, "]}\n")
+}
+
+// readBatch uses a decoder that refuses what encoding/json would repair: a name
+// given twice, or text that is not Unicode, which could make two slots one.
+func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]Call, *Problem) {
+	if r.URL.RawQuery != "" {
+		return nil, BadRequest.Because("a batch takes no query; nothing was proposed")
+	}
+	body, p := readBody(w, r, MaxBatchBytes, ErrBatchTooLarge)
+	if p != nil {
+		return nil, p
+	}
+	var batch struct {
+		Calls jsonCalls `json:"calls"`
+	}
+	if err := json.Unmarshal(body, &batch, json.RejectUnknownMembers(true)); errors.Is(err, ErrBatchTooLarge) {
+		return nil, ErrBatchTooLarge
+	} else if err != nil {
+		return nil, errNoBatch
+	}
+	calls := make([]Call, len(batch.Calls))
+	for i, call := range batch.Calls {
+		if calls[i] = call.decode(inBase64); calls[i].Problem == errNotBase64 {
+			return nil, errNotBase64 // the other calls may hold text too, which passes for base64
+		}
+	}
+	return calls, nil
+}
+
+type jsonCall struct {
+	Propose *struct {
+		Slot        string  `json:"slot"`
+		Value       *string `json:"value"`
+		ValueBase64 *[]byte `json:"value_base64"`
+		Key         *string `json:"key"`
+		KeyBase64   *[]byte `json:"key_base64"`
+	} `json:"propose"`
+	Read *struct {
+		Slot string `json:"slot"`
+		Wait string `json:"wait"`
+	} `json:"read"`
+}
+
+type jsonCalls []jsonCall
+
+// UnmarshalJSONFrom stops at the first call too many: 4 MiB have room for a million.
+func (calls *jsonCalls) UnmarshalJSONFrom(in *jsontext.Decoder) error {
+	if token, err := in.ReadToken(); err != nil || token.Kind() != '[' {
+		return errNoBatch
+	}
+	for in.PeekKind() != ']' {
+		if len(*calls) == MaxBatchCalls {
+			return ErrBatchTooLarge
+		}
+		*calls = append(*calls, jsonCall{})
+		if err := json.UnmarshalDecode(in, &(*calls)[len(*calls)-1]); err != nil {
+			return err
+		}
+	}
+	_, err := in.ReadToken()
+	return err
+}
+
+func (c jsonCall) decode(inBase64 bool) Call {
+	switch {
+	case (c.Propose == nil) == (c.Read == nil):
+		return Call{Problem: ErrNeitherCall}
+	case c.Read != nil && c.Read.Wait != "" && c.Read.Wait != "0s":
+		return Call{Problem: ErrWaitInBatch}
+	case c.Read != nil:
+		return Call{Request: node.Request{Slot: c.Read.Slot}}
+	}
+	in := c.Propose
+	call := Call{Request: node.Request{Slot: in.Slot, Propose: true}}
+	if in.Value == nil && in.ValueBase64 == nil && !inBase64 {
+		call.Problem = errNoValue
+		return call
+	}
+	proposal := &call.Request.Proposal
+	if proposal.Value, call.Problem = decodeBytes(in.Value, in.ValueBase64, inBase64); call.Problem == nil {
+		proposal.Key, call.Problem = decodeBytes(in.Key, in.KeyBase64, inBase64)
+	}
+	return call
+}
+
+var word = regexp.MustCompile(`^[a-z]+[0-9]*$`)
+
+// decodeBytes returns what a field holds, or its twin that ends in _base64.
+func decodeBytes(text *string, binary *[]byte, inBase64 bool) (string, *Problem) {
+	switch {
+	case text != nil && binary != nil:
+		return "", errNoValue
+	case binary != nil:
+		return string(*binary), nil
+	case text == nil:
+		return "", nil
+	case !inBase64:
+		return *text, nil
+	}
+	// A word such as "void" happens to be base64, of three bytes that nobody meant.
+	decoded, err := base64.StdEncoding.Strict().DecodeString(*text)
+	if err != nil || word.MatchString(*text) && !isPrintable(decoded) {
+		return "", errNotBase64
+	}
+	return string(decoded), nil
+}
+
+func isPrintable(b []byte) bool {
+	return !bytes.ContainsFunc(b, func(r rune) bool { return r < ' ' || r == utf8.RuneError })
+}
+
+type jsonResult struct {
+	Propose *jsonValue     `json:"propose,omitzero"`
+	Read    *jsonValue     `json:"read,omitzero"`
+	Problem jsontext.Value `json:"problem,omitzero"`
+}
+
+type jsonValue struct {
+	Value       *string `json:"value,omitzero"`
+	ValueBase64 []byte  `json:"value_base64,omitzero"`
+	Won         *bool   `json:"won,omitzero"`
+	Decided     *bool   `json:"decided,omitzero"`
+}
+
+func resultOf(answer Answer, inBase64 bool) jsonResult {
+	if answer.Problem != nil {
+		return jsonResult{Problem: jsontext.Value(answer.Problem.body)}
+	}
+	var out jsonValue
+	switch value := answer.Result.Value; {
+	case inBase64:
+		out.Value = new(base64.StdEncoding.EncodeToString([]byte(value)))
+	case utf8.ValidString(value):
+		out.Value = &value
+	default:
+		out.ValueBase64 = []byte(value)
+	}
+	if outcome := answer.Result.Outcome; outcome == node.Won || outcome == node.Lost {
+		out.Won = new(outcome == node.Won)
+		return jsonResult{Propose: &out}
+	}
+	out.Decided = new(answer.Result.Outcome == node.Decided)
+	return jsonResult{Read: &out}
+}

@@ -1,0 +1,271 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+// connSet is the connections that clients have open to a node, and the memory that they hold.
+type connSet struct {
+	log    *slog.Logger
+	budget budget
+
+	batchGap      func() time.Duration
+	memoryIsShort func() bool
+	unchecked     atomic.Int64 // bytes received since the last check of memory
+
+	checking sync.Mutex
+	roomMade chan struct{} // nil unless makeRoom runs, and closed at its end
+
+	mu   sync.Mutex
+	open map[*conn]struct{}
+}
+
+func newConnSet(log *slog.Logger) *connSet {
+	return &connSet{log: log, budget: budget{callers: map[string]int{}}, memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{}}
+}
+
+func (s *connSet) add(socket net.Conn) *conn {
+	s.unchecked.Add(connWeight)
+	c := &conn{Conn: socket, set: s, closed: make(chan struct{})}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.open[c] = struct{}{}
+	return c
+}
+
+func (s *connSet) count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.open)
+}
+
+func (s *connSet) all() []*conn {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.open))
+}
+
+func (s *connSet) closeAll() {
+	for _, c := range s.all() {
+		c.Close()
+	}
+}
+
+// conn is a client's connection, beneath TLS if there is any.
+type conn struct {
+	net.Conn
+	set    *connSet
+	closed chan struct{}
+	chain  *access.Chain // nil if the client showed no certificate
+	http1  *http1Conn    // nil if TLS has agreed on HTTP/2
+
+	out atomic.Pointer[coalescer] // set by the first request in HTTP/2
+
+	identified     atomic.Bool  // a request has come with a valid credential
+	received       atomic.Int64 // bytes, since the connection was last idle
+	queued         atomic.Int64 // how long its handshake waited for a token, until the first request is charged with that
+	handshakeBytes atomic.Int64 // received; the certificates among them are kept
+	reserved       int          // bytes, under the budget's lock
+
+	backpressure backpressure
+
+	handshaking      bool
+	endHandshakeWork func() // set while the connection holds a place in the handshake limit
+}
+
+func (c *conn) Read(b []byte) (int, error) {
+	if c.endHandshakeWork != nil {
+		c.yieldHandshake()
+	}
+	most, ok := c.backpressure.await(c.closed)
+	if !ok {
+		return 0, errFlooding
+	}
+	n, err := c.Conn.Read(b[:min(len(b), most)])
+	if c.received.Add(int64(n)) > maxHandshakeBytes && c.handshaking {
+		return 0, errHandshakeTooLarge
+	}
+	if err := c.noteArrival(n); err != nil {
+		return 0, err
+	}
+	return n, err
+}
+
+func (c *conn) Write(b []byte) (int, error) {
+	if out := c.out.Load(); out != nil {
+		return out.Write(b)
+	}
+	return c.Conn.Write(b)
+}
+
+func (c *conn) Close() error {
+	if out := c.out.Load(); out != nil {
+		out.finish()
+	}
+	c.set.mu.Lock()
+	if _, open := c.set.open[c]; open {
+		delete(c.set.open, c)
+		close(c.closed)
+	}
+	c.set.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// settle notes that all which the connection has received is either answered or reserved for.
+func (c *conn) settle() { c.received.Store(0) }
+
+type connKey struct{}
+
+func withConn(ctx context.Context, served net.Conn) context.Context {
+	return context.WithValue(ctx, connKey{}, beneath(served))
+}
+
+func connOf(r *http.Request) *conn { return r.Context().Value(connKey{}).(*conn) }
+
+// beneath returns the conn of a connection that net/http serves.
+func beneath(served net.Conn) *conn {
+	if h, ok := served.(*http1Conn); ok {
+		return h.base
+	}
+	return served.(*tls.Conn).NetConn().(*conn)
+}
+
+func noteState(served net.Conn, state http.ConnState) {
+	if state != http.StateIdle {
+		return
+	}
+	c := beneath(served)
+	c.settle()
+	if c.http1 != nil {
+		c.http1.answering.Store(c.http1.switched.Load())
+	}
+}
+
+var errFraming = BadRequest.Because("send either Content-Length or, in HTTP/1.1, Transfer-Encoding. Nothing was proposed")
+
+// begin notes that a request has reached its handler, and returns its problem if its length is in doubt.
+func (c *conn) begin(w http.ResponseWriter, r *http.Request) *Problem {
+	if r.ProtoMajor == 2 && c.out.Load() == nil {
+		c.out.CompareAndSwap(nil, newCoalescer(c.Conn, c.set.batchGap))
+	}
+	h := c.http1
+	if h == nil {
+		return nil
+	}
+	h.answering.Store(true)
+	switch {
+	case r.ProtoMajor != 1:
+		h.switched.Store(true)
+	case r.TransferEncoding != nil && h.sawBothLengths.Load(), r.ProtoMinor == 0 && h.sawEncoding.Load():
+		w.Header().Set("Connection", "close") // what follows may be a request that a proxy took for part of this one
+		return errFraming
+	}
+	return nil
+}
+
+// http1Conn lies between net/http and a connection that may speak HTTP/1, above any TLS. It changes
+// nothing that net/http reads, and makes up for two things that net/http hides from handlers.
+//
+// A request that net/http cannot parse, such as one for the slot "100%", is refused in plain
+// text. Here that refusal becomes a problem document like any other.
+//
+// And net/http drops Content-Length if there is a Transfer-Encoding, and the latter in HTTP/1.0, so the
+// wrong bytes could be decided. Here those names are noticed as they pass. A value that holds such
+// lines can cause a false alarm, which only refuses a request that is chunked or in HTTP/1.0.
+type http1Conn struct {
+	net.Conn
+	base   *conn
+	unread []byte // by net/http
+
+	switched  atomic.Bool // to HTTP/2 without TLS, or to the Go client's stream
+	answering atomic.Bool // what is written now comes from a handler
+
+	line                        []byte // the start of the line being read
+	hasLength, hasEncoding      bool   // among the lines since the last empty one
+	sawEncoding, sawBothLengths atomic.Bool
+}
+
+const lengthHeader, encodingHeader = "content-length:", "transfer-encoding:"
+
+func (c *http1Conn) Read(b []byte) (int, error) {
+	if len(c.unread) > 0 {
+		n := copy(b, c.unread[:c.watchLengths(c.unread[:min(len(b), len(c.unread))])])
+		c.unread = c.unread[n:]
+		return n, nil
+	}
+	n, err := c.Conn.Read(b)
+	if passed := c.watchLengths(b[:n]); passed < n {
+		c.unread = bytes.Clone(b[passed:n])
+		return passed, nil // an error will come again
+	}
+	return n, err
+}
+
+// watchLengths looks at the lines of input, and returns how much of it net/http may have. After
+// a Transfer-Encoding it stops at each empty line, so that no request is blamed for the next.
+func (c *http1Conn) watchLengths(input []byte) (passed int) {
+	if c.switched.Load() {
+		return len(input)
+	}
+	begins := func(name string) bool { return bytes.EqualFold(c.line[:min(len(name), len(c.line))], []byte(name)) }
+	for part := range bytes.Lines(input) {
+		passed += len(part)
+		c.line = append(c.line, part[:min(len(part), len(encodingHeader)-len(c.line))]...)
+		switch {
+		case part[len(part)-1] != '\n':
+			return passed
+		case string(c.line) == "\r\n" || string(c.line) == "\n":
+			c.hasLength, c.hasEncoding, c.line = false, false, c.line[:0]
+			if c.sawEncoding.Load() {
+				return passed
+			}
+		case begins(lengthHeader):
+			c.hasLength = true
+		case begins(encodingHeader):
+			c.hasEncoding = true
+			c.sawEncoding.Store(true)
+		}
+		if c.line = c.line[:0]; c.hasLength && c.hasEncoding {
+			c.sawBothLengths.Store(true)
+		}
+	}
+	return passed
+}
+
+var errUnparsable = BadRequest.Because("send HTTP/1.1, HTTP/2 or gRPC, over TLS only if the node has it, with at most %d bytes of headers; "+
+	"in a slot's name, write a space as %%20 and a %% as %%25", maxHeaderBytes)
+
+func (c *http1Conn) Write(b []byte) (int, error) {
+	if c.answering.Load() || !bytes.HasPrefix(b, []byte("HTTP/1.")) {
+		return c.Conn.Write(b)
+	}
+	_, err := c.Conn.Write(errUnparsable.Last())
+	return len(b), err
+}
+
+// CloseWrite is what net/http calls when it refuses a request before reading all of it.
+func (c *http1Conn) CloseWrite() error { return linger(c.Conn) }
+
+// lingerTimeout is how long the rest of a refused request may take to arrive.
+const lingerTimeout = 2 * time.Second
+
+// linger reads what is left of a refused request. Closing with bytes unread would
+// reset the connection, and a client that is still sending would never see why.
+func linger(c net.Conn) error {
+	c.SetReadDeadline(time.Now().Add(lingerTimeout))
+	_, err := io.Copy(io.Discard, c)
+	return err
+}

@@ -1,0 +1,289 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/grpc"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// This file serves the gRPC API of api/verdict/v1, with the standard health check and
+// reflection. Package connect speaks gRPC on net/http; its other protocols are not offered.
+
+const (
+	// healthPeriod is how soon a client that watches the health hears of a change.
+	healthPeriod = time.Second
+	// maxQuestionBytes bounds a message to the health check, which strangers may send, or to reflection.
+	maxQuestionBytes = 1 << 10
+
+	// Older tools know reflection only by this name. Its messages are the same.
+	alphaReflectionMethod = "/grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo"
+)
+
+func isGRPC(r *http.Request) bool {
+	kind := r.Header.Get("Content-Type")
+	return r.Method == http.MethodPost && (kind == "application/grpc" || kind == "application/grpc+proto")
+}
+
+func (a *API) grpcHandler() http.Handler {
+	methods := map[string]http.Handler{}
+	unary(methods, verdictv1.VerdictService_Propose_FullMethodName, MaxBatchBytes, a.propose)
+	unary(methods, verdictv1.VerdictService_Read_FullMethodName, MaxBatchBytes, a.read)
+	unary(methods, verdictv1.VerdictService_Batch_FullMethodName, MaxBatchBytes, a.batch)
+	unary(methods, verdictv1.VerdictService_GetCluster_FullMethodName, maxQuestionBytes, a.getCluster)
+	unary(methods, health.Health_Check_FullMethodName, maxQuestionBytes, a.checkHealth)
+	methods[health.Health_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(health.Health_Watch_FullMethodName, a.watchHealth, grpcOptions(maxQuestionBytes))
+	for _, method := range []string{reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName, alphaReflectionMethod} {
+		methods[method] = connect.NewBidiStreamHandler(method, serveReflection, grpcOptions(maxQuestionBytes))
+	}
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		x, to := exchangeOf(r.Context()), identified
+		if r.URL.Path == health.Health_Check_FullMethodName {
+			to = anyone
+		}
+		x.answerCopies = grpcCopies
+		if p := a.deny(to, x, "gRPC"); p != nil {
+			refuse(w, r, p)
+		} else if method := methods[r.URL.Path]; method == nil {
+			refuse(w, r, NoSuchRoute.Because("there is no such method; see verdict.v1.VerdictService"))
+		} else {
+			method.ServeHTTP(w, r)
+		}
+	})
+}
+
+func unary[In, Out any](methods map[string]http.Handler, name string, maxBytes int, serve func(context.Context, *In) (*Out, error)) {
+	methods[name] = connect.NewUnaryHandlerSimple(name, serve, grpcOptions(maxBytes))
+}
+
+// grpcOptions turns compression off, since a small message could then hold much memory.
+func grpcOptions(maxBytes int) connect.HandlerOption {
+	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil), connect.WithCodec(boundedCodec{}))
+}
+
+// boundedCodec counts a batch's calls before it decodes them: 4 MiB have room for two million.
+type boundedCodec struct{}
+
+func (boundedCodec) Name() string { return "proto" }
+
+func (boundedCodec) Marshal(m any) ([]byte, error) { return proto.Marshal(m.(proto.Message)) }
+
+func (boundedCodec) Unmarshal(b []byte, m any) error {
+	_, batch := m.(*verdictv1.BatchRequest)
+	for rest, calls := b, 0; batch && len(rest) > 0; calls++ {
+		_, _, size := protowire.ConsumeField(rest)
+		if size < 0 {
+			return protowire.ParseError(size)
+		}
+		if rest = rest[size:]; calls == MaxBatchCalls {
+			return ErrBatchTooLarge
+		}
+	}
+	return proto.Unmarshal(b, m.(proto.Message))
+}
+
+var grpcCodes = map[int]connect.Code{
+	http.StatusBadRequest:            connect.CodeInvalidArgument,
+	http.StatusRequestEntityTooLarge: connect.CodeInvalidArgument,
+	http.StatusUnauthorized:          connect.CodeUnauthenticated,
+	http.StatusForbidden:             connect.CodePermissionDenied,
+	http.StatusNotFound:              connect.CodeUnimplemented,
+	http.StatusMisdirectedRequest:    connect.CodeFailedPrecondition,
+	http.StatusTooManyRequests:       connect.CodeResourceExhausted,
+	http.StatusServiceUnavailable:    connect.CodeUnavailable,
+}
+
+func grpcError(p *Problem) error {
+	switch p {
+	case errGaveUp: // the client's own timer may not have fired yet, and both should say the same
+		return connect.NewError(connect.CodeDeadlineExceeded, p)
+	case ErrConflict: // which must not be retried
+		return connect.NewError(connect.CodeDataLoss, p)
+	}
+	return connect.NewError(grpcCodes[p.Status], p)
+}
+
+var grpcErrors = connect.NewErrorWriter()
+
+// refuse answers with p in the request's own protocol.
+func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
+	if isGRPC(r) {
+		_ = grpcErrors.Write(w, r, grpcError(p)) // fails if the client has gone
+	} else {
+		p.ServeHTTP(w, r)
+	}
+}
+
+func (a *API) propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
+	return answerCall(ctx, a.Gate, a.proposeCall(in), proposeResponse)
+}
+
+func (a *API) read(ctx context.Context, in *verdictv1.ReadRequest) (*verdictv1.ReadResponse, error) {
+	return answerCall(ctx, a.Gate, a.readCall(in), readResponse)
+}
+
+func answerCall[Out any](ctx context.Context, g *Gate, call Call, respond func(node.Result) *Out) (*Out, error) {
+	if call.Problem != nil {
+		return nil, grpcError(g.Reject(call.Request, call.Problem))
+	}
+	result, p := g.Do(ctx, call.Request)
+	if p != nil {
+		return nil, grpcError(p)
+	}
+	return respond(result), nil
+}
+
+func (a *API) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
+	file := a.Node.Map().Marshal()
+	if !exchangeOf(ctx).memory.grow(grpcCopies * len(file)) {
+		return nil, grpcError(ErrOverloaded)
+	}
+	return &verdictv1.GetClusterResponse{ClusterFile: file}, nil
+}
+
+func (a *API) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
+	calls := make([]Call, len(in.GetCalls()))
+	for i, call := range in.GetCalls() {
+		switch read := call.GetRead(); {
+		case call.GetPropose() != nil:
+			calls[i] = a.proposeCall(call.GetPropose())
+		case read == nil:
+			calls[i].Problem = ErrNeitherCall
+		case read.GetWait().AsDuration() != 0:
+			calls[i].Problem = ErrWaitInBatch
+		default:
+			calls[i] = a.readCall(read)
+		}
+	}
+	out := &verdictv1.BatchResponse{Results: make([]*verdictv1.BatchResult, len(calls))}
+	for i, answer := range (SlotHandler{Backend: a.Gate, Rejected: a.Gate.Reject}).DoBatch(ctx, calls) {
+		out.Results[i] = batchResult(calls[i].Request, answer)
+	}
+	return out, nil
+}
+
+func batchResult(req node.Request, answer Answer) *verdictv1.BatchResult {
+	var out verdictv1.BatchResult
+	switch p := answer.Problem; {
+	case p != nil:
+		out.Result = &verdictv1.BatchResult_Problem{Problem: &verdictv1.Problem{
+			Type: p.URI(), Title: p.Title, Status: int32(p.Status), Detail: p.Detail,
+		}}
+	case req.Propose:
+		out.Result = &verdictv1.BatchResult_Propose{Propose: proposeResponse(answer.Result)}
+	default:
+		out.Result = &verdictv1.BatchResult_Read{Read: readResponse(answer.Result)}
+	}
+	return &out
+}
+
+func (a *API) proposeCall(in *verdictv1.ProposeRequest) Call {
+	proposal := paxos.Proposal{Key: string(in.GetKey()), Value: string(in.GetValue())}
+	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
+}
+
+func (a *API) readCall(in *verdictv1.ReadRequest) Call {
+	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
+}
+
+func (a *API) routed(route *verdictv1.Route, req node.Request) Call {
+	if meant, own := route.GetClusterId(), a.Node.Map().Cluster; meant != "" && meant != own.String() {
+		return Call{Request: req, Problem: Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
+	}
+	req.Direct = route.GetDirect()
+	return Call{Request: req}
+}
+
+func proposeResponse(result node.Result) *verdictv1.ProposeResponse {
+	return &verdictv1.ProposeResponse{Value: []byte(result.Value), Won: result.Outcome == node.Won}
+}
+
+func readResponse(result node.Result) *verdictv1.ReadResponse {
+	return &verdictv1.ReadResponse{Value: []byte(result.Value), Decided: result.Outcome == node.Decided}
+}
+
+// healthOf says of a service what /readyz says.
+func (a *API) healthOf(service string) health.HealthCheckResponse_ServingStatus {
+	switch {
+	case service != "" && service != verdictv1.VerdictService_ServiceDesc.ServiceName:
+		return health.HealthCheckResponse_SERVICE_UNKNOWN
+	case a.Gate.stopping.Err() != nil || a.Node.Replicas().Ready() != nil:
+		return health.HealthCheckResponse_NOT_SERVING
+	}
+	return health.HealthCheckResponse_SERVING
+}
+
+func (a *API) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+	status := a.healthOf(in.GetService())
+	if status == health.HealthCheckResponse_SERVICE_UNKNOWN {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("unknown service"))
+	}
+	return &health.HealthCheckResponse{Status: status}, nil
+}
+
+func (a *API) watchHealth(ctx context.Context, in *health.HealthCheckRequest, out *connect.ServerStream[health.HealthCheckResponse]) error {
+	for told := health.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; {
+		exchangeOf(ctx).allowMoreTime(MaxWait)
+		stopping := a.Gate.stopping.Err() != nil
+		if status := a.healthOf(in.GetService()); status != told {
+			if err := out.Send(&health.HealthCheckResponse{Status: status}); err != nil {
+				return err
+			}
+			told = status
+		}
+		if stopping {
+			return grpcError(Unavailable.Because("this node is stopping"))
+		}
+		select {
+		case <-time.After(healthPeriod):
+		case <-a.Gate.stopping.Done():
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// reflectionStream presents a stream of package connect to gRPC's own reflection service.
+type reflectionStream struct {
+	grpc.ServerStream // none of whose methods the service calls
+	*connect.BidiStream[reflectionv1.ServerReflectionRequest, reflectionv1.ServerReflectionResponse]
+}
+
+func (s reflectionStream) Recv() (*reflectionv1.ServerReflectionRequest, error) {
+	in, err := s.Receive()
+	if errors.Is(err, io.EOF) {
+		err = io.EOF // which the service compares with ==
+	}
+	return in, err
+}
+
+// GetServiceInfo lists the services that reflection tells of.
+func (reflectionStream) GetServiceInfo() map[string]grpc.ServiceInfo {
+	return map[string]grpc.ServiceInfo{
+		verdictv1.VerdictService_ServiceDesc.ServiceName:      {},
+		health.Health_ServiceDesc.ServiceName:                 {},
+		reflectionv1.ServerReflection_ServiceDesc.ServiceName: {},
+	}
+}
+
+func serveReflection(ctx context.Context, bidi *connect.BidiStream[reflectionv1.ServerReflectionRequest, reflectionv1.ServerReflectionResponse]) error {
+	x := exchangeOf(ctx)
+	x.allowMoreTime(idleTimeout) // a tool may keep the stream open while its user thinks
+	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(idleTimeout))
+	s := reflectionStream{BidiStream: bidi}
+	return reflection.NewServerV1(reflection.ServerOptions{Services: s}).ServerReflectionInfo(s)
+}

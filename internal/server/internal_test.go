@@ -1,0 +1,127 @@
+package server
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// When a node sheds depends on its speed, so the node tests that on a
+// simulated clock. This is what the client is then told.
+func TestAShedRequestIsToldWhenToComeBack(t *testing.T) {
+	shed := node.Result{Outcome: node.Overloaded}
+	p := new(Gate).refusal(node.Request{}, shed)
+	got := httptest.NewRecorder()
+	p.ServeHTTP(got, nil)
+	if got.Code != http.StatusTooManyRequests || got.Header().Get("Retry-After") != "1" {
+		t.Errorf("HTTP says %d with %v", got.Code, got.Header())
+	}
+	if code := connect.CodeOf(grpcError(p)); code != connect.CodeResourceExhausted {
+		t.Errorf("gRPC says %v", code)
+	}
+}
+
+type closer struct{ closed bool }
+
+func (c *closer) Close() error {
+	c.closed = true
+	return nil
+}
+
+func TestAPanicWhileServingCostsOnlyItsConnection(t *testing.T) {
+	var c closer
+	func() {
+		defer containPanic(slog.New(slog.DiscardHandler), &c)
+		panic("a bug in a handler")
+	}()
+	if !c.closed {
+		t.Error("the connection is still open")
+	}
+}
+
+// The test runs itself in a process of its own, which must die although net/http recovers.
+func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
+	const child = "VERDICT_TEST_PANIC"
+	if os.Getenv(child) == "" {
+		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), child+"=1")
+		if out, err := cmd.CombinedOutput(); err == nil || !bytes.Contains(out, []byte("panic: runtime error")) || !bytes.Contains(out, []byte("node.(*Node)")) {
+			t.Errorf("the process ended with %v:\n%s", err, out)
+		}
+		return
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := Server{Log: slog.New(slog.DiscardHandler)}
+	broken := &Gate{node: new(node.Node)} // a node that was never started panics at its first request
+	clients := newAcceptor(listener, nil, 1, s.Log)
+	go clients.run()
+	go s.newHTTPServer(SlotHandler{Backend: broken}).Serve(clients)
+	http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
+}
+
+func openConn(t *testing.T, set *connSet) *conn {
+	near, far := net.Pipe()
+	t.Cleanup(func() { far.Close() })
+	return set.add(near)
+}
+
+// fill reserves for a caller until it is refused, and returns how much that was.
+func fill(c *conn, caller string) int {
+	r := c.reserveFor(&access.Identity{Name: caller})
+	for r.grow(1 << 20) {
+	}
+	return r.bytes
+}
+
+func TestAConnectionACallerAndANodeEachHoldOnlySoMuch(t *testing.T) {
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	if held := fill(openConn(t, set), "greedy"); held != maxConnBytes {
+		t.Errorf("one connection holds %d MiB", held>>20)
+	}
+	for range 10 {
+		fill(openConn(t, set), "greedy")
+	}
+	if held := set.budget.total(); held != maxNodeBytes/4*3 {
+		t.Errorf("one caller holds %d MiB", held>>20)
+	}
+	for i := range 4 {
+		fill(openConn(t, set), fmt.Sprint(i))
+	}
+	modest := openConn(t, set).reserveFor(&access.Identity{Name: "modest"})
+	if held := set.budget.total(); held > maxNodeBytes || !modest.grow(requestBytes) {
+		t.Errorf("five callers hold %d MiB, and must leave room for a sixth", held>>20)
+	}
+	before := set.budget.total() - requestBytes
+	if modest.release(); modest.grow(1) || set.budget.total() != before {
+		t.Error("a request that has ended still holds memory")
+	}
+}
+
+func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	stranger, heavy, light := openConn(t, set), openConn(t, set), openConn(t, set)
+	fill(heavy, "greedy")
+	light.reserveFor(&access.Identity{Name: "modest"}).grow(requestBytes)
+	for _, next := range []*conn{stranger, heavy} {
+		open := set.count()
+		set.memoryIsShort = func() bool { return set.count() == open }
+		if light.noteArrival(checkBytes); set.count() != open-1 || slices.Contains(set.all(), next) {
+			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
+		}
+	}
+}

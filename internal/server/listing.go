@@ -1,0 +1,118 @@
+package server
+
+import (
+	"context"
+	"encoding/base64"
+	"hash/crc32"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// A listing is an export of one prefix, in which the node and not the caller goes from group to
+// group. So it is complete for the same reason: see [node.RecordReader.List].
+
+// A page ends at its limit, or once it has reached either of these.
+const (
+	pageBytes = 256 << 10
+	pageTime  = 100 * time.Millisecond
+)
+
+func (a *API) serveListing(w http.ResponseWriter, r *http.Request) {
+	page, p := a.list(r.Context(), r.URL.RawQuery)
+	if p != nil {
+		p.ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, page)
+}
+
+func (a *API) list(ctx context.Context, query string) (page stream.ListPage, p *Problem) {
+	x, layout := exchangeOf(ctx), a.Node.Map()
+	q, err := stream.ParseListQuery(query)
+	if err != nil {
+		return page, BadRequest.Because("%v", err)
+	}
+	if x.identity != nil && !x.identity.MayRead(q.Prefix) {
+		return page, a.Gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
+	}
+	at, ok := decodeCursor(layout, q)
+	if !ok {
+		return page, BadRequest.Because("the cursor is not the next of a page with this prefix, from this cluster")
+	}
+
+	page.Decisions = []stream.Listed{}
+	tenant, began, size, cost := a.Gate.tenants.of(x.identity), time.Now(), 0, 1
+	for first := true; int(at.Group) < len(layout.Groups); first = false {
+		hold, p := tenant.turn(x.identity, cost) // what one step has read is paid for with the next
+		if p != nil && first {
+			sleep(ctx, hold)
+			return page, p
+		}
+		if !first && (p != nil || len(page.Decisions) == q.Limit || size >= pageBytes || time.Since(began) >= pageTime) {
+			page.Next = encodeCursor(layout, at)
+			break
+		}
+		sleep(ctx, hold)
+		found, err := a.Node.Records().List(ctx, at)
+		if err != nil {
+			return page, Unavailable.Because("%v; ask again with the same cursor", err)
+		}
+		for i, entry := range found.Decisions {
+			if len(page.Decisions) == q.Limit {
+				found.Next = found.Decisions[i-1].Slot
+				break
+			}
+			if entry.Record.Conflicted() {
+				return page, Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict settle'", entry.Slot)
+			}
+			if d := listed(entry, x.identity); !d.At.Before(q.Since.Truncate(time.Millisecond)) {
+				page.Decisions, size = append(page.Decisions, d), size+len(d.Slot)+len(d.Value)
+			}
+		}
+		if at.After, cost = found.Next, 1+len(found.Decisions)/recordsPerCall; found.Next == "" {
+			at.Group++
+		}
+	}
+	return page, nil
+}
+
+// listed shows a key only to the identity that chose it.
+func listed(entry replica.Entry, reader *access.Identity) stream.Listed {
+	won := admin.Decision{Proposal: entry.Record.Proposal}
+	d := stream.Listed{Slot: entry.Slot, Value: []byte(won.Value), At: won.Time()}
+	if reader == nil {
+		d.Key = won.Key
+	} else if winner, key, owned := strings.Cut(won.Key, ":"); owned && topology.CheckLabel(winner, "") == nil {
+		if d.Winner = winner; winner == reader.Name {
+			d.Key = key
+		}
+	}
+	return d
+}
+
+// encodeCursor returns a position that any node can go on from. Its checksum catches a cursor that is damaged,
+// or is of another prefix or cluster, since that would skip decisions. It grants no right, and so needs no signature.
+func encodeCursor(layout *topology.Map, at node.Range) string {
+	position := wire.AppendString(wire.AppendUint(nil, uint64(at.Group)), at.After)
+	sum := crc32.ChecksumIEEE([]byte(layout.Cluster.String() + at.Prefix + string(position)))
+	return base64.RawURLEncoding.EncodeToString(wire.AppendUint(position, uint64(sum)))
+}
+
+func decodeCursor(layout *topology.Map, q stream.ListQuery) (at node.Range, ok bool) {
+	if at.Prefix = q.Prefix; q.Cursor == "" {
+		return at, true
+	}
+	b, _ := base64.RawURLEncoding.DecodeString(q.Cursor) // whatever is wrong with it shows below
+	r := wire.NewReader(b)
+	at.Group, at.After = r.Uint32(), r.Text()
+	return at, int(at.Group) < len(layout.Groups) && encodeCursor(layout, at) == q.Cursor
+}

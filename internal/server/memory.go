@@ -1,0 +1,210 @@
+package server
+
+import (
+	"cmp"
+	"net"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/process"
+)
+
+// Two things keep clients from exhausting a node's memory.
+//
+// Handlers reserve what their requests and answers hold from a budget, and say 429 when it is
+// spent. Nothing waits for the budget, so there is no deadlock, and it treats callers fairly.
+//
+// The budget cannot see what net/http and crypto/tls hold before and after a handler: half-sent
+// headers, certificates, answers that an HTTP/2 client does not take. So the process's real memory
+// is also checked as bytes arrive, and near its limit the heaviest connections are closed.
+
+// The budget's limits.
+const (
+	maxNodeBytes = 384 << 20
+	maxConnBytes = 128 << 20 // room for a batch of the largest answers
+	// A caller may hold callerShare times what is left free. One alone gets three quarters of
+	// the budget, and however many are greedy, there is room for one that holds little.
+	callerShare = 3
+)
+
+// What is reserved.
+const (
+	requestBytes = 16 << 10 // for an HTTP request or gRPC call: its goroutine, headers and buffer
+	callBytes    = 1 << 10  // for a call of a batch or stream
+	waitBytes    = 8 << 10  // for the goroutine of a stream's read that waits
+	reportBytes  = 4 << 20  // for an answer that is not about a slot
+
+	bodyCopies  = 4 // of each byte of a request: as read, as decoded, and in the node
+	replyCopies = 2 // of a value in a stream's buffer, which grows by copying
+	grpcCopies  = 3 // of a value in a gRPC answer: as found, in the message, and encoded
+)
+
+// budget counts the bytes that are reserved on a node.
+type budget struct {
+	mu      sync.Mutex
+	held    int
+	callers map[string]int // by identity. Strangers are one caller, and so is everybody without TLS
+}
+
+func (b *budget) total() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.held
+}
+
+// reservation is the bytes that one request holds. They count for its connection, its caller and the node.
+type reservation struct {
+	conn     *conn
+	caller   string
+	bytes    int
+	released bool
+}
+
+// reserveFor returns an empty reservation for a request on c.
+func (c *conn) reserveFor(id *access.Identity) *reservation {
+	if id == nil {
+		return &reservation{conn: c}
+	}
+	c.identified.Store(true)
+	return &reservation{conn: c, caller: id.Name}
+}
+
+// sibling returns an empty reservation for the same connection and caller.
+func (r *reservation) sibling() *reservation { return &reservation{conn: r.conn, caller: r.caller} }
+
+// grow reserves n more bytes, and reports whether there was room for them.
+func (r *reservation) grow(n int) bool {
+	if n == 0 {
+		return true
+	}
+	b := &r.conn.set.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r.released || r.conn.reserved+n > maxConnBytes || b.callers[r.caller]+n > callerShare*(maxNodeBytes-b.held-n) {
+		return false
+	}
+	r.add(b, n)
+	return true
+}
+
+// shrink gives back n bytes, or all if it has fewer.
+func (r *reservation) shrink(n int) {
+	b := &r.conn.set.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r.add(b, -min(n, r.bytes))
+}
+
+// release gives back everything. Calls that end later find no room.
+func (r *reservation) release() {
+	b := &r.conn.set.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r.add(b, -r.bytes)
+	r.released = true
+}
+
+func (r *reservation) add(b *budget, n int) {
+	r.bytes += n
+	r.conn.reserved += n
+	b.callers[r.caller] += n
+	b.held += n
+}
+
+const (
+	// checkBytes is how much may arrive between checks of the process's memory. In
+	// HTTP/2 so much can open a thousand requests, which may take 50 MiB.
+	checkBytes = 16 << 10
+	// connWeight is what a connection weighs for being open, in bytes received.
+	connWeight = 1 << 10
+	// strangerRounds is how often only strangers' connections are closed, before anybody's are.
+	strangerRounds = 2
+	// unwindTime lets the goroutines of closed connections end, before memory is measured again.
+	unwindTime = 20 * time.Millisecond
+)
+
+// noteArrival checks the process's memory if enough has arrived since the last check. While room is being
+// made, all who read from a client wait here, so clients cannot outrun the collector.
+func (c *conn) noteArrival(bytes int) error {
+	// Each waiter counts its bytes again, or thousands would go on together without another check.
+	for c.set.unchecked.Add(int64(bytes)) >= checkBytes {
+		roomMade := c.set.checkMemory()
+		if roomMade == nil {
+			break
+		}
+		select {
+		case <-roomMade:
+		case <-c.closed:
+			return net.ErrClosed
+		}
+	}
+	return nil
+}
+
+// checkMemory returns nil if there is room, and otherwise a channel that is closed once some has been made.
+func (s *connSet) checkMemory() <-chan struct{} {
+	s.checking.Lock()
+	defer s.checking.Unlock()
+	if s.roomMade == nil && s.memoryIsShort() {
+		s.roomMade = make(chan struct{})
+		go s.makeRoom() // not on a reader's goroutine, which holds some of the memory that may have to go
+	} else if s.roomMade == nil {
+		s.unchecked.Store(0)
+	}
+	return s.roomMade
+}
+
+func (s *connSet) makeRoom() {
+	debug.FreeOSMemory() // it may only be that the collector is behind
+	for round := 0; s.memoryIsShort() && s.count() > 0; round++ {
+		if closed := s.closeHeaviest(round < strangerRounds); closed > 0 {
+			s.log.Warn("memory is short: closed the clients' connections that hold most", "closed", closed, "open", s.count())
+			time.Sleep(unwindTime)
+			debug.FreeOSMemory()
+		}
+	}
+	s.checking.Lock()
+	defer s.checking.Unlock()
+	close(s.roomMade)
+	s.roomMade = nil
+}
+
+// processMemoryIsShort reports whether the process has passed the runtime's limit, or holds three quarters of it
+// that the collector cannot free. A limit lower than a node's usual one only makes Go collect more often.
+func processMemoryIsShort() bool {
+	samples := []runtimemetrics.Sample{{Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}}
+	runtimemetrics.Read(samples)
+	at := func(i int) uint64 { return samples[i].Value.Uint64() }
+	limit, live, mapped := max(at(0), process.MemoryLimit), at(1)+at(2), at(3)-at(4)
+	return mapped > limit || live > limit/4*3
+}
+
+// closeHeaviest closes connections until half of their weight is gone, and returns how many it closed.
+// What one holds is not known, so its weight is what it has reserved, and has sent since it was last idle.
+func (s *connSet) closeHeaviest(onlyStrangers bool) (closed int) {
+	type weighed struct {
+		*conn
+		weight int
+	}
+	var candidates []weighed
+	total, open := 0, s.all()
+	s.budget.mu.Lock()
+	for _, c := range open {
+		if !onlyStrangers || !c.identified.Load() {
+			weight := connWeight + c.reserved + int(c.handshakeBytes.Load()+c.received.Load())
+			candidates, total = append(candidates, weighed{c, weight}), total+weight
+		}
+	}
+	s.budget.mu.Unlock()
+	slices.SortFunc(candidates, func(a, b weighed) int { return cmp.Compare(b.weight, a.weight) })
+	for gone := 0; 2*gone < total; closed++ {
+		gone += candidates[closed].weight
+		candidates[closed].Close()
+	}
+	return closed
+}

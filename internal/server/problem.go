@@ -1,0 +1,108 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+)
+
+// Kind is one kind of error. gRPC takes its code from the status.
+type Kind struct {
+	Name   string
+	Title  string
+	Status int
+}
+
+// Clients tell errors apart by these names, which api/openapi.yaml lists.
+var (
+	Undecided       = Kind{"undecided", "The slot is undecided", http.StatusNotFound}
+	Unavailable     = Kind{"unavailable", "No majority is in reach", http.StatusServiceUnavailable}
+	Conflict        = Kind{"conflicting-decisions", "The slot was decided more than once", http.StatusServiceUnavailable}
+	Overloaded      = Kind{"overloaded", "The node is overloaded", http.StatusTooManyRequests}
+	NotReady        = Kind{"not-ready", "The node is not ready", http.StatusServiceUnavailable}
+	BadName         = Kind{"bad-name", "Bad slot name", http.StatusBadRequest}
+	NameMismatch    = Kind{"name-mismatch", "The slot's name was altered on the way", http.StatusBadRequest}
+	BadKey          = Kind{"bad-key", "Bad idempotency key", http.StatusBadRequest}
+	BadWait         = Kind{"bad-wait", "Bad wait", http.StatusBadRequest}
+	ValueTooLarge   = Kind{"value-too-large", "The value is too large", http.StatusRequestEntityTooLarge}
+	BadRequest      = Kind{"bad-request", "The request cannot be read", http.StatusBadRequest}
+	BadChange       = Kind{"bad-change", "The members cannot be changed in this way", http.StatusBadRequest}
+	Misdirected     = Kind{"misdirected", "The request is meant for another node", http.StatusMisdirectedRequest}
+	Unauthenticated = Kind{"unauthenticated", "No valid credential", http.StatusUnauthorized}
+	Forbidden       = Kind{"forbidden", "Forbidden", http.StatusForbidden}
+	NoSuchRoute     = Kind{"no-such-route", "No such route", http.StatusNotFound}
+	WrongMethod     = Kind{"wrong-method", "Wrong method", http.StatusMethodNotAllowed}
+)
+
+// URI is the type that RFC 9457 gives problems of this kind.
+func (k Kind) URI() string { return "urn:verdict:problem:" + k.Name }
+
+// Problem is an error to tell a client. Its detail says what to do next, and
+// never holds a value or a key.
+type Problem struct {
+	Kind
+	Detail string
+	body   string // in the form of RFC 9457
+}
+
+// Because returns a problem of this kind, with its detail.
+func (k Kind) Because(format string, args ...any) *Problem {
+	detail := fmt.Sprintf(format, args...)
+	body, _ := json.Marshal(struct { // strings and numbers always encode
+		Type   string `json:"type"`
+		Title  string `json:"title"`
+		Status int    `json:"status"`
+		Detail string `json:"detail"`
+	}{k.URI(), k.Title, k.Status, detail})
+	return &Problem{k, detail, string(body) + "\n"}
+}
+
+// ErrOverloaded is worded once, since shedding a request must cost next to nothing.
+var ErrOverloaded = Overloaded.Because(
+	"this node has more requests than it can serve; pause and ask again. A proposal may still win, so use the same key")
+
+// ErrConflict is the problem of a slot that was decided more than once.
+var ErrConflict = Conflict.Because(
+	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict settle'")
+
+// Error lets a problem pass through a reader of the request's body.
+func (p *Problem) Error() string { return p.Detail }
+
+// ServeHTTP answers with p.
+func (p *Problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
+	p.describe(w.Header())
+	w.WriteHeader(p.Status)
+	io.WriteString(w, p.body)
+}
+
+// Last returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
+func (p *Problem) Last() []byte {
+	answer := http.Response{StatusCode: p.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{},
+		ContentLength: int64(len(p.body)), Body: io.NopCloser(strings.NewReader(p.body))}
+	p.describe(answer.Header)
+	var b bytes.Buffer
+	answer.Write(&b) // a buffer takes everything
+	return b.Bytes()
+}
+
+func (p *Problem) describe(header http.Header) {
+	header.Set("Content-Type", "application/problem+json")
+	header.Set("Content-Length", strconv.Itoa(len(p.body)))
+	header.Set("Cache-Control", "no-store")
+	switch p.Kind {
+	case Overloaded:
+		header.Set("Retry-After", "1")
+	case Unauthenticated:
+		header.Set("WWW-Authenticate", "Bearer")
+	}
+}
+
+// RefuseMethod answers a request whose method is none of those allowed.
+func RefuseMethod(w http.ResponseWriter, r *http.Request, allowed string) {
+	w.Header().Set("Allow", allowed)
+	WrongMethod.Because("use %s here", allowed).ServeHTTP(w, r)
+}

@@ -1,0 +1,198 @@
+package server
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"path"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// API is what the routes answer from.
+type API struct {
+	Node    *node.Node
+	Gate    *Gate
+	Metrics prometheus.Gatherer
+
+	latestChange atomic.Value // of members, and who asked for it
+}
+
+type route struct {
+	audience audience
+	handler  http.HandlerFunc
+}
+
+// routes are all but those of package slotapi and gRPC, by their ServeMux patterns. Each is described in
+// api/openapi.yaml.
+func (a *API) routes() map[string]route {
+	return map[string]route{
+		"GET /livez":      {anyone, serveLive},
+		"GET /readyz":     {anyone, a.serveReady},
+		"GET /metrics":    {identified, a.serveMetrics},
+		"GET /v1/cluster": {identified, a.serveCluster},
+		"GET /v1/status":  {observers, a.serveStatus},
+
+		"GET " + stream.ListPath: {identified, a.serveListing},
+
+		"GET /status":      {anyone, ServeStatusPage},
+		"GET /v1/overview": {observers, a.serveOverview},
+		"GET /v1/inspect":  {admins, a.serveInspect},
+		"GET /v1/export":   {admins, a.serveExport},
+		"POST /v1/import":  {admins, a.serveImport},
+
+		"GET /v1/conflicts": {admins, a.serveConflicts},
+		"POST /v1/settle":   {admins, a.serveSettle},
+
+		"GET /debug/pprof/{profile}": {admins, serveProfile},
+
+		membersRoute: {admins, a.serveMembers},
+
+		"GET " + stream.Path:  {identified, a.serveStream},
+		"POST " + stream.Path: {identified, a.servePosted},
+
+		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule(vouch)},
+		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule(acceptLoss)},
+	}
+}
+
+// Patterns returns every HTTP route as a ServeMux pattern.
+func Patterns() []string {
+	return slices.AppendSeq(SlotPatterns(), maps.Keys(new(API).routes()))
+}
+
+// handler serves all that a node serves. Its requests must carry an [exchange].
+func (a *API) handler() http.Handler {
+	slots := a.restrict(identified, SlotHandler{Backend: a.Gate, Rejected: a.Gate.Reject}.ServeHTTP)
+	rpc, others := a.grpcHandler(), a.router()
+
+	// A page in an operator's browser can reach loopback, and POST to it.
+	sameOrigin := http.NewCrossOriginProtection()
+	sameOrigin.SetDenyHandler(Forbidden.Because("a page of another site may not change this node"))
+	return sameOrigin.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case Matches(r):
+			slots(w, r)
+		case isGRPC(r):
+			rpc.ServeHTTP(w, r)
+		default:
+			others.ServeHTTP(w, r)
+		}
+	}))
+}
+
+// router serves the routes, and answers anything else with a problem.
+func (a *API) router() http.Handler {
+	errNoRoute := NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", Path)
+	mux := http.NewServeMux()
+	mux.Handle("/", errNoRoute)
+	allowed := map[string][]string{}
+	for pattern, route := range a.routes() {
+		if route.audience != anyone && !strings.HasSuffix(pattern, stream.Path) {
+			route.handler = withRoomForAReport(route.handler)
+		}
+		mux.Handle(pattern, a.restrict(route.audience, route.handler))
+		method, path, _ := strings.Cut(pattern, " ")
+		allowed[path] = append(allowed[path], method)
+	}
+	for path, methods := range allowed {
+		mux.HandleFunc(path, func(w http.ResponseWriter, r *http.Request) {
+			RefuseMethod(w, r, strings.Join(methods, ", "))
+		})
+	}
+
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// ServeMux would redirect //v1/slots/a//b to another slot.
+		if p := r.URL.Path; !strings.HasPrefix(p, "/") || p != path.Clean(p) {
+			errNoRoute.ServeHTTP(w, r)
+			return
+		}
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}
+
+func writeJSON(w http.ResponseWriter, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(body)
+}
+
+// audience is who may use a route.
+type audience int
+
+const (
+	admins     audience = iota // first, so that a route that names none is locked
+	observers                  // administrators, and those who may only look
+	identified                 // any valid credential; each slot's rights are checked besides
+	anyone
+)
+
+// restrict keeps a handler to an audience. It reads no body before it knows.
+func (a *API) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		x := exchangeOf(r.Context())
+		if p := a.deny(to, x, r.Pattern); p != nil {
+			p.ServeHTTP(w, r)
+			return
+		}
+		if to == admins {
+			x.allowMoreTime(idleTimeout) // an import or a copy may take long
+			a.auditCommand(r)
+		}
+		handler(w, r)
+	}
+}
+
+// deny returns the problem of a caller who is not of the audience, or nil.
+func (a *API) deny(to audience, x *exchange, route string) *Problem {
+	switch {
+	case a.Gate.guard == nil || to == anyone:
+	case x.identity == nil:
+		return a.Gate.turnAway(x.caller, x.unidentified)
+	case to == admins && !x.identity.Admin:
+		return a.Gate.forbid(x.caller, x.identity, "administer", "route", route)
+	case to == observers && !x.identity.MayObserve():
+		return a.Gate.forbid(x.caller, x.identity, "observe", "route", route)
+	}
+	return nil
+}
+
+// auditCommand records an administrator's request before it is carried out.
+func (a *API) auditCommand(r *http.Request) {
+	switch query := r.URL.Query(); {
+	case r.Pattern == membersRoute: // which records what it has read from the body
+	case r.Method == http.MethodPost:
+		a.Gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
+	default: // all the pages of an export are one event
+		query.Del("group")
+		query.Del("after")
+		e := adminEvent("read", r)
+		e.action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
+		a.Gate.audit.recordOrCount(e, "from", r.RemoteAddr)
+	}
+}
+
+func adminEvent(kind string, r *http.Request) auditEvent {
+	e := auditEvent{kind: kind, action: r.Method + " " + r.URL.RequestURI()}
+	if id := exchangeOf(r.Context()).identity; id != nil {
+		e.identity = id.Name
+	}
+	return e
+}
+
+// withRoomForAReport reserves memory for a route whose answer is large, such as the metrics or a page of an export.
+func withRoomForAReport(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if !exchangeOf(r.Context()).memory.grow(reportBytes) {
+			ErrOverloaded.ServeHTTP(w, r)
+			return
+		}
+		handler(w, r)
+	}
+}

@@ -1,0 +1,287 @@
+// Package server is a node's face to its clients: HTTP/2, HTTP/1.1 and gRPC on one port, from net/http.
+// It checks requests, hands them to the node and words the results. It decides nothing.
+//
+// A request passes these files in turn:
+//
+//	accept.go   accepts its connection (conn.go), and does the TLS handshake (handshake.go)
+//	server.go   identifies its caller, and reserves memory for it (memory.go)
+//	routes.go   passes it to package slotapi, grpc.go, stream.go or an operator's route
+//	gate.go     checks its rights (audit.go) and rate (tenant.go), and asks the node
+//
+// run.go starts a node's process.
+package server
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// How long a client may dawdle before its connection is closed.
+const (
+	idleTimeout    = 5 * time.Minute  // between requests
+	requestTimeout = 10 * time.Second // to shake hands, or to send one request
+	writeTimeout   = 30 * time.Second // to take one answer
+)
+
+const (
+	// stopGrace is how long requests may take to end once the server is stopping.
+	// The node answers any of them within 2 s.
+	stopGrace = 2500 * time.Millisecond
+	// maxHeaderBytes has room for the longest name with every byte escaped, and for what proxies add.
+	maxHeaderBytes = 16 << 10
+	// maxStreams is how many requests one HTTP/2 connection may have open. With
+	// fewer, a client whose calls pile up in an outage would open more connections.
+	maxStreams = 1 << 14
+)
+
+// Server serves one node's clients.
+type Server struct {
+	Node  *node.Node
+	Guard *access.Guard // nil for plain text and no credentials
+	// Registry takes the server's metrics, and all that it holds is published.
+	Registry *prometheus.Registry
+	Log      *slog.Logger
+	Audit    *slog.Logger // by default Log
+	MaxConns int
+	// Hosts are the names, besides those in the cluster file, by which clients reach a node without TLS.
+	Hosts []string
+}
+
+// Serve answers the clients that connect to listener until ctx ends. It then
+// closes listener, and returns once the requests under way have been answered.
+func (s Server) Serve(ctx context.Context, listener net.Listener) {
+	gate := &Gate{node: s.Node, guard: s.Guard, metrics: newMetrics(s.Registry), audit: newAuditLog(cmp.Or(s.Audit, s.Log)), stopping: ctx}
+	api := &API{Node: s.Node, Gate: gate, Metrics: s.Registry}
+	clients := newAcceptor(listener, s.Guard, s.MaxConns, s.Log)
+	web := s.newHTTPServer(api.handler())
+	clients.conns.batchGap = s.Node.BatchGap
+	s.registerGauges(clients.conns)
+
+	var serving sync.WaitGroup
+	serving.Go(func() { admin.Report(ctx, s.Node, gate.Tally) })
+	serving.Go(func() { gate.audit.run(ctx) })
+	serving.Go(clients.run)
+	serving.Go(func() { _ = web.Serve(clients) }) // its error only says that it was shut down
+
+	<-ctx.Done()
+	clients.Close()
+	grace, cancel := context.WithTimeout(context.Background(), stopGrace)
+	defer cancel()
+	_ = web.Shutdown(grace) // whatever has not ended by then is closed next
+	clients.conns.closeAll()
+	serving.Wait()
+	gate.audit.sumUp()
+}
+
+func (s Server) newHTTPServer(routes http.Handler) *http.Server {
+	protocols := new(http.Protocols)
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(s.Guard == nil)
+	return &http.Server{
+		Handler:        http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveRequest(routes, w, r) }),
+		Protocols:      protocols,
+		ReadTimeout:    requestTimeout,
+		WriteTimeout:   writeTimeout,
+		IdleTimeout:    idleTimeout,
+		MaxHeaderBytes: maxHeaderBytes,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxStreams,
+			MaxReadFrameSize:     16 << 10, // the least that HTTP/2 allows; each connection keeps a buffer of it
+			SendPingTimeout:      time.Minute,
+			WriteByteTimeout:     writeTimeout,
+		},
+		DisableGeneralOptionsHandler: true,
+		ConnContext:                  withConn,
+		ConnState:                    noteState,
+		ErrorLog:                     slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), // any stranger can cause these lines
+	}
+}
+
+// exchange is one HTTP request or gRPC call, from its headers to the end of its handler.
+type exchange struct {
+	conn         *conn
+	writer       http.ResponseWriter
+	caller       Caller
+	identity     *access.Identity // nil without TLS, or for a stranger
+	unidentified error            // why the caller is a stranger
+	memory       *reservation
+	answerCopies int // how often a value is in memory while it is being written
+}
+
+type exchangeKey struct{}
+
+func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
+
+// serveRequest does what every request needs, whatever its route.
+func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http.Request) {
+	growStack(0)
+	c := connOf(r)
+	defer containPanic(s.Log, c)
+	p := c.begin(w, r)
+	if p == nil && s.Guard == nil {
+		p = CheckHost(r, s.isKnownAs)
+	}
+	// Repeated headers are joined, which makes them no token at all.
+	x := &exchange{conn: c, writer: w, caller: Caller{strings.Join(r.Header["Authorization"], ","), c.chain, r.RemoteAddr}, answerCopies: 1}
+	if s.Guard != nil {
+		x.identity, x.unidentified = s.Guard.Identify(x.caller.Authorization, x.caller.Chain)
+		c.backpressure.noteCaller(x.identity)
+	}
+	x.memory = c.reserveFor(x.identity)
+	defer x.memory.release()
+	if p == nil && !x.memory.grow(requestBytes) {
+		p = ErrOverloaded
+	}
+	if p != nil {
+		refuse(w, r, p)
+		return
+	}
+
+	ctx := r.Context()
+	if r.ProtoMajor == 1 {
+		var stop func()
+		ctx, stop = outlastHalfClose(ctx, s.Node)
+		defer stop()
+	}
+	r = r.WithContext(context.WithValue(ctx, exchangeKey{}, x))
+	r.Body = meteredBody{r.Body, x.memory}
+	routes.ServeHTTP(w, r)
+}
+
+// growStack gives the calling goroutine the stack that a request needs, while there is little on it. In HTTP/2 each
+// request has a new goroutine, whose stack would otherwise be doubled and copied several times on the way to a replica.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [6 << 10]byte
+	return frame[i]
+}
+
+// isKnownAs reports whether a host name is the cluster's own.
+func (s Server) isKnownAs(name string) bool {
+	return slices.ContainsFunc(s.Hosts, func(host string) bool { return strings.EqualFold(host, name) }) ||
+		slices.ContainsFunc(s.Node.Map().Nodes, func(n topology.Node) bool {
+			host, _, _ := net.SplitHostPort(n.Address)
+			return strings.EqualFold(strings.TrimSuffix(host, "."), name)
+		})
+}
+
+// outlastHalfClose returns a context that ends requestTimeout after an HTTP/1 client's input does. The end of
+// input looks the same whether the client has gone or has only closed its half and wants the answer.
+// A busy node takes the client to have gone, and ends the context at once.
+func outlastHalfClose(input context.Context, n interface{ Busy() bool }) (ctx context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(context.WithoutCancel(input))
+	unwatch := context.AfterFunc(input, func() {
+		if n.Busy() {
+			cancel()
+		} else {
+			time.AfterFunc(requestTimeout, cancel)
+		}
+	})
+	return ctx, func() {
+		unwatch()
+		cancel()
+	}
+}
+
+// allowMoreTime postpones the write timeout, which net/http counts from the start of the request.
+func (x *exchange) allowMoreTime(more time.Duration) {
+	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(more + writeTimeout)) // fails if the client has gone
+}
+
+// holdAnswer reserves memory for a result until it has been written, and returns the
+// problem to tell in its place, if any. A winner's value was reserved with its request.
+func (x *exchange) holdAnswer(result node.Result, p *Problem) *Problem {
+	if p == nil && result.Outcome != node.Won && !x.memory.grow(x.answerCopies*len(result.Value)) {
+		return ErrOverloaded
+	}
+	return p
+}
+
+// meteredBody reserves memory for a request's body as it arrives.
+type meteredBody struct {
+	io.ReadCloser
+	memory *reservation
+}
+
+var errNoRoomForBody = grpcError(ErrOverloaded) // which both gRPC and errors.Is understand
+
+func (b meteredBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if !b.memory.grow(bodyCopies * n) {
+		return 0, errNoRoomForBody
+	}
+	return n, err
+}
+
+// containPanic, when deferred, makes a panic cost only the connection that was being served.
+//
+// But a request's goroutine also runs replicas, under their group's lock. A panic there has left the
+// lock held and the replica half changed, so it must stop the node, which net/http's recover would prevent.
+func containPanic(log *slog.Logger, c io.Closer) {
+	cause := recover()
+	switch {
+	case cause == nil:
+		return
+	case cause == http.ErrAbortHandler:
+		panic(cause)
+	case insideNode():
+		fatal := fmt.Sprintf("%v\n\n%s", cause, debug.Stack())
+		go panic(fatal) // on a goroutine where nothing recovers
+		select {}
+	}
+	log.Error("closed a client's connection after a panic; please report this bug", "panic", cause, "stack", string(debug.Stack()))
+	c.Close()
+}
+
+// insideNode reports whether the node or its store is on the calling goroutine's stack.
+func insideNode() bool {
+	callers := make([]uintptr, 1<<10)
+	frames := runtime.CallersFrames(callers[:runtime.Callers(0, callers)])
+	for more := true; more; {
+		var frame runtime.Frame
+		frame, more = frames.Next()
+		if strings.Contains(frame.Function, "/internal/node") || strings.Contains(frame.Function, "/internal/store") {
+			return true
+		}
+	}
+	return false
+}
+
+func (s Server) registerGauges(conns *connSet) {
+	gauge := func(name, help string, read func() float64) {
+		s.Registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))
+	}
+	gauge("verdict_client_connections", "Connections that clients have open to this node.",
+		func() float64 { return float64(conns.count()) })
+	gauge("verdict_client_memory_bytes", "Memory reserved for clients' requests and answers.",
+		func() float64 { return float64(conns.budget.total()) })
+	gauge("verdict_certificate_remaining_seconds",
+		"How long until this node's certificate expires, and the others refuse it. Infinite without TLS.",
+		func() float64 {
+			if s.Guard == nil {
+				return math.Inf(1)
+			}
+			return time.Until(s.Guard.Expires()).Seconds()
+		})
+}

@@ -1,0 +1,295 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"io"
+	"mime"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// FORMERLY package slotapi is the slots' HTTP interface: PUT and GET of a slot (slots.go), batches (batch.go), and
+// the errors that clients are told (problem.go). It checks requests and words answers for any [Backend].
+//
+// A decision cannot be undone, so a request whose meaning would have to be guessed is refused.
+
+// Path is what a slot's name follows, after a slash.
+const Path = "/v1/slots"
+
+// MaxWait is the longest that one read may wait for a decision.
+const MaxWait = 24 * time.Hour
+
+// A Backend answers requests that have passed [Check]. Its contexts are those of
+// the HTTP requests, with the caller's deadline if it has stated one.
+type Backend interface {
+	// Do returns a problem unless the outcome is Won, Lost, Decided or Undecided.
+	Do(ctx context.Context, req node.Request) (node.Result, *Problem)
+	// DoAll answers each request as Do would, in the same order. None of them waits.
+	DoAll(ctx context.Context, reqs []node.Request) []Answer
+}
+
+// Answer is how a request ended: with Problem, or if that is nil, with Result.
+type Answer struct {
+	Result  node.Result
+	Problem *Problem
+}
+
+// SlotHandler serves the routes of [Patterns]. It must not stand behind a ServeMux,
+// which would redirect the slots "a//b" and "a/../a/b" to the slot "a/b".
+type SlotHandler struct {
+	Backend Backend
+	// Next serves all other requests. Without it they are told that there is no such route.
+	Next http.Handler
+	// Rejected, if set, is told of each invalid request, and returns its problem.
+	Rejected func(node.Request, *Problem) *Problem
+}
+
+// SlotPatterns returns a Handler's routes, in the syntax of ServeMux.
+func SlotPatterns() []string {
+	return []string{"GET " + Path + "/{name}", "PUT " + Path + "/{name}", "POST " + base64BatchPath, "POST " + batchPath}
+}
+
+// Matches reports whether r is for one of a Handler's paths.
+func Matches(r *http.Request) bool {
+	_, _, slot := cutSlotTarget(r.RequestURI)
+	return slot || r.URL.Path == batchPath || r.URL.Path == base64BatchPath
+}
+
+// ErrNoSuchRoute is the problem of a path that nothing serves.
+var ErrNoSuchRoute = NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", Path)
+
+func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !Matches(r) {
+		cmp.Or[http.Handler](h.Next, ErrNoSuchRoute).ServeHTTP(w, r)
+		return
+	}
+	ctx := r.Context()
+	if stated := r.Header["Verdict-Timeout"]; stated != nil {
+		timeout, err := time.ParseDuration(strings.Join(stated, ","))
+		if err != nil {
+			BadRequest.Because("Verdict-Timeout is not a duration; write a number and its unit, such as 2500ms").ServeHTTP(w, r)
+			return
+		}
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
+	}
+	if name, query, slot := cutSlotTarget(r.RequestURI); slot {
+		h.serveSlot(ctx, w, r, name, query)
+	} else {
+		h.serveBatch(ctx, w, r)
+	}
+}
+
+var errUndecided = Undecided.Because("nothing is decided yet; this is no licence to act, for a proposal in flight may still win")
+
+func (h SlotHandler) serveSlot(ctx context.Context, w http.ResponseWriter, r *http.Request, name, query string) {
+	req := node.Request{Propose: r.Method == http.MethodPut}
+	if !req.Propose && r.Method != http.MethodGet && r.Method != http.MethodHead {
+		RefuseMethod(w, r, "GET, HEAD, PUT")
+		return
+	}
+	if p := readRequest(&req, w, r, name, query); p != nil {
+		h.reject(req, p).ServeHTTP(w, r)
+		return
+	}
+	switch result, p := h.Backend.Do(ctx, req); {
+	case p != nil:
+		p.ServeHTTP(w, r)
+	case result.Outcome == node.Undecided:
+		errUndecided.ServeHTTP(w, r)
+	case result.Outcome == node.Won:
+		writeValue(w, http.StatusCreated, result.Value)
+	case req.Propose && r.Header["If-None-Match"] != nil:
+		w.Header().Set("Cache-Control", "no-store")
+		writeValue(w, http.StatusPreconditionFailed, result.Value)
+	default:
+		writeValue(w, http.StatusOK, result.Value)
+	}
+}
+
+func (h SlotHandler) reject(req node.Request, p *Problem) *Problem {
+	if h.Rejected == nil || p == ErrOverloaded {
+		return p
+	}
+	return h.Rejected(req, p)
+}
+
+func writeValue(w http.ResponseWriter, status int, value string) {
+	w.Header().Set("Content-Type", "application/octet-stream") // any bytes, which a browser must not take for a page
+	w.Header().Set("Content-Length", strconv.Itoa(len(value)))
+	w.WriteHeader(status)
+	io.WriteString(w, value)
+}
+
+// cutSlotTarget reports whether a request's target is about a slot, and returns
+// the name and the query as they were sent. The query includes its question mark.
+func cutSlotTarget(target string) (name, query string, ok bool) {
+	path, _, _ := strings.Cut(target, "?")
+	query = target[len(path):]
+	if scheme, rest, _ := strings.Cut(path, "://"); scheme == "http" || scheme == "https" { // as sent to a proxy
+		_, rest, _ = strings.Cut(rest, "/")
+		path = "/" + rest
+	}
+	if path == Path {
+		return "", query, true
+	}
+	name, ok = strings.CutPrefix(path, Path+"/")
+	return name, query, ok
+}
+
+// readRequest fills req in from r, and checks it.
+func readRequest(req *node.Request, w http.ResponseWriter, r *http.Request, name, query string) *Problem {
+	if p := decodeTarget(req, name, query); p != nil {
+		return p
+	}
+	if meant := r.Header["Verdict-Slot"]; meant != nil && strings.Join(meant, ",") != base64.RawURLEncoding.EncodeToString([]byte(req.Slot)) {
+		return NameMismatch.Because("the path names the slot %q, and Verdict-Slot names another; "+
+			"something on the way rewrites paths, as nginx does if proxy_pass has one. Nothing was proposed", req.Slot)
+	}
+	if req.Propose {
+		if p := readProposal(req, w, r); p != nil {
+			return p
+		}
+	}
+	return Check(*req)
+}
+
+// decodeTarget fills req in from what cutSlotTarget returned.
+func decodeTarget(req *node.Request, name, query string) *Problem {
+	var err error
+	if req.Slot, err = url.PathUnescape(name); err != nil {
+		return BadName.Because("the slot's name has a %% without two hex digits after it; write a %% as %%25")
+	}
+	if query == "" {
+		return nil
+	}
+	if p := Check(*req); p != nil { // a bad name is the graver mistake
+		return p
+	}
+	if req.Propose { // "inv?id=1" and "inv?id=2" would be one slot, and "?ttl=60" would seem to be honoured
+		return BadRequest.Because("a proposal takes no query; write a ? in a slot's name as %%3F. Nothing was proposed")
+	}
+	values, err := url.ParseQuery(query[1:])
+	if err != nil || len(values["wait"]) > 1 {
+		return BadWait.Because("the query cannot be read; write ?wait=5s, and a ? in a name as %%3F")
+	}
+	if values.Has("wait") {
+		if req.Wait, err = time.ParseDuration(values.Get("wait")); err != nil {
+			return BadWait.Because("wait is not a duration; write a number and its unit, such as 500ms, 5s or 2m")
+		}
+	}
+	if delete(values, "wait"); len(values) > 0 {
+		return BadRequest.Because("a read takes no query but ?wait=5s; write a ? in a slot's name as %%3F")
+	}
+	return nil
+}
+
+func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *Problem {
+	keys, unless := r.Header["Idempotency-Key"], r.Header["If-None-Match"]
+	if len(keys) > 1 {
+		return BadKey.Because("the request has several Idempotency-Key headers; send one")
+	}
+	if unless != nil && strings.Join(unless, ",") != "*" || r.Header["If-Match"] != nil {
+		return BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
+	}
+	value, p := readBody(w, r, topology.MaxValue, errValueTooLarge)
+	req.Proposal.Key, req.Proposal.Value = strings.Join(keys, ""), string(value)
+	if isJSONString(r, value) {
+		return errQuoted
+	}
+	return p
+}
+
+var errQuoted = BadRequest.Because("the body is a JSON string, whose quotes would become part of the value; send the value's own bytes "+
+	"as application/octet-stream (with openapi-fetch, set bodySerializer), or use %s. Nothing was proposed", batchPath)
+
+// isJSONString reports whether a body is what many libraries make of a string unless they are told not to.
+func isJSONString(r *http.Request, body []byte) bool {
+	if !bytes.HasPrefix(body, []byte(`"`)) {
+		return false
+	}
+	kind, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
+	return kind == "application/json" && json.Valid(body)
+}
+
+// readBody returns the whole of what the caller meant to send, or a problem. A part,
+// or an encoding of it, would be decided for ever.
+func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Problem) ([]byte, *Problem) {
+	switch encoding := strings.Join(r.Header["Content-Encoding"], ","); {
+	case r.Header["Content-Range"] != nil:
+		return nil, BadRequest.Because("a value cannot be written in parts; send all of it, without Content-Range. Nothing was proposed")
+	case encoding != "" && encoding != "identity":
+		return nil, BadRequest.Because("a body is taken as it is; send it without Content-Encoding. Nothing was proposed")
+	case !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil: // net/http would take a body in chunks for an empty one
+		return nil, BadRequest.Because("in HTTP/1.0 a body needs a Content-Length. Nothing was proposed")
+	}
+	var body []byte
+	var err error
+	if r.ContentLength <= limit {
+		body, err = io.ReadAll(io.LimitReader(r.Body, limit+1))
+	}
+	switch {
+	case errors.Is(err, ErrOverloaded):
+		return nil, ErrOverloaded
+	case err != nil:
+		return nil, BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
+	case r.ContentLength > limit || int64(len(body)) > limit:
+		if r.ProtoMajor == 1 {
+			w.Header().Set("Connection", "close") // so that the answer need not wait for the rest
+		}
+		return nil, tooLarge
+	}
+	return body, nil
+}
+
+var errValueTooLarge = ValueTooLarge.Because(
+	"a value has at most %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
+
+// Check returns the problem of a request that exceeds a limit, or nil.
+func Check(req node.Request) *Problem {
+	if err := topology.CheckName(req.Slot); err != nil {
+		return BadName.Because("%v", err)
+	}
+	switch {
+	case len(req.Proposal.Key) > topology.MaxKey:
+		return BadKey.Because("the key has %d bytes; use at most %d", len(req.Proposal.Key), topology.MaxKey)
+	case len(req.Proposal.Value) > topology.MaxValue:
+		return errValueTooLarge
+	case req.Wait < 0 || req.Wait > MaxWait:
+		return BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, MaxWait)
+	}
+	return nil
+}
+
+// CheckHost defends a server without TLS against DNS rebinding, by which a page from the Internet
+// points its own name at loopback. It lets pass the hosts that no stranger can own (addresses, localhost
+// and names without a dot), and those that known, which may be nil, accepts in lower case.
+func CheckHost(r *http.Request, known func(name string) bool) *Problem {
+	host, _, err := net.SplitHostPort(r.Host)
+	if err != nil {
+		host = strings.Trim(r.Host, "[]")
+	}
+	if _, err := netip.ParseAddr(host); err == nil || !strings.Contains(host, ".") {
+		return nil
+	}
+	name := strings.ToLower(strings.TrimSuffix(host, "."))
+	if strings.HasSuffix("."+name, ".localhost") || known != nil && known(name) {
+		return nil
+	}
+	return Misdirected.Because("without TLS, no request for the host %q is answered, since a web page could have sent it; "+
+		"use the address, or start the node with --host %s", name, name)
+}

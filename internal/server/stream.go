@@ -1,0 +1,202 @@
+package server
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// This file is the node's end of the Go client's stream, whose format is in package stream.
+
+// clientStream turns one stream's calls into requests for the gate, and their results into replies.
+type clientStream struct {
+	*API
+	deliver func(stream.Reply)
+	from    Caller
+	// Memory is reserved for each call until it ends, and for each reply until it is written.
+	calls, replies *reservation
+	waits          sync.Map // the function that cancels each read that waits, by its id
+}
+
+// serveStream takes r's connection over, and serves it until the client hangs up or the node
+// stops. A stop cuts it off at once: the client then takes its calls to other nodes,
+// which is quicker than any grace.
+func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
+	if !stream.Requested(r) {
+		BadRequest.Because("this is the Go client's stream, and needs the header \"Upgrade: %s\"; a proxy may have dropped it, or the client is of another release", stream.Protocol).ServeHTTP(w, r)
+		return
+	}
+	x := exchangeOf(r.Context())
+	x.memory.shrink(requestBytes) // a stream at rest counts as a connection
+	s := &clientStream{API: a, from: x.caller, calls: x.memory, replies: x.memory.sibling()}
+	defer s.replies.release()
+	conn, err := stream.Accept(meteredHijacker{w, s.replies}, a.Node.Map().Cluster.String())
+	if err != nil {
+		return // the client has gone
+	}
+	s.deliver = conn.Send
+	x.conn.http1.switched.Store(true)
+	defer conn.Close()
+	defer context.AfterFunc(a.Gate.stopping, conn.Close)()
+	for deadline := time.Now(); ; {
+		if time.Until(deadline) < idleTimeout/2 {
+			deadline = time.Now().Add(idleTimeout)
+			conn.SetReadDeadline(deadline)
+		}
+		conn.AwaitRoom()
+		calls, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		if _, lapsed := a.Gate.Identify(s.from); lapsed != nil {
+			return // the client dials again, perhaps with a newer credential
+		}
+		x.conn.settle()
+		burst := a.Gate.Burst()
+		for i := range calls {
+			s.serveCall(r.Context(), burst, &calls[i])
+		}
+		burst.End()
+	}
+}
+
+// servePosted answers one call that came as a request of its own.
+func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
+	cluster := a.Node.Map().Cluster.String()
+	call, err := stream.ReadPosted(r, cluster)
+	if errors.Is(err, ErrOverloaded) {
+		ErrOverloaded.ServeHTTP(w, r)
+		return
+	}
+	if err != nil {
+		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
+	s := &clientStream{API: a, from: x.caller, calls: x.memory, replies: x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	burst := a.Gate.Burst()
+	s.serveCall(r.Context(), burst, &call)
+	burst.End()
+	select {
+	case out := <-replies:
+		stream.WritePosted(w, cluster, out)
+	case <-r.Context().Done():
+	}
+}
+
+func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream.Call) {
+	id := call.ID
+	switch {
+	case call.Kind == stream.GetMap:
+		m := s.Node.Map()
+		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
+		return
+	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
+		s.send(stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.Node.Map().Version})
+		return
+	case call.Kind == stream.Cancel:
+		if cancel, waiting := s.waits.Load(id); waiting {
+			cancel.(context.CancelFunc)()
+		}
+		return
+	}
+	req := node.Request{
+		Slot:     call.Slot,
+		Propose:  call.Kind == stream.Propose,
+		Proposal: paxos.Proposal{Key: call.Key, Value: call.Value},
+		Direct:   call.Direct,
+	}
+	if call.Timeout > 0 {
+		req.Deadline = time.Now().Add(call.Timeout)
+	}
+	size := callBytes + bodyCopies*(len(call.Slot)+len(call.Key)+len(call.Value))
+	if call.Kind == stream.Read && call.Wait > 0 {
+		req.Wait, size = call.Wait, size+waitBytes
+	}
+	if !s.calls.grow(size) {
+		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.Node.Map().Version})
+		return
+	}
+	answer := func(result node.Result, p *Problem) {
+		s.calls.shrink(size)
+		out := toReply(result, p)
+		out.ID, out.MapVersion = id, s.Node.Map().Version
+		s.send(out)
+	}
+	switch {
+	case call.Kind == stream.Probe:
+		burst.Probe(call.Slot, answer)
+	case req.Wait > 0:
+		ctx, cancel := context.WithTimeout(open, cmp.Or(call.Timeout, 2*stream.MaxWait))
+		s.waits.Store(id, cancel)
+		go func(req node.Request) {
+			defer cancel()
+			defer s.waits.Delete(id)
+			answer(s.Gate.ask(ctx, s.from, req))
+		}(req)
+	default:
+		burst.Submit(s.from, req, answer)
+	}
+}
+
+// send queues a reply, or a refusal if there is no room for its value. Replies
+// without a value need no reservation, since AwaitRoom bounds them.
+func (s *clientStream) send(reply stream.Reply) {
+	if !s.replies.grow(replyCopies * len(reply.Value)) {
+		reply.Outcome, reply.Value = stream.Overloaded, ""
+	}
+	s.deliver(reply)
+}
+
+// meteredHijacker hands over a connection that gives back the memory of what it has written.
+type meteredHijacker struct {
+	http.ResponseWriter
+	unwritten *reservation
+}
+
+func (h meteredHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	conn, buffers, err := http.NewResponseController(h.ResponseWriter).Hijack()
+	return meteredConn{conn, h.unwritten}, buffers, err
+}
+
+type meteredConn struct {
+	net.Conn
+	unwritten *reservation
+}
+
+func (c meteredConn) Write(b []byte) (int, error) {
+	defer c.unwritten.shrink(replyCopies * len(b))
+	c.SetWriteDeadline(time.Now().Add(writeTimeout))
+	return c.Conn.Write(b)
+}
+
+func toReply(result node.Result, p *Problem) stream.Reply {
+	switch {
+	case p == nil && result.Outcome == node.Won:
+		return stream.Reply{Outcome: stream.Won, Value: result.Value}
+	case p == nil && result.Outcome == node.Undecided:
+		return stream.Reply{Outcome: stream.Undecided, Value: result.Value}
+	case p == nil:
+		return stream.Reply{Outcome: stream.Decided, Value: result.Value}
+	case p.Kind == Unavailable:
+		// The client words its own advice, and sheds by the thousand.
+		return stream.Reply{Outcome: stream.Unavailable, Value: result.Reason}
+	case p.Kind == Conflict:
+		return stream.Reply{Outcome: stream.Conflict, Value: p.Detail}
+	case p.Kind == Overloaded:
+		return stream.Reply{Outcome: stream.Overloaded}
+	case p.Kind == Forbidden || p.Kind == Unauthenticated:
+		return stream.Reply{Outcome: stream.Denied, Value: p.Detail}
+	default:
+		return stream.Reply{Outcome: stream.Invalid, Value: p.Detail}
+	}
+}

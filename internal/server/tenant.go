@@ -1,0 +1,189 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// An identity's rate limit follows the node's own rule of admission: a call waits for its turn,
+// and a refusal comes late. Refusing costs the node nearly as much as answering, so a flood that
+// was refused at once would come back at once, and take as much of the processor as before.
+// A caller with thousands of requests open outruns even that, and meets [backpressure].
+const (
+	// maxTurnWait is the longest that a call waits for its turn. It is also how much of its rate an idle identity saves up.
+	maxTurnWait = 250 * time.Millisecond
+	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
+	maxRefusalHold = 1800 * time.Millisecond
+
+	// refusalsPerSecond is how many of an identity's requests a node reads only to refuse them.
+	refusalsPerSecond = 250
+
+	// A proposal counts as one call more for each bytesPerCall of its value, so the limit also bounds how fast
+	// the disks fill. A listing counts as one more for each recordsPerCall that it reads.
+	bytesPerCall   = 4 << 10
+	recordsPerCall = 64
+	maxCost        = 17 // of the largest value, or of an excerpt
+)
+
+var errRateLimited = Overloaded.Because(
+	"this identity is over its rate limit in %s; slow down and ask again. A proposal may still win, so use the same key", access.AccessFile)
+
+// tenant is what a node keeps for one identity: its rate limit and its metrics. It outlasts
+// a reload of the access file. The nil tenant is everybody on a node without TLS.
+type tenant struct {
+	limiter  *rate.Limiter
+	refusals *rate.Limiter
+	registry *prometheus.Registry
+
+	outcomes           [node.Conflict + 1]prometheus.Counter
+	limited, forbidden prometheus.Counter
+	decidedBytes       prometheus.Counter
+	duration           prometheus.Observer
+}
+
+// tenants holds the *tenant of each identity that has called, by its name.
+type tenants struct{ byName sync.Map }
+
+func (ts *tenants) of(id *access.Identity) *tenant {
+	if id == nil {
+		return nil
+	}
+	t, known := ts.byName.Load(id.Name)
+	if !known {
+		t, _ = ts.byName.LoadOrStore(id.Name, newTenant(id.Name))
+	}
+	return t.(*tenant)
+}
+
+// metricsFor returns the metrics of the identities that a caller may know of.
+func (ts *tenants) metricsFor(caller *access.Identity) (visible prometheus.Gatherers) {
+	for name, t := range ts.byName.Range {
+		if caller.MayObserve() || name == caller.Name {
+			visible = append(visible, t.(*tenant).registry)
+		}
+	}
+	return visible
+}
+
+func newTenant(name string) *tenant {
+	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
+	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
+	requests := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "verdict_identity_requests_total",
+		Help: "Proposals and reads that an identity sent to this node, by outcome.",
+	}, []string{"outcome"})
+	for outcome := node.Won; outcome <= node.Conflict; outcome++ {
+		t.outcomes[outcome] = requests.WithLabelValues(outcome.String())
+	}
+	t.limited, t.forbidden = requests.WithLabelValues("limited"), requests.WithLabelValues("forbidden")
+	t.decidedBytes = factory.NewCounter(prometheus.CounterOpts{
+		Name: "verdict_identity_decided_bytes_total",
+		Help: "Bytes of name, key and value in the proposals that this node told an identity it had won.",
+	})
+	t.duration = factory.NewHistogram(prometheus.HistogramOpts{
+		Name:    "verdict_identity_request_duration_seconds",
+		Help:    "How long an identity waited for this node, its rate limit included. Reads that wait, and requests shed or rejected, are left out.",
+		Buckets: durationBuckets,
+	})
+	return t
+}
+
+// turn returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
+func (t *tenant) turn(id *access.Identity, cost int) (time.Duration, *Problem) {
+	if t == nil || id.Rate == 0 {
+		return 0, nil
+	}
+	now, limit := time.Now(), rate.Limit(id.Rate)
+	backlog := float64(id.Rate) * maxTurnWait.Seconds()
+	if t.limiter.Limit() != limit {
+		t.limiter.SetBurstAt(now, max(int(backlog), maxCost))
+		t.limiter.SetLimitAt(now, limit)
+	}
+	owed := -t.limiter.TokensAt(now)
+	if owed > backlog {
+		t.limited.Inc()
+		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), errRateLimited
+	}
+	// A call waits for what was owed before it, and leaves its own cost to the next. So the largest passes at any rate.
+	t.limiter.ReserveN(now, min(cost, maxCost))
+	return time.Duration(max(owed, 0) / float64(id.Rate) * float64(time.Second)), nil
+}
+
+func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Duration) {
+	if t == nil {
+		return
+	}
+	if t.outcomes[outcome].Inc(); outcome == node.Won {
+		t.decidedBytes.Add(float64(len(req.Slot) + len(req.Proposal.Key) + len(req.Proposal.Value)))
+	}
+	if req.Wait == 0 && outcome != node.Overloaded {
+		t.duration.Observe(took.Seconds())
+	}
+}
+
+// backpressure leaves a flood in its sender's socket, where it costs the node nothing.
+type backpressure struct {
+	caller atomic.Pointer[string] // the first identity seen on the connection
+	shared atomic.Bool            // there has been another, as behind a load balancer, who must not suffer
+	until  atomic.Pointer[time.Time]
+	since  time.Time // when the present run of pauses began; only the reader uses it
+}
+
+var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
+
+func (b *backpressure) noteCaller(id *access.Identity) {
+	if id != nil && !b.caller.CompareAndSwap(nil, &id.Name) && *b.caller.Load() != id.Name {
+		b.shared.Store(true)
+	}
+}
+
+func (b *backpressure) pause(delay time.Duration) {
+	if delay > 0 && !b.shared.Load() {
+		b.until.Store(new(time.Now().Add(delay)))
+	}
+}
+
+// await waits out a pause, and returns how many bytes may be read: so few that the requests come evenly.
+// It gives a connection up after requestTimeout of this, since by then it holds a backlog
+// that its callers have abandoned, and that would keep them waiting long after the flood.
+func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
+	const sip, calm = 1 << 10, time.Second
+	until := b.until.Load()
+	if until == nil || time.Since(*until) > calm {
+		b.since = time.Time{}
+		return math.MaxInt, true
+	}
+	if b.since.IsZero() {
+		b.since = time.Now()
+	}
+	if until.Sub(b.since) > requestTimeout {
+		return 0, false
+	}
+	select {
+	case <-time.After(time.Until(*until)):
+	case <-closed:
+	}
+	return sip, true
+}
+
+// sleep returns after the delay, or sooner if ctx ends.
+func sleep(ctx context.Context, delay time.Duration) {
+	if delay > 0 {
+		select {
+		case <-time.After(delay):
+		case <-ctx.Done():
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+func TestAFloodIsLeftUnreadUnlessItsConnectionIsShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		read := func(b *backpressure) (waited time.Duration, sipped, ok bool) {
+			began := time.Now()
+			most, ok := b.await(nil)
+			return time.Since(began), most < 16<<10, ok
+		}
+		var own, shared backpressure
+		for _, name := range []string{"flooder", "modest"} {
+			own.noteCaller(&access.Identity{Name: "flooder"})
+			shared.noteCaller(&access.Identity{Name: name})
+		}
+		own.pause(time.Second)
+		shared.pause(time.Second)
+		if waited, sipped, ok := read(&shared); waited != 0 || sipped || !ok {
+			t.Errorf("a shared connection: waited %v, sipped %v, ok %v", waited, sipped, ok)
+		}
+		if waited, sipped, ok := read(&own); waited != time.Second || !sipped || !ok {
+			t.Errorf("in a flood: waited %v, sipped %v, ok %v", waited, sipped, ok)
+		}
+		time.Sleep(2 * time.Second)
+		if waited, sipped, ok := read(&own); waited != 0 || sipped || !ok {
+			t.Errorf("after it: waited %v, sipped %v, ok %v", waited, sipped, ok)
+		}
+		began := time.Now()
+		for ok := true; ok && time.Since(began) < time.Minute; _, _, ok = read(&own) {
+			own.pause(time.Second)
+		}
+		if lasted := time.Since(began); lasted != requestTimeout {
+			t.Errorf("a lasting flood kept its connection for %v", lasted)
+		}
+	})
+}
+
+func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant, id := newTenant("a"), new(access.Identity)
+		for _, id.Rate = range []uint{1000, 100, 1} { // as after each reload
+			tenant.turn(id, 1)
+			time.Sleep(time.Minute)
+			var admitted uint
+			for range 100_000 { // for ten seconds
+				hold, p := tenant.turn(id, 2)
+				if p == nil && hold <= maxTurnWait {
+					admitted += 2
+				} else if p == nil || hold < maxRefusalHold/2 || hold > maxRefusalHold {
+					t.Fatalf("held for %v, with the problem %v", hold, p)
+				}
+				time.Sleep(100 * time.Microsecond)
+			}
+			if admitted < 10*id.Rate || admitted > 10*id.Rate+id.Rate/2+maxCost+2 {
+				t.Errorf("at a rate of %d, calls worth %d were admitted in ten seconds", id.Rate, admitted)
+			}
+		}
+	})
+}

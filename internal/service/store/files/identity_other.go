@@ -1,7 +1,0 @@
-//go:build !linux
-
-package files
-
-import "io/fs"
-
-func identityOf(fs.FileInfo) Identity { return Unidentified }

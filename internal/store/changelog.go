@@ -1,0 +1,179 @@
+package store
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// A group's change log has an entry for each write. Pebble's cost goes by keys
+// rather than bytes, so entries are stored in chunks. The tail, which is not
+// yet in a chunk, is in memory, and the journal keeps it through a crash.
+
+// point is a moment in a group's history. Its digest says which records the
+// group held; its seq, the number of writes until then, only says where in the
+// change log to look for that digest.
+type point struct {
+	seq    uint64
+	digest iblt.Digest
+}
+
+func (p point) append(b []byte) []byte { return p.digest.Append(wire.AppendUint(b, p.seq)) }
+
+func readPoint(r *wire.Reader) point { return point{r.Uint(), iblt.ReadDigest(r)} }
+
+// change is an entry of a change log. The last one is never pruned, and is
+// where the group's digest and count are stored.
+type change struct {
+	point        // after the write
+	count uint64 // records held after the write
+	slot  string
+	hash  iblt.Digest // of the record written
+}
+
+func (c *change) append(b []byte) []byte {
+	return c.hash.Append(wire.AppendString(wire.AppendUint(c.point.append(b), c.count), c.slot))
+}
+
+func readChange(r *wire.Reader) change {
+	return change{point: readPoint(r), count: r.Uint(), slot: r.Text(), hash: iblt.ReadDigest(r)}
+}
+
+// appendChanges decodes a chunk or a tail.
+func appendChanges(to []change, encoded []byte) ([]change, error) {
+	r := wire.NewReader(encoded)
+	for r.Len() > 0 {
+		to = append(to, readChange(&r))
+	}
+	return to, r.Finish()
+}
+
+// changeLog is the part of a group's change log that is kept in memory.
+type changeLog struct {
+	head    change
+	chunked uint64 // the seq at which the last chunk ends
+	// tail holds the changes after chunked. It is only appended to or replaced,
+	// so a copy of the changeLog stays true.
+	tail []byte
+}
+
+func (l *changeLog) add(c change) { l.head, l.tail = c, c.append(l.tail) }
+
+// loadChangeLog reads a group's last chunk.
+func (s *Store) loadChangeLog(group uint32) (l changeLog, err error) {
+	err = s.iterate(groupBounds(logSpace, group), func(it *pebble.Iterator) error {
+		if !it.Last() {
+			return nil
+		}
+		changes, err := appendChanges(nil, it.Value())
+		for _, c := range changes {
+			l.head, l.chunked = c, c.seq
+		}
+		return err
+	})
+	return l, err
+}
+
+// since returns the change at seq and those after it, about limit in all. It
+// returns none if that change is not in the log.
+func (l *changeLog) since(s *Store, group uint32, seq uint64, limit int) (changes []change, err error) {
+	if seq == 0 || seq > l.head.seq {
+		return nil, nil
+	}
+	if seq <= l.chunked {
+		if changes, err = l.chunksSince(s, group, seq, limit); err != nil || len(changes) == 0 {
+			return nil, err
+		}
+	}
+	if len(changes) == 0 || changes[len(changes)-1].seq == l.chunked {
+		if changes, err = appendChanges(changes, l.tail); err != nil {
+			return nil, err
+		}
+	}
+	first := changes[0].seq
+	if changes[len(changes)-1].seq != first+uint64(len(changes))-1 {
+		return nil, fmt.Errorf("%w: group %d lacks changes after %d", ErrDamaged, group, first)
+	}
+	if first > seq {
+		return nil, nil
+	}
+	return changes[seq-first:], nil
+}
+
+func (l *changeLog) chunksSince(s *Store, group uint32, seq uint64, limit int) (changes []change, err error) {
+	// Later chunks may not be synced, and repeat the tail.
+	bounds := &pebble.IterOptions{LowerBound: logKey(nil, group, seq), UpperBound: logKey(nil, group, l.chunked+1)}
+	err = s.iterate(bounds, func(it *pebble.Iterator) (err error) {
+		for ok := it.First(); ok; ok = it.Next() {
+			if changes, err = appendChanges(changes, it.Value()); err != nil || seqOf(it.Key())-seq+1 >= uint64(limit) {
+				break
+			}
+		}
+		return err
+	})
+	return changes, err
+}
+
+// backwards shows visit the changes from the head back, until it returns false.
+func (l *changeLog) backwards(s *Store, group uint32, visit func(change) bool) (err error) {
+	var changes []change
+	visitAll := func(encoded []byte) bool {
+		changes, err = appendChanges(changes[:0], encoded)
+		for _, c := range slices.Backward(changes) {
+			if err != nil || !visit(c) {
+				return false
+			}
+		}
+		return true
+	}
+	if !visitAll(l.tail) {
+		return err
+	}
+	bounds := &pebble.IterOptions{LowerBound: logKey(nil, group, 0), UpperBound: logKey(nil, group, l.chunked+1)}
+	return s.iterate(bounds, func(it *pebble.Iterator) error {
+		for ok := it.Last(); ok && visitAll(it.Value()); {
+			ok = it.Prev()
+		}
+		return err
+	})
+}
+
+// limits bounds a change log and the pages that are made from it.
+type limits struct {
+	logChanges     uint64 // kept even in a small group, and between stored sketches
+	chunkChanges   uint64
+	journalEntries uint32
+	// A page ends once it reaches either of these.
+	pageEntries, pageBytes int
+	// These bound what a page reads without sending it, to a millisecond or two.
+	searchChanges uint64
+	siftRecords   int
+}
+
+var defaultLimits = limits{
+	logChanges: 1024, chunkChanges: 32, journalEntries: 128,
+	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
+}
+
+// A log's length is tied to its group's size. Whoever has fallen off the log must
+// scan the group, but has then missed so many writes that the scan reads only so
+// many records for each. A long log weighs on every record, so it grows more slowly.
+const (
+	recordsPerChange     = 4
+	longLog              = 8192
+	recordsPerLongChange = 12
+)
+
+// pruneBefore returns the seq below which to prune a log that was last pruned
+// below pruned, or 0. It waits until that is worth a tombstone.
+func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
+	keep := max(l.logChanges, min(head.count/recordsPerChange, longLog), head.count/recordsPerLongChange)
+	if head.seq-pruned < keep+keep/2 {
+		return 0
+	}
+	return head.seq - keep
+}

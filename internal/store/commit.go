@@ -1,0 +1,142 @@
+package store
+
+import (
+	"math/rand/v2"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// Update is one group's share of a commit.
+type Update struct {
+	Group *Group
+	Batch replica.Batch
+}
+
+// Commit makes all the updates durable with one sync, or none of them. After
+// ErrFull it may be called again. After any other error it is unknown whether
+// they were written, and the store has failed for good.
+func (s *Store) Commit(updates []Update) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(sizeOf(updates)); err != nil {
+		return err
+	}
+	err := s.write(func(st *stager) {
+		for _, u := range updates {
+			st.stage(u.Group, u.Batch)
+		}
+		st.journalTails(updates)
+	})
+	if err != nil {
+		return err
+	}
+	cacheSize := s.cacheSize()
+	for _, u := range updates {
+		u.Group.remember(u.Batch.Writes, cacheSize)
+	}
+	for _, u := range updates {
+		u.Group.publish()
+	}
+	return nil
+}
+
+// write is the only way to the disk: it syncs what fill adds, together with the
+// next position, and then moves the mark. The caller holds s.writing.
+func (s *Store) write(fill func(*stager)) error {
+	return s.use(func() error {
+		token := rand.Uint64()
+		s.position.Flushes++
+		s.position.tally += token
+
+		st := &s.stager
+		st.store, st.batch = s, s.db.NewBatch()
+		defer st.batch.Close()
+		fill(st)
+		st.stageInventory()
+		set(st.batch, positionKey, s.position.append(st.value[:0]))
+		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
+		s.committed.Add(int64(st.batch.Len()))
+		if err := s.persist(st.batch); err != nil {
+			return err
+		}
+		if s.mark != nil && s.fuse.Err() == nil {
+			s.fuse.Blow(s.mark.Advance(s.position.Stamp))
+		}
+		return nil
+	})
+}
+
+// stager turns updates into Pebble's writes.
+type stager struct {
+	store      *Store
+	batch      *pebble.Batch
+	key, value []byte // scratch
+}
+
+func (st *stager) stage(g *Group, batch replica.Batch) {
+	if batch.Header != nil {
+		st.stageHeader(g, *batch.Header)
+	}
+	// Only a writer moves the head, so it needs no lock to read it.
+	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
+		st.storeRoll(g, g.sketched, head.seq)
+		g.mu.Lock()
+		st.storeSketch(g, head, g.sketch.Sketch())
+		g.mu.Unlock()
+	}
+	log := &g.staged.log
+	for i := range batch.Writes {
+		if w := &batch.Writes[i]; w.Was != w.Now {
+			log.add(st.stageRecord(g, w, log.head))
+			st.stageConflict(g, w)
+			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
+				st.chunk(g)
+			}
+		}
+	}
+	g.lastStaged.Store(log.head.seq)
+}
+
+func (st *stager) stageHeader(g *Group, header replica.Header) {
+	g.staged.saved = &savedHeader{header, st.store.position.Flushes}
+	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
+}
+
+// stageRecord writes a record, and returns the change that follows c.
+func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
+	var e iblt.Edit
+	if w.Was == (paxos.Record{}) {
+		c.count++
+		g.enrol(w.Slot)
+	} else {
+		st.value = w.Was.Append(st.value[:0])
+		e.Was = iblt.Hash(w.Slot, st.value)
+	}
+	st.key, st.value = recordKey(st.key[:0], g.id, w.Slot), w.Now.Append(st.value[:0])
+	set(st.batch, st.key, st.value)
+	e.Now = iblt.Hash(w.Slot, st.value)
+	g.edits = append(g.edits, e)
+	c.seq, c.slot, c.hash, c.digest = c.seq+1, w.Slot, e.Now, c.digest.Minus(e.Was).Plus(e.Now)
+	return c
+}
+
+// chunk moves a group's tail into a chunk, and prunes old ones.
+func (st *stager) chunk(g *Group) {
+	log := &g.staged.log
+	if len(log.tail) == 0 {
+		return
+	}
+	st.key = logKey(st.key[:0], g.id, log.head.seq)
+	set(st.batch, st.key, log.tail)
+	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
+	// Open needs the changes since the stored sketch.
+	if seq := min(st.store.limits.pruneBefore(log.head, g.pruned), g.sketched); seq > g.pruned {
+		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
+		g.pruned = seq
+	}
+}

@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// deepen adds tables to level 0 until it has so many.
+func (n *node) deepen(tables int) {
+	for i := n.Level0(); i < tables; i++ {
+		n.decide(i, i+1)
+		must(n.t, n.FlushTables())
+	}
+}
+
+func TestACompactionThatIsDueWaitsUntilTheNodeHasHadTimeToStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const due = store.DeepLevel0 * 3 / 4
+		n := newNode(t).crash().open() // a new store does not pause
+		n.deepen(due)
+		n.crash().open()
+		time.Sleep(store.CompactionPause - time.Millisecond)
+		if depth := n.Level0(); depth < due {
+			t.Fatalf("during the pause level 0 has shrunk to %d tables", depth)
+		}
+		time.Sleep(time.Second)
+		if depth := n.Level0(); depth >= due {
+			t.Errorf("after the pause level 0 still has %d tables", depth)
+		}
+	})
+}
+
+func TestNeitherRestartsNorAFloodOfWritesPutCompactionsOffForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := newNode(t)
+		for range 2 * store.DeepLevel0 {
+			n.crash().open()
+			synctest.Wait()
+		}
+		if depth := n.Level0(); depth >= store.DeepLevel0 {
+			t.Errorf("restarts have left %d tables in level 0", depth)
+		}
+		n.crash().open().deepen(store.DeepLevel0)
+		synctest.Wait()
+		if depth := n.Level0(); depth >= store.DeepLevel0 {
+			t.Errorf("writes have left %d tables in level 0", depth)
+		}
+	})
+}

@@ -1,0 +1,116 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// workingNode has joined group 0 and decided ten slots.
+func workingNode(t *testing.T) *node {
+	n := newNode(t)
+	n.expectEvidence(0, replica.Current)
+	n.join(0)
+	n.decide(0, 10)
+	return n
+}
+
+func TestAnOldCopyIsBehindUntilEachGroupHasTakenNote(t *testing.T) {
+	n := workingNode(t)
+	old := n.backup()
+	n.decide(10, 11)
+
+	n.swap(old).open().expectEvidence(0, replica.Behind)
+	n.decide(10, 20)
+	n.crash().open().expectEvidence(0, replica.Behind) // although the mark matches now
+
+	n.join(0)
+	n.expectEvidence(0, replica.Current)
+	n.crash().open().expectEvidence(0, replica.Current)
+	n.expectEvidence(1, replica.Behind) // it may have had a header that the copy lacks
+}
+
+func TestACopyFromAnAbandonedHistoryIsBehindThoughItIsLonger(t *testing.T) {
+	n := workingNode(t)
+	short := n.backup()
+	for i := 10; i < 30; i++ {
+		n.decide(i, i+1)
+	}
+	long := n.backup()
+	n.swap(short).open().join(0)
+
+	n.swap(long).open().expectEvidence(0, replica.Behind)
+}
+
+func TestAnEmptyDirectoryIsBehindIfTheNodeRanBefore(t *testing.T) {
+	for name, meanwhile := range map[string]func(*node){
+		"in the same directory": func(*node) {},
+		"in another directory":  func(n *node) { n.opts.Dir = "/mistyped" },
+		"before a reboot":       func(n *node) { store.Reboot(t) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := workingNode(t)
+			meanwhile(n)
+			n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
+func TestAMarkFromBeforeARebootStillExposesAnOldCopy(t *testing.T) {
+	n := workingNode(t)
+	old := n.backup()
+	n.decide(10, 11)
+	store.Reboot(t)
+	n.swap(old).open().expectEvidence(0, replica.Behind)
+}
+
+func TestAfterARebootOnlyASyncedMarkCounts(t *testing.T) {
+	n := workingNode(t)
+	store.Reboot(t)
+	n.opts.SyncMark = true
+	n.crash().open().expectEvidence(0, replica.Unknown)
+	n.crash().open().expectEvidence(0, replica.Unknown)
+	n.join(0)
+	old := n.backup()
+	n.decide(10, 11)
+
+	store.Reboot(t)
+	n.crash().open().expectEvidence(0, replica.Current)
+	store.Reboot(t)
+	n.swap(old).open().expectEvidence(0, replica.Behind)
+	n.crash().opts.MarkDir = t.TempDir()
+	n.open().expectEvidence(0, replica.Behind) // a lesser doubt does not replace it
+}
+
+// readMark returns the path and the contents of the mark.
+func (n *node) readMark() (string, []byte) {
+	marks, err := filepath.Glob(filepath.Join(n.opts.MarkDir, "*.mark"))
+	must(n.t, err)
+	mark, err := os.ReadFile(marks[0])
+	must(n.t, err)
+	return marks[0], mark
+}
+
+func TestACrashBeforeOpenHasMovedTheMarkRaisesNoDoubt(t *testing.T) {
+	n := workingNode(t).crash()
+	path, mark := n.readMark()
+	for range 2 {
+		n.open().expectEvidence(0, replica.Current)
+		n.crash()
+		must(t, os.WriteFile(path, mark, 0o600))
+	}
+}
+
+func TestASpoiltMarkIsNoEvidence(t *testing.T) {
+	n := workingNode(t).crash()
+	path, mark := n.readMark()
+	mark[16]-- // one flush fewer
+	must(t, os.WriteFile(path, mark, 0o600))
+
+	n.open().expectEvidence(0, replica.Unknown)
+}

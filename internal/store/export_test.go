@@ -1,0 +1,70 @@
+package store
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// Shrink makes change logs and pages so short that a few writes overflow them.
+func (s *Store) Shrink() {
+	s.limits = limits{logChanges: 6, chunkChanges: 4, journalEntries: 3, pageEntries: 2, pageBytes: 1000, searchChanges: 5, siftRecords: 3}
+}
+
+// Digest returns the sum of the group's hashes.
+func (g *Group) Digest() iblt.Digest { return g.state().log.head.digest }
+
+// ChangesAround is Changes, with something happening after the summary is compared.
+func (g *Group) ChangesAround(after replica.Cursor, have replica.Summary, meanwhile func()) (replica.Changes, error) {
+	p := g.beginPage(after, have)
+	meanwhile()
+	return p.finish(false)
+}
+
+// FlushTables moves what is in memory to a table.
+func (s *Store) FlushTables() error { return s.db.Flush() }
+
+// Busy reports whether a flush or a compaction is in progress.
+func (s *Store) Busy() bool {
+	m := s.db.Metrics()
+	return m.Compact.NumInProgress+m.Flush.NumInProgress > 0
+}
+
+// Reboot changes the kernel's boot id for the rest of a test that is not parallel.
+func Reboot(t *testing.T) {
+	was := currentBoot
+	currentBoot = func() string { return was() + " again" }
+	t.Cleanup(func() { currentBoot = was })
+}
+
+// BeginFlushingTables is FlushTables in the background.
+func (s *Store) BeginFlushingTables() error {
+	_, err := s.db.AsyncFlush()
+	return err
+}
+
+// SayTablesGrew has the next commit look at the tables, as after a flush that moved little.
+func (s *Store) SayTablesGrew() { s.tablesGrew.Store(true) }
+
+// LoseRoll deletes the i-th of the group's rolls behind the store's back.
+func (g *Group) LoseRoll(i int) error {
+	return g.store.iterate(groupBounds(rollSpace, g.id), func(it *pebble.Iterator) error {
+		for it.First(); i > 0; i-- {
+			it.Next()
+		}
+		return errors.Join(g.store.db.Delete(it.Key(), pebble.NoSync), g.store.db.Flush())
+	})
+}
+
+// ForgetFilter empties the filter, and goes on trusting it.
+func (s *Store) ForgetFilter() { s.filter = make(slotFilter, filterWords) }
+
+// Level0 returns how many tables deep level 0 is.
+func (s *Store) Level0() int { return int(s.db.Metrics().Levels[0].Sublevels) }
+
+// How long a compaction waits after Open, and at what depth of level 0 it no longer does.
+const CompactionPause, DeepLevel0 = compactionPause, deepLevel0

@@ -1,0 +1,265 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"pgregory.net/rapid"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// inject has each operation on the disk ask fault first, from the next Open.
+func (n *node) inject(fault func(errorfs.Op) error) *node {
+	n.wrap = func(fs vfs.FS) vfs.FS { return errorfs.Wrap(fs, errorfs.InjectorFunc(fault)) }
+	return n
+}
+
+func isSync(op errorfs.Op) bool {
+	return op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData
+}
+
+func TestAFailedSyncIsReportedAndNeverRetried(t *testing.T) {
+	var failing atomic.Bool
+	var attempts atomic.Int32
+	n := newNodeIn(t, t.TempDir()).inject(func(op errorfs.Op) error {
+		if failing.Load() && isSync(op) && attempts.Add(1) == 1 {
+			return syscall.EIO // a second sync would succeed, as it does on Linux
+		}
+		return nil
+	}).open()
+	n.join(0)
+	n.decide(0, 1)
+	failing.Store(true)
+
+	for range 2 {
+		if err := n.tryDecide(1, 2); !errors.Is(err, syscall.EIO) {
+			t.Errorf("Commit: %v", err)
+		}
+	}
+	if record, err := n.Group(0).Record(decision(1).Slot); err == nil {
+		t.Errorf("read %+v, which was never synced", record)
+	}
+	if err := <-n.Failed(); !errors.Is(err, syscall.EIO) {
+		t.Errorf("Failed: %v", err)
+	}
+	n.stop()
+	if attempts.Load() != 1 {
+		t.Errorf("%d syncs were tried", attempts.Load())
+	}
+	n.crash().open().expectEvidence(0, replica.Current)
+	n.expectDecided(0, 1)
+}
+
+// Each run fails one write of a life that fills several memtables, and then cuts the power.
+func TestNoSingleFailedWriteLosesACommitOrEndsTheProcess(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
+		t.Run(failure.Error(), func(t *testing.T) {
+			t.Parallel()
+			step := int32(1)
+			if testing.Short() {
+				step = 7
+			}
+			for nth, reached := int32(1), true; reached; nth += step {
+				reached = liveWithOneFailedWrite(t, nth, failure)
+			}
+		})
+	}
+}
+
+func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached bool) {
+	var writes atomic.Int32
+	n := newNodeIn(t, t.TempDir()).inject(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writes.Add(1) == nth {
+			return failure
+		}
+		return nil
+	})
+	confirmed := 0
+	if n.tryOpen() == nil {
+		for confirmed < 3000 && n.tryDecide(confirmed, confirmed+500) == nil {
+			confirmed += 500
+		}
+	}
+	n.wrap = nil
+	n.swap(n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(uint64(nth), 0))}))
+	reached = writes.Load() >= nth
+	n.open().expectEvidence(0, replica.Current)
+	if got := n.Group(0).Count(); got < uint64(confirmed) || got%500 != 0 {
+		t.Fatalf("after write %d failed, %d records of %d are left", nth, got, confirmed)
+	}
+	n.stop()
+	return reached
+}
+
+// roomFS is a disk of 10 GiB with as much room as the test says.
+type roomFS struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (fs roomFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.free.Load(), TotalBytes: 10 << 30}, nil
+}
+
+func TestANearlyFullDiskRefusesWritesUntilThereIsRoom(t *testing.T) {
+	var free atomic.Uint64
+	free.Store(1 << 30)
+	n := newNodeIn(t, t.TempDir())
+	n.wrap = func(fs vfs.FS) vfs.FS { return roomFS{fs, &free} }
+	n.open().decide(0, 10)
+
+	free.Store(100 << 20)
+	for range 2 { // also after a restart
+		if err := n.tryDecide(10, 20); !errors.Is(err, store.ErrFull) {
+			t.Fatalf("Commit: %v", err)
+		}
+		n.expectDecided(0, 10)
+		if got := n.Group(0).Count(); got != 10 {
+			t.Errorf("%d records", got)
+		}
+		n.crash().open()
+	}
+
+	free.Store(1 << 30)
+	n.decide(10, 20)
+	must(t, n.Scrub(t.Context(), 0))
+}
+
+func TestBackgroundWorkWaitsOutADiskThatOthersFilled(t *testing.T) {
+	var full atomic.Bool
+	refused := make(chan time.Time, 1000)
+	n := newNodeIn(t, t.TempDir()).inject(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			refused <- time.Now()
+			return syscall.ENOSPC
+		}
+		return nil
+	}).open()
+	n.decide(0, 10)
+	full.Store(true)
+	flushed := make(chan error)
+	go func() { flushed <- n.FlushTables() }()
+
+	if first, second := <-refused, <-refused; second.Sub(first) < 50*time.Millisecond {
+		t.Errorf("retried after %v", second.Sub(first))
+	}
+	if err := n.tryDecide(10, 20); !errors.Is(err, store.ErrFull) {
+		t.Errorf("Commit: %v", err)
+	}
+	full.Store(false)
+	must(t, <-flushed)
+	n.decide(10, 20)
+	n.crash().open().expectDecided(0, 20)
+}
+
+func TestADiskThatFillsDuringACommitFailsAsFullAndOpensAgain(t *testing.T) {
+	var full atomic.Bool
+	n := workingNode(t).crash().inject(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}).open()
+	full.Store(true)
+	if err := n.tryDecide(10, 20); !errors.Is(err, store.ErrFull) {
+		t.Errorf("Commit: %v", err)
+	}
+	if err := <-n.Failed(); !errors.Is(err, store.ErrFull) {
+		t.Errorf("Failed: %v", err)
+	}
+	n.stop()
+
+	full.Store(false)
+	n.open().expectEvidence(0, replica.Current)
+	n.decide(10, 20)
+	n.expectDecided(0, 20)
+}
+
+func TestOpenOnAFullDiskSaysSoAndSetsNothingAside(t *testing.T) {
+	n := workingNode(t).crash().inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	if err := n.tryOpen(); !errors.Is(err, store.ErrFull) {
+		t.Fatalf("Open: %v", err)
+	}
+	n.wrap = nil
+	n.open().expectEvidence(0, replica.Current)
+	n.expectDecided(0, 10)
+}
+
+// A node confirms writes, dies at any write of Open or Commit, reboots, and is
+// given any disk that it ever had. The model is the last thing confirmed.
+func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
+	base := t.TempDir()
+	rapid.Check(t, func(t *rapid.T) {
+		var writesLeft atomic.Int32
+		n := newNodeIn(t, "").inject(func(op errorfs.Op) error {
+			if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && writesLeft.Add(-1) < 0 {
+				return syscall.EROFS
+			}
+			return nil
+		})
+		reboot := func() {
+			var err error
+			n.opts.MarkDir, err = os.MkdirTemp(base, "")
+			must(t, err)
+		}
+		reboot()
+		disks := []*vfs.MemFS{n.backup()}
+		confirmed, attempts, blameless := 0, 0, true
+		t.Repeat(map[string]func(*rapid.T){
+			"live": func(t *rapid.T) {
+				writesLeft.Store(rapid.Int32Range(0, 120).Draw(t, "writes until the crash"))
+				if rapid.Bool().Draw(t, "no crash") {
+					writesLeft.Store(1 << 30)
+				}
+				defer func() { disks = append(disks, n.crash().backup()) }()
+				if n.tryOpen() != nil {
+					return
+				}
+				header, evidence := n.Group(0).Saved()
+				last, err := n.Group(0).Record(fmt.Sprint(confirmed))
+				if errors.Is(err, syscall.EROFS) {
+					return // it died in the background
+				}
+				if header.Joined && evidence == replica.Current && confirmed > 0 && last != decision(0).Record {
+					t.Fatalf("current without write %d", confirmed)
+				}
+				if blameless && evidence != replica.Current {
+					t.Fatalf("%v after nothing but crashes", evidence)
+				}
+				for range rapid.IntRange(0, 3).Draw(t, "commits") {
+					disks = append(disks, n.backup())
+					attempts++
+					// Like a replica that has caught up, it writes what it may lack.
+					update, err := merging(n.Group(0), []replica.Entry{
+						{Slot: fmt.Sprint(confirmed), Record: decision(0).Record}, {Slot: fmt.Sprint(attempts), Record: decision(0).Record},
+					})
+					update.Batch.Header = &replica.Header{Joined: true}
+					if err == nil && n.Commit([]store.Update{update}) == nil {
+						confirmed, blameless = attempts, true
+					}
+				}
+			},
+			"restore": func(t *rapid.T) {
+				n.swap(disks[rapid.IntRange(0, len(disks)-1).Draw(t, "disk")])
+				blameless = false
+			},
+			"reboot": func(*rapid.T) { reboot(); blameless = false },
+		})
+	})
+}

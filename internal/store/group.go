@@ -1,0 +1,190 @@
+package store
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// Group is one replica's part of the store.
+type Group struct {
+	store *Store
+	id    uint32
+	// filtered is set once the store's filter has all of this group's slots.
+	filtered atomic.Bool
+	opened   rollCall // as of the sketch that Open found
+	// lastStaged is the seq of the last change that Pebble may show.
+	lastStaged atomic.Uint64
+
+	// Guarded by store.writing.
+	staged    groupState  // runs ahead of synced
+	journaled int         // how many bytes of the log's tail the journal has
+	tailBegan uint64      // the journal entry that has the first of them
+	pruned    uint64      // the seq below which the log has been pruned since Open
+	sketched  uint64      // the seq of the stored sketch
+	roll      []byte      // the fingerprints of the slots that are new since then
+	edits     []iblt.Edit // those staged
+
+	mu      sync.Mutex
+	synced  groupState
+	sketch  *iblt.Live // of the synced records
+	written writeCache
+}
+
+var _ replica.Disk = (*Group)(nil)
+
+type groupState struct {
+	log       changeLog
+	saved     *savedHeader // never nil, never changed
+	conflicts int          // see conflicts.go
+}
+
+type savedHeader struct {
+	replica.Header
+	flush uint64 // the commit that wrote it; 0 if none did
+}
+
+func (h *savedHeader) append(b []byte) []byte { return h.Append(wire.AppendWord(b, h.flush)) }
+
+func (h *savedHeader) decode(b []byte) (err error) {
+	if len(b) < 8 {
+		return wire.ErrMalformed
+	}
+	h.flush = binary.LittleEndian.Uint64(b)
+	h.Header, err = replica.DecodeHeader(b[8:])
+	return err
+}
+
+// Group returns the group with the given id, which may hold nothing yet.
+func (s *Store) Group(id uint32) *Group {
+	s.groupsMu.Lock()
+	defer s.groupsMu.Unlock()
+	if s.groups[id] == nil { // Open has loaded all that hold anything
+		s.addGroup(id, groupState{saved: &savedHeader{}})
+	}
+	return s.groups[id]
+}
+
+func (s *Store) addGroup(id uint32, state groupState) *Group {
+	g := &Group{store: s, id: id, staged: state, sketch: iblt.NewLive(iblt.New(iblt.Full))}
+	g.lastStaged.Store(state.log.head.seq)
+	g.filtered.Store(state.log.head.count == 0)
+	g.publish()
+	s.groups[id] = g
+	return g
+}
+
+// Groups returns the ids of the groups that have a header, in order.
+func (s *Store) Groups() (ids []uint32) {
+	for _, g := range s.allGroups() {
+		if g.state().saved.flush != 0 {
+			ids = append(ids, g.id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
+}
+
+func (s *Store) allGroups() []*Group {
+	s.groupsMu.Lock()
+	defer s.groupsMu.Unlock()
+	return slices.Collect(maps.Values(s.groups))
+}
+
+// loadGroups loads each group that has a header or a record.
+func (s *Store) loadGroups() error {
+	journaled, err := s.readJournal()
+	if err != nil {
+		return err
+	}
+	ids := slices.Collect(maps.Keys(journaled))
+	for _, space := range []byte{headerSpace, logSpace} {
+		err := s.iterate(spaceBounds(space), func(it *pebble.Iterator) error {
+			for ok := it.First(); ok; ok = it.SeekGE(groupBounds(space, ids[len(ids)-1]).UpperBound) {
+				ids = append(ids, groupOf(it.Key()))
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		if err := s.loadGroup(id, journaled[id]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
+	state := groupState{saved: &savedHeader{}}
+	if err := s.get(groupKey(nil, headerSpace, id), state.saved.decode); err != nil {
+		return err
+	}
+	if state.log, err = s.loadChangeLog(id); err != nil {
+		return err
+	}
+	if err := state.log.recoverTail(journaled); err != nil {
+		return err
+	}
+	if state.conflicts, err = s.countConflicts(id); err != nil {
+		return err
+	}
+	return s.addGroup(id, state).loadSketch()
+}
+
+// remember caches writes that are synced. All of a commit's must be cached
+// before it is published, or a page could name it and hold an older record.
+func (g *Group) remember(writes []replica.Write, cacheSize int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(writes) > 0 && len(g.written) != cacheSize {
+		g.written = make(writeCache, cacheSize)
+	}
+	for i := range writes {
+		g.written.put(&writes[i])
+	}
+}
+
+// keptEdits bounds the memory that a group keeps for its next commit.
+const keptEdits = 64
+
+// publish shows what was staged, once it is synced.
+func (g *Group) publish() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, e := range g.edits {
+		g.sketch.Apply(e)
+	}
+	if g.edits = g.edits[:0]; cap(g.edits) > keptEdits {
+		g.edits = nil
+	}
+	g.synced = g.staged
+}
+
+func (g *Group) state() groupState {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.synced
+}
+
+// Saved returns the last header committed, or the zero Header, and the worst
+// evidence that any Open has found since. Committing a header clears the
+// evidence, so that header must take it into account.
+func (g *Group) Saved() (h replica.Header, evidence replica.Standing) {
+	saved := g.state().saved
+	return saved.Header, g.store.doubts.about(saved.flush)
+}
+
+// Count returns the number of records held.
+func (g *Group) Count() uint64 { return g.state().log.head.count }

@@ -1,0 +1,170 @@
+package iblt
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// FORMERLY package sketch tells which records one set has and another lacks, from a few
+// kilobytes about each, however large the sets are.
+//
+// A sketch is an invertible Bloom lookup table (Goodrich and Mitzenmacher, 2011).
+// Each record's hash is added to one cell in each of four rows. When one sketch is
+// taken from another, all that the sets share cancels. A cell that is left with a
+// single hash shows it, and taking that hash out of its other cells bares more.
+//
+// Replicas exchange sketches, so all of this is part of the peer protocol.
+
+const rows = 4
+
+// Width is the number of cells in a row: a power of two, so that a wide sketch
+// folds into the very sketch that a narrower one would have been.
+type Width int
+
+// The least and the greatest width.
+const (
+	Narrow Width = 8
+	Full   Width = 128
+)
+
+// Capacity is about the greatest difference that can be read at this width.
+func (w Width) Capacity() int { return 3 * int(w) }
+
+// WidthFor returns a width that reads a difference of this size with room to spare.
+func WidthFor(differences int) Width {
+	w := Narrow
+	for w < Full && w.Capacity() < 2*differences {
+		w *= 2
+	}
+	return w
+}
+
+// ReadWidth decodes a width that was written as a varint.
+func ReadWidth(r *wire.Reader) Width {
+	w := Width(r.UpTo(uint64(Full)))
+	if w < Narrow || w&(w-1) != 0 {
+		r.Fail()
+		return Narrow
+	}
+	return w
+}
+
+// cell is the sum of some hashes, and of their tags.
+type cell struct {
+	sum Digest
+	tag uint64
+}
+
+// cellOf returns the cell that holds only h. The tag's low 16 bits count. The
+// rest is not linear in h, so a sum of hashes does not have the sum of their tags.
+func cellOf(h Digest) cell {
+	high, low := bits.Mul64(h[0]^0x9e3779b97f4a7c15, h[1]^0xc2b2ae3d27d4eb4f)
+	return cell{h, (high^low)<<16 | 1}
+}
+
+func (c cell) plus(other cell) cell { return cell{c.sum.Plus(other.sum), c.tag + other.tag} }
+func (c cell) negated() cell        { return cell{Digest{}.Minus(c.sum), -c.tag} }
+
+// Sketch describes a set of hashes.
+type Sketch []cell
+
+// New returns the sketch of the empty set.
+func New(w Width) Sketch { return make(Sketch, rows*w) }
+
+// Width returns the sketch's width.
+func (s Sketch) Width() Width { return Width(len(s) / rows) }
+
+// Add puts a hash into the set.
+func (s Sketch) Add(h Digest) { s.spread(h, cellOf(h)) }
+
+// Remove takes a hash out of the set.
+func (s Sketch) Remove(h Digest) { s.spread(h, cellOf(h).negated()) }
+
+func (s Sketch) spread(h Digest, c cell) {
+	for row := range rows {
+		at := &s[s.place(h, row)]
+		*at = at.plus(c)
+	}
+}
+
+func (s Sketch) place(h Digest, row int) int {
+	width := len(s) / rows
+	return row*width + int(h[0]>>(16*row))&(width-1)
+}
+
+// Fold returns a new sketch of the same set, which is no wider.
+func (s Sketch) Fold(w Width) Sketch {
+	folded := New(w)
+	for row := range rows {
+		into := folded[row*int(w):]
+		for i, c := range s[row*len(s)/rows:][:len(s)/rows] {
+			at := &into[i&int(w-1)]
+			*at = at.plus(c)
+		}
+	}
+	return folded
+}
+
+// SumsTo reports whether every row adds up to the digest, as it must.
+func (s Sketch) SumsTo(digest Digest) bool {
+	return !slices.ContainsFunc(s.Fold(1), func(c cell) bool { return c.sum != digest })
+}
+
+// Difference is how two sets differ.
+type Difference struct {
+	Ours   map[Digest]bool // the hashes that the other set lacks
+	Theirs int             // how many only the other set has
+}
+
+// Against uses s up to compare it with a sketch of the same width. It reports a
+// difference only if that accounts for every cell, and otherwise false.
+func (s Sketch) Against(theirs Sketch) (Difference, bool) {
+	for i, c := range theirs {
+		s[i] = s[i].plus(c.negated())
+	}
+	d := Difference{Ours: map[Digest]bool{}}
+	// Each hash empties a cell for good, so only rubbish could take more steps.
+	for steps, before := 0, -1; steps > before && steps <= len(s); {
+		before = steps
+		for i, c := range s {
+			if h := c.sum; s.holdsOnly(i, c) {
+				d.Ours[h] = true
+				s.Remove(h)
+				steps++
+			} else if c = c.negated(); s.holdsOnly(i, c) {
+				d.Theirs++
+				s.Add(c.sum)
+				steps++
+			}
+		}
+	}
+	if slices.ContainsFunc(s, func(c cell) bool { return c != cell{} }) {
+		return Difference{}, false
+	}
+	return d, true
+}
+
+// holdsOnly reports whether c is a single hash, of those that belong in cell i.
+func (s Sketch) holdsOnly(i int, c cell) bool {
+	return c == cellOf(c.sum) && s.place(c.sum, i/int(s.Width())) == i
+}
+
+// Append appends the sketch's encoding to b.
+func (s Sketch) Append(b []byte) []byte {
+	b = wire.AppendUint(slices.Grow(b, 24*len(s)+2), uint64(s.Width()))
+	for _, c := range s {
+		b = wire.AppendWord(c.sum.Append(b), c.tag)
+	}
+	return b
+}
+
+// Read decodes what Sketch.Append wrote.
+func Read(r *wire.Reader) Sketch {
+	s := New(ReadWidth(r))
+	for i := range s {
+		s[i] = cell{ReadDigest(r), r.Word()}
+	}
+	return s
+}

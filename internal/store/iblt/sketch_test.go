@@ -1,0 +1,98 @@
+package iblt_test
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/iblt"
+)
+
+// compare sketches two sets that share some hashes, sends one at the given width,
+// and reports whether their difference could be read. A wrong one fails the test.
+func compare(t *testing.T, rng *rand.Rand, w iblt.Width, onlyOurs, onlyTheirs int) bool {
+	t.Helper()
+	ours, theirs, want := iblt.New(iblt.Full), iblt.New(iblt.Full), map[iblt.Digest]bool{}
+	draw := func() iblt.Digest { return iblt.Digest{rng.Uint64(), rng.Uint64()} }
+	for range 100 {
+		shared, replaced := draw(), draw()
+		ours.Add(replaced)
+		ours.Add(shared)
+		theirs.Add(shared)
+		ours.Remove(replaced)
+	}
+	for range onlyOurs {
+		h := draw()
+		ours.Add(h)
+		want[h] = true
+	}
+	for range onlyTheirs {
+		theirs.Add(draw())
+	}
+	sent := wire.NewReader(theirs.Fold(w).Append(nil))
+	got, read := ours.Fold(w).Against(iblt.Read(&sent))
+	if read && (!maps.Equal(got.Ours, want) || got.Theirs != onlyTheirs) {
+		t.Fatalf("read a difference of %d and %d as one of %d and %d", onlyOurs, onlyTheirs, len(got.Ours), got.Theirs)
+	}
+	return read
+}
+
+func TestADifferenceIsReadRightOrNotAtAll(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		w := iblt.Narrow << rng.IntN(5)
+		compare(t, rng, w, rng.IntN(w.Capacity()), rng.IntN(w.Capacity()))
+	}
+}
+
+func TestTheWidthForADifferenceNearlyAlwaysReadsIt(t *testing.T) {
+	rng := rand.New(rand.NewPCG(2, 2))
+	for _, size := range []int{0, 1, 12, 48, 150, 300} {
+		failed := 0
+		for range 500 {
+			if !compare(t, rng, iblt.WidthFor(size), size-size/3, size/3) {
+				failed++
+			}
+		}
+		if failed > 15 {
+			t.Errorf("%d of 500 differences of %d could not be read", failed, size)
+		}
+	}
+}
+
+func TestEditsThatWaitGiveTheSketchOfTheSetThatTheyLeave(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 3))
+	live := iblt.NewLive(iblt.New(iblt.Full))
+	var held [300]iblt.Digest // by slot
+	for range 100 {
+		for range rng.IntN(200) {
+			slot := &held[rng.IntN(1+rng.IntN(len(held)))]
+			e := iblt.Edit{Was: *slot, Now: iblt.Digest{rng.Uint64(), rng.Uint64()}}
+			live.Apply(e)
+			*slot = e.Now
+		}
+		want := iblt.New(iblt.Full)
+		for _, h := range held {
+			if h != (iblt.Digest{}) {
+				want.Add(h)
+			}
+		}
+		if !slices.Equal(live.Sketch(), want) {
+			t.Fatal("it differs from a sketch made afresh")
+		}
+	}
+}
+
+// Sums are linear, so whoever could choose hashes could make some cancel.
+func TestHashesThatCancelInEveryCellAreNotTakenForNoDifference(t *testing.T) {
+	ours, theirs := iblt.New(iblt.Full), iblt.New(iblt.Full)
+	ours.Add(iblt.Digest{0, 1})
+	ours.Add(iblt.Digest{0, 40})
+	theirs.Add(iblt.Digest{0, 20})
+	theirs.Add(iblt.Digest{0, 21})
+	if got, read := ours.Against(theirs); read {
+		t.Errorf("read %+v", got)
+	}
+}

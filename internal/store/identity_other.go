@@ -1,0 +1,7 @@
+//go:build !linux
+
+package store
+
+import "io/fs"
+
+func identityOf(fs.FileInfo) Identity { return Unidentified }

@@ -1,0 +1,232 @@
+package peer_test
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+func TestMessagesOfAnySizeWaitForTheDialAndArriveInOrder(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := start(t, &b, 1), start(t, &b, 2)
+	texts := []string{"prepare", "", strings.Repeat("page", 1<<18)}
+	for _, text := range texts {
+		one.Send(2, peer.Bulk, []byte(text))
+	}
+	one.Flush(2)
+	for _, text := range texts {
+		two.expect(t, message{1, peer.Bulk, text})
+	}
+	eventually(t, "they are counted", func() bool { return one.metric("sent_messages_total") == 3 })
+}
+
+func TestConcurrentSendersLoseNothingAndKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := start(t, &b, 1), start(t, &b, 2)
+	const senders, each = 8, 1000
+	var running sync.WaitGroup
+	for sender := range senders {
+		running.Go(func() {
+			for i := range each {
+				one.tell(2, peer.Urgent, fmt.Sprint(sender, i))
+			}
+		})
+	}
+	running.Wait()
+	var next [senders]int
+	for range senders * each {
+		var sender, i int
+		fmt.Sscan(two.next(t).text, &sender, &i)
+		if i != next[sender] {
+			t.Fatalf("sender %d: got %d, want %d", sender, i, next[sender])
+		}
+		next[sender]++
+	}
+}
+
+func TestNeighboursWhoBothDialEndWithOneConnection(t *testing.T) {
+	t.Parallel()
+	one, two := neighbours(t, new(book))
+	eventually(t, "one connection is left, and works both ways", func() bool {
+		return one.metric("connections") == 1 && two.metric("connections") == 1 && one.Echoed(2) && two.Echoed(1)
+	})
+	two.tell(1, peer.Urgent, "vote")
+	one.expect(t, message{2, peer.Urgent, "vote"})
+}
+
+func TestAStuckCopyNeitherBlocksTheSenderNorDelaysVotes(t *testing.T) {
+	t.Parallel()
+	one, two := neighbours(t, new(book))
+	page := func(i int) string { return fmt.Sprint(i, strings.Repeat(" ", 1<<20)) }
+	two.stall[peer.Bulk].Lock()
+	resume := sync.OnceFunc(two.stall[peer.Bulk].Unlock)
+	defer resume()
+	sent := 0
+	for ; one.metric("dropped_messages_total") == 0; sent++ {
+		if sent > 200 {
+			t.Fatal("the queue has no bound")
+		}
+		one.tell(2, peer.Bulk, page(sent))
+	}
+	one.tell(2, peer.Urgent, "vote")
+	two.expect(t, message{1, peer.Urgent, "vote"})
+
+	resume()
+	for i := range sent - 1 {
+		two.expect(t, message{1, peer.Bulk, page(i)})
+	}
+}
+
+func TestANodeMissingFromOurMapIsAnsweredOnBothLanes(t *testing.T) {
+	t.Parallel()
+	var stale, fresh book
+	old := start(t, &stale, 1)
+	fresh.Store(uint32(1), old.address)
+	newcomer := start(t, &fresh, 6)
+	newcomer.tell(1, peer.Urgent, "pull")
+	old.expect(t, message{6, peer.Urgent, "pull"})
+	for _, lane := range []peer.Lane{peer.Urgent, peer.Bulk} {
+		old.tell(6, lane, "page")
+		newcomer.expect(t, message{1, lane, "page"})
+	}
+}
+
+func TestARestartedNeighbourIsDownAndThenUp(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := neighbours(t, &b)
+	two.Close()
+	one.sees(t, 2, false)
+	one.tell(2, peer.Urgent, "dropped")
+
+	two = start(t, &b, 2)
+	one.sees(t, 2, true)
+	one.tell(2, peer.Urgent, "welcome back")
+	two.expect(t, message{1, peer.Urgent, "welcome back"})
+}
+
+func TestAStrangerIsPresumedUpUntilItFails(t *testing.T) {
+	t.Parallel()
+	var b book
+	one := start(t, &b, 1)
+	if !one.Up(9) {
+		t.Fatal("down before any attempt")
+	}
+	one.tell(9, peer.Urgent, "anyone there?")
+	one.sees(t, 9, false)
+	start(t, &b, 9)
+	one.sees(t, 9, true)
+}
+
+func TestAOneWayCutIsDownAtBothEndsUntilItHeals(t *testing.T) {
+	t.Parallel()
+	for name, lasts := range map[string]time.Duration{"as soon as it is noticed": 0, "after dials have failed": 3 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var b book
+			var c cable
+			one, two := start(t, &b, 1), start(t, &b, 2)
+			c.inFrontOf(t, &b, 1)
+			c.inFrontOf(t, &b, 2)
+			one.Keep([]uint32{2})
+			two.Keep([]uint32{1})
+			one.sees(t, 2, true)
+			one.tell(2, peer.Bulk, "before")
+			two.expect(t, message{1, peer.Bulk, "before"})
+
+			c.mute.Store(1)
+			one.tell(2, peer.Bulk, "swallowed")
+			one.sees(t, 2, false)
+			two.sees(t, 1, false)
+			time.Sleep(lasts)
+
+			c.mute.Store(0)
+			one.sees(t, 2, true)
+			two.sees(t, 1, true)
+			for _, lane := range []peer.Lane{peer.Urgent, peer.Bulk} {
+				one.tell(2, lane, "after")
+				two.expect(t, message{1, lane, "after"})
+			}
+		})
+	}
+}
+
+func TestAPageForANodeThatIsBackDoesNotWaitForADialFromBefore(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := neighbours(t, &b)
+	silent := listen(t)
+	b.Store(uint32(2), silent.Addr().String())
+	one.tell(2, peer.Bulk, "lost")
+	unanswered, err := silent.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unanswered.Close()
+	b.Store(uint32(2), two.address)
+	two.Close()
+	one.sees(t, 2, false)
+
+	two = start(t, &b, 2)
+	one.sees(t, 2, true)
+	one.tell(2, peer.Bulk, "page")
+	two.expect(t, message{1, peer.Bulk, "page"})
+}
+
+func TestLinksOnDemandAreCappedButNeighboursStay(t *testing.T) {
+	var b book
+	hub, two := neighbours(t, &b)
+	for id := range uint32(300) {
+		start(t, &b, 10+id).tell(1, peer.Urgent, "forward")
+		hub.next(t)
+	}
+	eventually(t, "the stalest links close", func() bool { return hub.metric("connections") <= 256+1 })
+	hub.tell(2, peer.Urgent, "still here")
+	two.expect(t, message{1, peer.Urgent, "still here"})
+}
+
+func TestMisconfiguredNodesAreRefusedWithOneLineAtEachEnd(t *testing.T) {
+	t.Parallel()
+	for want, edit := range map[string]func(*peer.Config){
+		"another cluster":   func(c *peer.Config) { c.Cluster[0] = 1 },
+		"another placement": func(c *peer.Config) { c.Fingerprint = 1 },
+		"wrong node":        func(c *peer.Config) { c.Self = 3 },
+		"node 1 too":        func(c *peer.Config) { c.Self = 1 },
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			var b book
+			one, two := start(t, &b, 1), start(t, &b, 2, edit)
+			one.tell(2, peer.Urgent, "accept")
+			eventually(t, "both refuse repeatedly", func() bool { return one.metric("refusals_total") > 2 && two.metric("refusals_total") > 2 })
+			refusals := func(s *station) int { return s.logged("refused a peer connection") }
+			if refusals(one) != 1 || refusals(two) != 1 || one.logged(want) == 0 || two.logged(want) == 0 {
+				t.Errorf("want one line about %q at each end; got %d and %d", want, refusals(one), refusals(two))
+			}
+			if one.Up(2) || len(two.inbox) > 0 {
+				t.Error("the two talked")
+			}
+		})
+	}
+}
+
+func TestGarbageIsExplainedAndHarmsNobody(t *testing.T) {
+	t.Parallel()
+	one, two := neighbours(t, new(book))
+	conn, err := net.Dial("tcp", one.address)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	fmt.Fprint(conn, "GET /readyz HTTP/1.1\r\n\r\n")
+	eventually(t, "it is logged", func() bool { return one.logged("clients use a node's PORT") == 1 })
+	two.tell(1, peer.Urgent, "vote")
+	one.expect(t, message{2, peer.Urgent, "vote"})
+}

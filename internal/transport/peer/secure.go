@@ -1,0 +1,82 @@
+package peer
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+// diallerName is sent where TLS would name a server. It is the one thing that a
+// proxy can read, and nothing is believed because of it.
+const diallerName = "from-%d.verdict"
+
+// handshakeRecord is the first byte of TLS.
+const handshakeRecord = 22
+
+var errMixed = &refusal{"tls", "one end uses TLS and the other does not; give --tls to every node or to none"}
+
+// secure puts TLS on a new connection, if the network has a Guard. It succeeds
+// only if the other end is a node of this cluster.
+func (n *Network) secure(c *conn, dialled bool) error {
+	if n.config.Guard == nil {
+		return nil
+	}
+	config, side := n.config.Guard.ForPeers(), tls.Server
+	if dialled {
+		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
+	}
+	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
+	stream := side(c.outlet, config)
+	err := stream.Handshake()
+	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
+		return errMixed
+	} else if _, broken := errors.AsType[net.Error](err); broken || errors.Is(err, io.EOF) {
+		return err
+	} else if err != nil {
+		return &refusal{"certificate", err.Error()}
+	}
+	c.stream, c.frames = stream, newFrameReader(stream)
+	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
+	return nil
+}
+
+// checkCertificate says why the other end of c may not speak as the given node.
+func (n *Network) checkCertificate(c *conn, node uint32) error {
+	if n.config.Guard == nil {
+		return nil
+	}
+	name, err := n.config.Guard.Peer(c.chain)
+	if err == nil {
+		err = n.config.CheckName(node, name)
+	}
+	if err != nil {
+		return &refusal{"certificate", err.Error()}
+	}
+	return nil
+}
+
+// DropLapsed ends at once the connections that the next beat would find lapsed.
+func (n *Network) DropLapsed() {
+	for _, r := range n.all() {
+		for _, l := range r.links {
+			l.mu.Lock()
+			l.dropIfLapsed()
+			l.mu.Unlock()
+		}
+	}
+}
+
+// dropIfLapsed ends a connection whose certificate has since expired or been revoked. The caller holds l.mu.
+func (l *link) dropIfLapsed() {
+	guard := l.network.config.Guard
+	if guard == nil || l.conn == nil {
+		return
+	}
+	if _, err := guard.Peer(l.conn.chain); err != nil {
+		l.lose(l.conn) // the other end may have a new certificate by now
+	}
+}

@@ -1,0 +1,184 @@
+package stream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// This file is the format of a listing, which nodes, the proxy and the Go client share. Its pages are
+// large, and would hold up the calls on a stream, so each is an HTTP request of its own.
+
+const (
+	// ListPath is where a node serves listings.
+	ListPath = "/v1/decisions"
+	// MaxListLimit is the most decisions that a page holds.
+	MaxListLimit = 1000
+
+	maxPageBytes = 8 << 20
+)
+
+// ListQuery asks for one page of a listing.
+type ListQuery struct {
+	Prefix string
+	// Since, unless zero, leaves out decisions whose At is earlier.
+	Since time.Time
+	// Cursor is the Next of the page before, and empty for the first.
+	Cursor string
+	// Limit is the most decisions that the page may hold. Zero stands for 1,000, which is the most.
+	Limit int
+}
+
+func (q ListQuery) encode() string {
+	values := url.Values{"prefix": {q.Prefix}, "cursor": {q.Cursor}}
+	if !q.Since.IsZero() {
+		values.Set("since", q.Since.UTC().Format(time.RFC3339Nano))
+	}
+	if q.Limit != 0 {
+		values.Set("limit", strconv.Itoa(q.Limit))
+	}
+	return values.Encode()
+}
+
+// ParseListQuery guesses nothing, since a misspelt parameter would give a listing that only seems to be the one meant.
+func ParseListQuery(raw string) (q ListQuery, err error) {
+	values, err := url.ParseQuery(raw)
+	if err != nil {
+		return q, errors.New("the query cannot be read; percent-encode its values")
+	}
+	q.Limit = MaxListLimit
+	for name, given := range values {
+		switch value := given[0]; {
+		case len(given) > 1:
+			return q, fmt.Errorf("give %.20q only once", name)
+		case name == "prefix":
+			if q.Prefix = value; value != "" && topology.CheckName(value) != nil {
+				return q, errors.New("no slot's name can begin with this prefix")
+			}
+		case name == "cursor":
+			q.Cursor = value
+		case name == "since":
+			if q.Since, err = time.Parse(time.RFC3339, value); err != nil {
+				return q, errors.New("write since as in 2027-01-31T12:00:00Z, and a + in it as %2B")
+			}
+		case name == "limit":
+			if q.Limit, err = strconv.Atoi(value); err != nil || q.Limit < 1 || q.Limit > MaxListLimit {
+				return q, fmt.Errorf("the limit must be from 1 to %d", MaxListLimit)
+			}
+		default:
+			return q, fmt.Errorf("a listing takes prefix, since, limit and cursor, and not %.20q", name)
+		}
+	}
+	return q, nil
+}
+
+// ListPage is a part of a listing. It may be empty without being the last.
+type ListPage struct {
+	Decisions []Listed `json:"decisions"`
+	// Next is the Cursor of the next page, and empty on the last.
+	Next string `json:"next"`
+}
+
+// Listed is one decision of a listing.
+type Listed struct {
+	Slot  string
+	Value []byte
+	// Winner is the identity whose proposal won. It is empty without TLS.
+	Winner string
+	// Key is that proposal's key. It is empty if the winner is another identity than the reader.
+	Key string
+	// At is when a node first saw that proposal, by its own clock.
+	At time.Time
+}
+
+// listedJSON is a Listed in JSON, whose strings cannot hold what is not UTF-8.
+type listedJSON struct {
+	Slot        string    `json:"slot"`
+	Value       *string   `json:"value,omitempty"`
+	ValueBase64 []byte    `json:"value_base64,omitempty"`
+	Winner      string    `json:"winner,omitempty"`
+	Key         string    `json:"key,omitempty"`
+	KeyBase64   []byte    `json:"key_base64,omitempty"`
+	At          time.Time `json:"at"`
+}
+
+// MarshalJSON implements json.Marshaler.
+func (d Listed) MarshalJSON() ([]byte, error) {
+	j := listedJSON{Slot: d.Slot, Value: new(string(d.Value)), Winner: d.Winner, Key: d.Key, At: d.At}
+	if !utf8.Valid(d.Value) {
+		j.Value, j.ValueBase64 = nil, d.Value
+	}
+	if !utf8.ValidString(d.Key) {
+		j.Key, j.KeyBase64 = "", []byte(d.Key)
+	}
+	return json.Marshal(j)
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (d *Listed) UnmarshalJSON(b []byte) error {
+	var j listedJSON
+	err := json.Unmarshal(b, &j)
+	if *d = (Listed{j.Slot, j.ValueBase64, j.Winner, j.Key + string(j.KeyBase64), j.At}); j.Value != nil {
+		d.Value = []byte(*j.Value)
+	}
+	return err
+}
+
+// ListError is an HTTP server's refusal to give a page.
+type ListError struct {
+	Status       int
+	Type, Detail string
+}
+
+func (e *ListError) Error() string { return e.Detail }
+
+// Lister fetches pages, and keeps its connections for the next.
+type Lister struct {
+	dialer Dialer
+	web    *http.Client
+}
+
+// Lister returns a Lister that reaches nodes as d does.
+func (d Dialer) Lister() Lister {
+	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.TLS.Clone(), IdleConnTimeout: MaxWait}
+	return Lister{d, &http.Client{Transport: transport, CheckRedirect: noRedirect}}
+}
+
+// Close closes the connections that are not in use.
+func (l Lister) Close() { l.web.CloseIdleConnections() }
+
+// Fetch asks the node at address for a page, once.
+func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (ListPage, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.dialer.url(address, ListPath)+"?"+q.encode(), nil)
+	if err != nil {
+		return ListPage{}, err
+	}
+	authorize(request, l.dialer.token())
+	response, err := l.web.Do(request)
+	if err != nil {
+		return ListPage{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
+	if err != nil {
+		return ListPage{}, err
+	}
+	refusal := &ListError{Detail: response.Status + ", and no page of a listing; check the endpoints and any proxy"}
+	var page ListPage
+	if response.StatusCode != http.StatusOK {
+		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
+	} else if json.Unmarshal(body, &page) == nil && page.Decisions != nil { // or any JSON would pass for the last page
+		return page, nil
+	}
+	refusal.Status = response.StatusCode
+	return ListPage{}, refusal
+}
