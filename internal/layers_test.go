@@ -94,7 +94,7 @@ func TestPackagesImportOnlyAlongTheDiagramsArrows(t *testing.T) {
 	for name, forbidden := range map[string]string{
 		"client/new.go":           "internal/store", // a client would have to link Pebble
 		"internal/model/new.go":   "internal/node",
-		"internal/server/new.go":  "internal/lab/fault", // a node would hold a switch for faults
+		"internal/server/new.go":  "internal/lab/local", // a node would hold a switch for faults
 		"internal/node/new.go":    "internal/server",
 		"internal/store/new.go":   "internal/transport/peer",
 		"internal/undrawn/new.go": "internal/core/wire",

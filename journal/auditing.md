@@ -530,3 +530,6 @@ judges that as it goes: `TestARunningClusterThatLosesItsDisksIsFoundOut`. The au
 so a read was refused just as an answer fell due. That seed shrinks the journal to two entries and a connection's window to 1 KiB, and passes
 with the five constants that matter as they are shipped. So the simulator holds nodes to the deadlines for catching up only in runs that change no
 constant, and otherwise takes their word, as it did before. After a reboot of all nodes, promise 4 does depend on how fast they can compare.
+
+**What was left alone.** `verdict bench` still checks answers as they arrive, with `ledger.go`. It keeps two hashes for each slot and no requests,
+which lets it run to tens of millions of slots and against other systems. It judges no history, so it is not a second judge of them.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/lab/bench"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -94,7 +93,7 @@ func drive(ctx context.Context, cluster *local.Cluster, goClient bool, log io.Wr
 	if err := (workload.Overrides{Duration: loadTime, Rate: float64(slotsPerNode * len(cluster.Nodes))}).Apply(w); err != nil {
 		return err
 	}
-	r, err := bench.Run(ctx, layout, cluster.Endpoints(), bench.Config{Config: load.Config{Workload: w}, GoClient: goClient})
+	r, err := load.Bench(ctx, layout, cluster.Endpoints(), load.BenchConfig{Config: load.Config{Workload: w}, GoClient: goClient})
 	if err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/lab/bench"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -21,7 +20,7 @@ import (
 type benchCommand struct {
 	*cobra.Command
 	endpoints endpoints
-	config    bench.Config
+	config    load.BenchConfig
 	overrides workload.Overrides
 	local     local.Config
 	startAt   int64
@@ -188,7 +187,7 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 		return nil, fmt.Errorf("%w; choose another place with --data", err)
 	}
 	b.PrintErrf("Starting %d nodes in %s\n", b.config.Workload.Nodes, b.local.Dir)
-	report, err = bench.RunLocal(ctx, b.local, b.config)
+	report, err = load.BenchLocal(ctx, b.local, b.config)
 	if report != nil && (err != nil || report.Wrong.Count > 0) {
 		b.PrintErrf("The nodes' data and logs are kept in %s\n", b.local.Dir)
 		return report, err
@@ -209,7 +208,7 @@ func (b *benchCommand) runRemote(ctx context.Context) (*load.Report, error) {
 		b.PrintErrf("The workload's %d faults are yours to apply; bench only watches for their effects.\n", faults)
 	}
 	b.config.Client = cluster.Access
-	return bench.Run(ctx, layout, cluster.Addresses, b.config)
+	return load.Bench(ctx, layout, cluster.Addresses, b.config)
 }
 
 // showLoad shows how far a workload has come: by its time, or by its slots if those will end it first.

@@ -9,8 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
-	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 func init() { labCommands = append(labCommands, newBadDiskServeCommand) }
@@ -18,12 +17,12 @@ func init() { labCommands = append(labCommands, newBadDiskServeCommand) }
 // newBadDiskServeCommand is what "chaos" and "bench" run in place of "serve"
 // when they need to fail a disk. It is the same node on another file system.
 func newBadDiskServeCommand() *cobra.Command {
-	disk := diskfault.Wrap(vfs.Default)
+	disk := local.WrapDisk(vfs.Default)
 	cmd := newServeCommand(disk)
-	cmd.Use, cmd.Hidden = fault.ServeCommand, true
+	cmd.Use, cmd.Hidden = local.ServeCommand, true
 	cmd.PreRun = func(*cobra.Command, []string) {
 		// The disk outlives the command's context, as the node flushes while it stops.
-		disk.Watch(context.Background(), os.Getenv(fault.DiskVariable))
+		disk.Watch(context.Background(), os.Getenv(local.DiskVariable))
 	}
 	return cmd
 }

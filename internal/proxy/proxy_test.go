@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -158,7 +157,7 @@ func TestTheProxyHidesANodeThatIsKilledOrCutOffWhileInUse(t *testing.T) {
 		t.Run(verb, func(t *testing.T) {
 			f := workload.Fault{Do: verb, Nodes: workload.Nodes{Numbers: []int{0}}}
 			cluster := localtest.New(t, threeNodes)
-			rig, err := fault.NewRig(cluster, []workload.Fault{f})
+			rig, err := local.NewRig(cluster, []workload.Fault{f})
 			if err != nil {
 				t.Fatal(err)
 			}

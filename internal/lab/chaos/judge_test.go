@@ -82,7 +82,7 @@ func (s story) judge(t *testing.T, nodes int, exports ...Export) {
 		switch {
 		case w[3] == "readyz":
 			state := map[string]readiness{"200": ready, "503": unready}[w[4]]
-			sum.Sightings = append(sum.Sightings, sighting{history.Span{From: at(w[0]), To: at(w[1])}, r.Node, state})
+			sum.Polls = append(sum.Polls, poll{history.Span{From: at(w[0]), To: at(w[1])}, r.Node, state})
 			continue
 		case w[3] == "wait":
 			r.Wait = time.Second

@@ -32,8 +32,8 @@ type summary struct {
 	Endpoints    []string
 	Members      int
 	Layout       string  // the last cluster file
-	Held         [][]int // see outside.held
-	Sightings    []sighting
+	Held         [][]int // see external.held
+	Polls        []poll
 	LoadEnd, End time.Duration
 	Decisions    int
 	Unsent       int64
@@ -104,7 +104,7 @@ func Judge(cfg Config, records []string, exports []Export) (*Report, error) {
 		began[i] = first.Began
 	}
 	r.origin = slices.MinFunc(began, time.Time.Compare)
-	r.clients, r.chronicle = &clients{history: history.New(r.origin)}, newChronicle(nil, nil)
+	r.clients, r.stateLog = &clients{history: history.New(r.origin)}, newStateLog(nil, nil)
 	summaries := make([]*summary, len(records))
 	var reading errgroup.Group
 	for i, path := range records {
@@ -127,7 +127,7 @@ func Judge(cfg Config, records []string, exports []Export) (*Report, error) {
 	}
 	loadEnd, end, err := r.merge(summaries, began)
 	if err == nil && r.FaultLog != "" {
-		err = r.outside.readFaults(r.FaultLog, r.origin)
+		err = r.external.readFaults(r.FaultLog, r.origin)
 	}
 	for _, export := range exports {
 		err = errors.Join(err, r.judgeExport(export))
@@ -141,7 +141,7 @@ func Judge(cfg Config, records []string, exports []Export) (*Report, error) {
 // merge takes in the summaries of runs that began at the given times, and returns when the last load and the last run ended.
 func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.Duration, err error) {
 	first := summaries[0]
-	o := &outside{endpoints: first.Endpoints, members: first.Members, held: make([][]int, len(first.Held))}
+	o := &external{endpoints: first.Endpoints, members: first.Members, held: make([][]int, len(first.Held))}
 	if o.layout, err = topology.Parse([]byte(first.Layout)); err != nil {
 		return 0, 0, err
 	}
@@ -150,9 +150,9 @@ func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.
 			return 0, 0, errors.New("the records must be of the same --endpoints, in the same order, and begin with the same members")
 		}
 		offset := began[i].Sub(r.origin)
-		for _, seen := range s.Sightings {
+		for _, seen := range s.Polls {
 			seen.From, seen.To = seen.From+offset, seen.To+offset
-			o.sightings = append(o.sightings, seen)
+			o.polls = append(o.polls, seen)
 		}
 		for group, holders := range s.Held {
 			o.held[group] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.held[group], holders))))
@@ -162,8 +162,8 @@ func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.
 		r.unsent.Add(s.Unsent)
 		r.findings.Add(s.Findings)
 	}
-	slices.SortFunc(o.sightings, func(a, b sighting) int { return cmp.Compare(a.To, b.To) })
-	r.outside, r.Endpoints = o, o.endpoints
+	slices.SortFunc(o.polls, func(a, b poll) int { return cmp.Compare(a.To, b.To) })
+	r.external, r.Endpoints = o, o.endpoints
 	return loadEnd, end, nil
 }
 

@@ -2,13 +2,13 @@
 // load and faults, records what every client sent and got back, and then judges
 // the record. It sees the nodes only as a client or an operator would.
 //
-//   - schedule.go, episodes.go: the faults that a seed stands for
-//   - clients.go, connections.go, probes.go, readback.go: what is asked
-//   - strike.go, watch.go: doing the faults, and seeing what comes of them
-//   - situation.go, chronicle.go, cohorts.go: what the cluster owed, and when
-//   - outside.go, faultlog.go, lookout.go: the same, where somebody else does the faults
-//   - report.go, timeline.go: the outcome
+//   - schedule.go: the faults that a seed stands for
+//   - clients.go, probes.go: what is asked, and the reading back
+//   - faults.go: doing the faults, and watching the nodes meanwhile
+//   - situation.go, statelog.go: which answers the cluster owed, and when
+//   - external.go: the same, where somebody else does the faults and logs them
 //   - recordfile.go: a record on disk, and judging those of several machines together
+//   - report.go, timeline.go: the outcome, as text and as a picture
 //   - simulated.go: the same clients and judge, for the simulator
 package chaos
 
@@ -28,7 +28,6 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -74,12 +73,12 @@ type run struct {
 	*clients
 	origin    time.Time
 	prober    *prober
-	chronicle *chronicle
-	decisions int      // that some client was told under load
-	outside   *outside // nil without a FaultLog or a Record
+	stateLog  *stateLog
+	decisions int       // that some client was told under load
+	external  *external // nil without a FaultLog or a Record
 
 	cluster  *local.Cluster // nil with Endpoints, as is rig
-	rig      *fault.Rig
+	rig      *local.Rig
 	striking sync.Mutex // held while a fault is being done
 	struck   int        // how many of the workload's faults have been
 
@@ -123,7 +122,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 		return nil, err
 	}
 	defer r.cluster.Close()
-	if r.rig, err = fault.NewRig(r.cluster, slices.Concat(r.Workload.Distances(), r.Workload.Faults, mending([]int{0}))); err != nil {
+	if r.rig, err = local.NewRig(r.cluster, slices.Concat(r.Workload.Distances(), r.Workload.Faults, mending([]int{0}))); err != nil {
 		return nil, err
 	}
 	defer r.rig.Close()
@@ -131,7 +130,7 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 		n.Log = filepath.Join(r.Dir, n.Name+".log")
 	}
 	r.Endpoints, r.Client = r.cluster.Endpoints(), r.cluster.Client
-	forming, cancel := context.WithTimeout(ctx, fault.RecoveryTime)
+	forming, cancel := context.WithTimeout(ctx, local.RecoveryTime)
 	defer cancel()
 	if err := r.rig.Start(forming, r.Workload.Distances()...); err != nil {
 		return nil, err
@@ -142,12 +141,12 @@ func (r *run) observeOwnCluster(ctx context.Context, dir string) (report *Report
 // observe is the run proper, on a cluster that is up.
 func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	r.origin = time.Now()
-	r.chronicle = newChronicle(nil, r.now)
+	r.stateLog = newStateLog(nil, r.now)
 	if r.rig != nil {
-		r.chronicle = newChronicle(r.rig.State(), r.now)
+		r.stateLog = newStateLog(r.rig.State(), r.now)
 	}
 	if r.FaultLog != "" || r.Record != "" {
-		if r.outside, err = newOutside(ctx, r.Endpoints, r.Client, r.now); err != nil {
+		if r.external, err = newExternal(ctx, r.Endpoints, r.Client, r.now); err != nil {
 			return nil, err
 		}
 	}
@@ -166,7 +165,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	members := r.members()
-	if o := r.outside; o != nil {
+	if o := r.external; o != nil {
 		if r.FaultLog != "" {
 			r.say("reading the faults from %s", r.FaultLog)
 			err = o.readFaults(r.FaultLog, r.origin)
@@ -188,8 +187,8 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if r.sharesMachine() {
 		end = loadEnd // stalls of the machine were watched for only until then
 	}
-	if o := r.outside; r.file != nil {
-		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.sightings, loadEnd, end, r.decisions, r.unsent.Load(), r.findings}
+	if o := r.external; r.file != nil {
+		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.polls, loadEnd, end, r.decisions, r.unsent.Load(), r.findings}
 		if err := r.file.finish(s); err != nil {
 			return nil, err
 		}
@@ -213,7 +212,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 		}
 	}
 	r.patience = cmp.Or(r.Patience, r.patience)
-	r.turnTo(r.members())
+	r.setNodes(r.members())
 	if r.Record != "" {
 		r.file, err = createRecord(r.Record, r.origin)
 	}
@@ -264,8 +263,8 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 	if r.sharesMachine() {
 		beside.Go(func() { r.watchMachine(ctx, scratch) })
 	}
-	if r.outside != nil {
-		beside.Go(func() { r.outside.watch(ctx) })
+	if r.external != nil {
+		beside.Go(func() { r.external.watch(ctx) })
 	}
 	if r.cluster == nil {
 		sleep(ctx, r.Workload.Duration())
@@ -289,29 +288,29 @@ func (r *run) judge(loadEnd, end time.Duration) (*Report, error) {
 		return nil, err
 	}
 	var effects []Effect
-	if o := r.outside; r.FaultLog != "" {
-		hiccups := r.chronicle.hiccups
-		if r.chronicle, err = o.chronicle(); err != nil {
+	if o := r.external; r.FaultLog != "" {
+		hostStalls := r.stateLog.hostStalls
+		if r.stateLog, err = o.stateLog(); err != nil {
 			return nil, err
 		}
-		r.chronicle.hiccups, r.struck = hiccups, len(o.log)
-		effects = o.judgeNodes(r.chronicle, cohorts, end, r.findings)
+		r.stateLog.hostStalls, r.struck = hostStalls, len(o.log)
+		effects = o.judgeNodes(r.stateLog, cohorts, end, r.findings)
 	}
 	if unsent := r.unsent.Load(); r.cluster == nil && unsent > 0 {
 		r.findings.Broke(history.AllSent, history.Breach{At: loadEnd, What: "it ran out of connections: share it among more processes"})
 	} else if r.cluster == nil {
 		r.findings.Kept(history.AllSent)
 	}
-	served := r.chronicle.judge(cohorts, end, r.findings)
+	served := r.stateLog.judge(cohorts, end, r.findings)
 	report := &Report{
 		Name: r.Workload.Name, Seconds: loadEnd.Seconds(), Faults: r.struck,
 		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: r.decisions, Findings: r.findings, Effects: effects,
 		Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
-	for _, span := range r.chronicle.hiccups {
+	for _, span := range r.stateLog.hostStalls {
 		report.HeldUpSeconds += (span.To - span.From).Seconds()
 	}
-	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.chronicle, served, r.history, loadEnd), 0o644)
+	return report, os.WriteFile(report.Timeline, drawTimeline(report, r.stateLog, served, r.history, loadEnd), 0o644)
 }
 
 func (r *run) now() time.Duration { return time.Since(r.origin) }
@@ -319,14 +318,14 @@ func (r *run) now() time.Duration { return time.Since(r.origin) }
 // members returns the numbers of the cluster's members.
 func (r *run) members() []int {
 	if r.rig == nil {
-		return fault.Healthy(len(r.Endpoints), nil).Members()
+		return local.Healthy(len(r.Endpoints), nil).Members()
 	}
 	return r.rig.State().Members()
 }
 
 // present returns the members, and the removed nodes that still run.
 func (r *run) present() (nodes []int) {
-	s, _ := r.chronicle.current()
+	s, _ := r.stateLog.current()
 	for node := range s.faults {
 		if s.present(node) {
 			nodes = append(nodes, node)
@@ -356,8 +355,8 @@ func (r *run) broke(p history.Promise, slot, what string) {
 	r.findings.Broke(p, history.Breach{At: r.now(), Slot: slot, What: what})
 }
 
-// ailing reports whether a node has crashed, or has failed to catch up.
-func (r *run) ailing() bool {
+// nodeFailed reports whether a node has crashed, or has failed to catch up.
+func (r *run) nodeFailed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.findings[history.StaysUp].Broken+r.findings[history.Recovers].Broken > 0

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 func TestASeedAlwaysGivesTheSameSchedule(t *testing.T) {
@@ -33,12 +33,12 @@ func TestSchedulesStayWithinWhatIsSurvivable(t *testing.T) {
 		if err := w.Validate(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		state, lost := fault.Healthy(w.Nodes, w.Faults), map[int]bool{}
+		state, lost := local.Healthy(w.Nodes, w.Faults), map[int]bool{}
 		for _, f := range w.Faults {
 			for _, node := range f.Nodes.Numbers {
 				switch f.Do {
 				case "wipe", "restore", "truncate", "corrupt", "rot":
-					if lost[node] = true; len(lost) > 2 || state[node].Process != fault.Down {
+					if lost[node] = true; len(lost) > 2 || state[node].Process != local.Down {
 						t.Fatalf("seed %d: %s at %v, with %v lost and %v", seed, describe(f), f.At(), lost, state[node])
 					}
 				case "await":
@@ -47,7 +47,7 @@ func TestSchedulesStayWithinWhatIsSurvivable(t *testing.T) {
 			}
 			state = state.After(f)
 		}
-		well := fault.Healthy(len(state), nil)[0]
+		well := local.Healthy(len(state), nil)[0]
 		unwell := func(node int) bool { return lost[node] || !reflect.DeepEqual(state[node], well) }
 		if members := state.Members(); len(members) != 5 || slices.ContainsFunc(members, unwell) {
 			t.Fatalf("seed %d ends with %v, and %v lost", seed, state, lost)

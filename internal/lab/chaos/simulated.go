@@ -7,9 +7,9 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -17,16 +17,16 @@ import (
 // and does the faults itself.
 type Record struct {
 	*clients
-	chronicle *chronicle
-	findings  history.Findings
+	stateLog *stateLog
+	findings history.Findings
 }
 
 // NewRecord begins the record of a cluster in plain text that is up and well.
-func NewRecord(endpoints []string, healthy fault.State) (*Record, error) {
+func NewRecord(endpoints []string, healthy local.State) (*Record, error) {
 	origin := time.Now()
 	clients, err := newClients(endpoints, access.Client{}, origin)
 	now := func() time.Duration { return time.Since(origin) }
-	return &Record{clients, newChronicle(healthy, now), history.NewFindings()}, err
+	return &Record{clients, newStateLog(healthy, now), history.NewFindings()}, err
 }
 
 // Ask makes one request of a node or of the Go client (history.AnyNode), and records it.
@@ -45,25 +45,25 @@ func (r *Record) HangUp(node int) { r.nodes[node].Close() }
 
 // Strike records a fault that takes effect at once.
 func (r *Record) Strike(f workload.Fault) {
-	r.chronicle.begin(f)
-	r.chronicle.end()
+	r.stateLog.begin(f)
+	r.stateLog.end()
 }
 
 // State returns the faults in force.
-func (r *Record) State() fault.State {
-	s, _ := r.chronicle.current()
+func (r *Record) State() local.State {
+	s, _ := r.stateLog.current()
 	return s.faults
 }
 
 // Recovered records that a node has just said that it is ready.
 func (r *Record) Recovered(node int) {
-	_, version := r.chronicle.current()
-	r.chronicle.recovered(node, version)
+	_, version := r.stateLog.current()
+	r.stateLog.recovered(node, version)
 }
 
 // AllowSlowCopies lifts the deadlines for catching up. They are claims about the nodes as they are
 // shipped, and a run that shrinks their pages and logs makes each copy take many more round trips.
-func (r *Record) AllowSlowCopies() { r.chronicle.slowCopies = true }
+func (r *Record) AllowSlowCopies() { r.stateLog.slowCopies = true }
 
 // Findings holds what the caller has judged. Judge adds to it.
 func (r *Record) Findings() history.Findings { return r.findings }
@@ -72,23 +72,17 @@ func (r *Record) Findings() history.Findings { return r.findings }
 // lets it judge each group by its own nodes, and is nil if the members have changed. The
 // slots that are excused are not judged.
 func (r *Record) Judge(name string, layout *topology.Map, excused func(slot string) bool) (report *Report, timeline func() []byte) {
-	end := r.chronicle.now()
+	end := r.stateLog.now()
 	judged := r.history.Without(excused)
-	last, _ := r.chronicle.current()
+	last, _ := r.stateLog.current()
 	cohorts := []cohort{{last.everyNode(), judged}}
 	if layout != nil {
-		held := make([][]int, len(layout.Groups))
-		for number, n := range layout.Nodes {
-			for _, group := range layout.GroupsOf(n.ID) {
-				held[group] = append(held[group], number)
-			}
-		}
-		cohorts = divide(judged, layout, held)
+		cohorts = divide(judged, layout, holdersIn(layout))
 	}
-	served := r.chronicle.judge(cohorts, end, r.findings)
+	served := r.stateLog.judge(cohorts, end, r.findings)
 	report = &Report{
-		Name: name, Seconds: end.Seconds(), Faults: len(r.chronicle.faults),
+		Name: name, Seconds: end.Seconds(), Faults: len(r.stateLog.faults),
 		Requests: r.requests.Load(), Decisions: len(judged.Confirmed()), Findings: r.findings,
 	}
-	return report, func() []byte { return drawTimeline(report, r.chronicle, served, r.history, end) }
+	return report, func() []byte { return drawTimeline(report, r.stateLog, served, r.history, end) }
 }

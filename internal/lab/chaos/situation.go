@@ -4,9 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -34,7 +33,7 @@ const longestFlush = 150 * time.Millisecond
 
 // situation is all that is wrong with the cluster at one time.
 type situation struct {
-	faults fault.State
+	faults local.State
 	memory []memory
 	harmed []int // for each node, how many faults have struck its memory
 	// tolerance is how many of its replicas a group can do without.
@@ -43,7 +42,7 @@ type situation struct {
 	leaving uint64
 }
 
-func firstSituation(healthy fault.State) situation {
+func firstSituation(healthy local.State) situation {
 	s := situation{faults: healthy, memory: make([]memory, len(healthy)), harmed: make([]int, len(healthy)), tolerance: 2}
 	if len(healthy.Members()) < 5 {
 		s.tolerance = 1
@@ -60,7 +59,7 @@ func (s situation) after(f workload.Fault) situation {
 	for _, i := range f.Nodes.Numbers {
 		if leaves {
 			next.leaving |= 1 << i
-		} else if next.faults[i].Process == fault.Down {
+		} else if next.faults[i].Process == local.Down {
 			next.leaving &^= 1 << i
 		}
 		switch f.Do {
@@ -99,18 +98,18 @@ func (s situation) catchingUp(node int) bool {
 	return s.awake(node) && (s.memory[node] == doubted || s.memory[node] == rebooted) && !s.faults[node].Disk.Full
 }
 
-func (s situation) awake(node int) bool { return s.faults[node].Process == fault.Running }
+func (s situation) awake(node int) bool { return s.faults[node].Process == local.Running }
 
 // present reports whether a client might ask the node.
 func (s situation) present(node int) bool {
-	return s.faults[node].Role != fault.Outside || s.faults[node].Process != fault.Down
+	return s.faults[node].Role != local.Outside || s.faults[node].Process != local.Down
 }
 
 // votes reports whether a node must vote, if its memory may be as bad as worst.
 func (s situation) votes(node int, worst memory) bool {
 	n := s.faults[node]
-	working := n.Disk.Flush <= longestFlush && n.Disk == diskfault.Condition{Flush: n.Disk.Flush}
-	return s.awake(node) && n.Role == fault.Member && s.memory[node] <= worst && working
+	working := n.Disk.Flush <= longestFlush && n.Disk == local.DiskCondition{Flush: n.Disk.Flush}
+	return s.awake(node) && n.Role == local.Member && s.memory[node] <= worst && working
 }
 
 func (s situation) connected(a, b int) bool {
@@ -127,7 +126,7 @@ func (s situation) connected(a, b int) bool {
 // is changing hands counts as that of the node that joins or leaves.
 // With one node more than a majority, rebooted nodes count too: see docs/failures.md.
 func (s situation) served(client int, holders, few []int) bool {
-	needed := func(node int) bool { return s.faults[node].Role != fault.Outside && !slices.Contains(few, node) }
+	needed := func(node int) bool { return s.faults[node].Role != local.Outside && !slices.Contains(few, node) }
 	if client != history.AnyNode && !s.awake(client) {
 		return false
 	}
@@ -197,11 +196,11 @@ func (s situation) smallerMinorities(holders []int) [][]int {
 
 // shrinking reports whether nodes that stay are taking over seats, and so may not be ready.
 func (s situation) shrinking() bool {
-	count := map[fault.Role]int{}
+	count := map[local.Role]int{}
 	for _, n := range s.faults {
 		count[n.Role]++
 	}
-	return count[fault.Leaving] > count[fault.Joining]
+	return count[local.Leaving] > count[local.Joining]
 }
 
 // everyNode returns the number of each node, present or not.

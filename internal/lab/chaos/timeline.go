@@ -9,10 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/netfault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // The picture's measures, in pixels, and its colours.
@@ -26,27 +24,27 @@ const (
 	green, faint            = "#2f9e44", "#e9ecef"
 )
 
-// ailment is something that can be wrong with a node, and a stripe in its lane.
-type ailment struct {
+// stripeKind is something that can be wrong with a node, and a stripe in its lane.
+type stripeKind struct {
 	name, colour string
 	stripe       int
 	holds        func(s situation, node int) bool
 }
 
-var ailments = []ailment{
-	{"down", grey, 0, func(s situation, n int) bool { return s.faults[n].Process == fault.Down }},
-	{"paused", "#adb5bd", 0, func(s situation, n int) bool { return s.faults[n].Process == fault.Paused }},
+var stripes = []stripeKind{
+	{"down", grey, 0, func(s situation, n int) bool { return s.faults[n].Process == local.Down }},
+	{"paused", "#adb5bd", 0, func(s situation, n int) bool { return s.faults[n].Process == local.Paused }},
 	{"catching up", "#fcc419", 0, situation.catchingUp},
 	{"joining or leaving", "#63e6be", 2, func(s situation, n int) bool {
-		return s.faults[n].Role == fault.Joining || s.faults[n].Role == fault.Leaving
+		return s.faults[n].Role == local.Joining || s.faults[n].Role == local.Leaving
 	}},
-	{"links impaired", "#a5d8ff", 1, anyLink(func(l netfault.Link) bool { return l != netfault.Link{} })},
+	{"links impaired", "#a5d8ff", 1, anyLink(func(l local.Link) bool { return l != local.Link{} })},
 	{"links cut", blue, 1, situation.mostCut},
 	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.memory[n] == rotten }},
-	{"bad disk", "#9c36b5", 2, func(s situation, n int) bool { return s.faults[n].Disk != diskfault.Condition{} }},
+	{"bad disk", "#9c36b5", 2, func(s situation, n int) bool { return s.faults[n].Disk != local.DiskCondition{} }},
 }
 
-func anyLink(is func(netfault.Link) bool) func(situation, int) bool {
+func anyLink(is func(local.Link) bool) func(situation, int) bool {
 	return func(s situation, n int) bool { return slices.ContainsFunc(s.faults[n].Links, is) }
 }
 
@@ -76,7 +74,7 @@ type timeline struct {
 	y     float64 // the top of what is drawn next
 }
 
-func drawTimeline(report *Report, c *chronicle, served []history.Span, h *history.History, end time.Duration) []byte {
+func drawTimeline(report *Report, c *stateLog, served []history.Span, h *history.History, end time.Duration) []byte {
 	t := &timeline{end: end, width: max(leastWidth, perSecond*end.Seconds()), y: 30}
 	t.text(margin, t.y, `font-size="16" font-weight="bold"`, report.Name+": "+report.Verdict())
 	t.y += 14
@@ -103,7 +101,7 @@ func drawTimeline(report *Report, c *chronicle, served []history.Span, h *histor
 
 func (t *timeline) legend() {
 	x := float64(margin)
-	for _, a := range ailments {
+	for _, a := range stripes {
 		t.box(x, t.y, 10, 10, a.colour, "")
 		t.text(x+14, t.y+9, "", a.name)
 		x += 36 + 6*float64(len(a.name))
@@ -111,16 +109,16 @@ func (t *timeline) legend() {
 	t.y += 22
 }
 
-func (t *timeline) lane(c *chronicle, node int) {
+func (t *timeline) lane(c *stateLog, node int) {
 	const stripe, labels = 8, 12
 	present := func(s situation) bool { return s.present(node) }
-	life := c.perhaps(t.end, present)
-	if len(life) == 0 {
+	there := c.perhaps(t.end, present)
+	if len(there) == 0 {
 		return // the run ended before it was added
 	}
 	t.label(t.y+labels+16, fmt.Sprint("node ", node))
-	t.bars(life, t.y+labels, 3*stripe, "#f1f3f5", "")
-	for _, a := range ailments {
+	t.bars(there, t.y+labels, 3*stripe, "#f1f3f5", "")
+	for _, a := range stripes {
 		spans := c.perhaps(t.end, func(s situation) bool { return present(s) && a.holds(s, node) })
 		t.bars(spans, t.y+labels+float64(a.stripe*stripe), stripe, a.colour, a.name)
 	}
@@ -139,7 +137,7 @@ func (t *timeline) lane(c *chronicle, node int) {
 }
 
 // owed shows when the promise of progress was being held to.
-func (t *timeline) owed(c *chronicle, served []history.Span) {
+func (t *timeline) owed(c *stateLog, served []history.Span) {
 	t.y += 8
 	t.label(t.y+8, "answers owed")
 	var settled []history.Span
@@ -149,7 +147,7 @@ func (t *timeline) owed(c *chronicle, served []history.Span) {
 		}
 	}
 	t.bars(settled, t.y, 8, green, "a majority has been up and connected for 5 s")
-	t.bars(c.hiccups, t.y, 8, orange, "the machine itself was held up")
+	t.bars(c.hostStalls, t.y, 8, orange, "the machine itself was held up")
 	t.y += 40
 }
 

@@ -133,19 +133,19 @@ func TestTiming(t *testing.T) {
 	})
 }
 
-func TestMissedDeadlinesAreToldOnceAndInSpells(t *testing.T) {
+func TestMissedDeadlinesAreToldOnceAndInBursts(t *testing.T) {
 	reach := map[int]Reach{1: {Served: []Span{{0, seconds(30)}}, Awake: []Span{{0, seconds(60)}}}}
 	h := record(t, []string{
 		"1 2 1 a=x 503 -", "10 10.5 1 a=x 429 -", "10.5 10.75 1 a=x 429 -", "11 12 1 a=x 201 x", "15 15.5 1 a=x 429 -", "40 43 1 a=x 503 -",
 	})
-	early := []Spell{
+	early := []Burst{
 		{Span{seconds(10), seconds(10.5)}, Progress, 1, Shed, 2, seconds(0.5)},
 		{Span{seconds(15), seconds(15)}, Progress, 1, Shed, 1, seconds(0.5)},
 	}
 	if got := h.Missed(reach, seconds(20)); !slices.Equal(got, early) {
 		t.Errorf("by 20 s: %v, want %v", got, early)
 	}
-	late := []Spell{{Span{seconds(40), seconds(40)}, Prompt, 1, Refused, 1, seconds(3)}}
+	late := []Burst{{Span{seconds(40), seconds(40)}, Prompt, 1, Refused, 1, seconds(3)}}
 	if got := h.Missed(reach, seconds(60)); !slices.Equal(got, late) {
 		t.Errorf("by 60 s: %v, want %v", got, late)
 	}

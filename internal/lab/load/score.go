@@ -1,11 +1,14 @@
 package load
 
 import (
+	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -252,4 +255,86 @@ func (h *histogram) waits() Waits {
 		return millis(time.Duration(h.hdr.ValueAtPercentile(percentile)) * time.Microsecond)
 	}
 	return Waits{Count: int(h.hdr.TotalCount()), Missed: h.missed, P50: at(50), P90: at(90), P99: at(99), P999: at(99.9), Max: at(100)}
+}
+
+const (
+	// A cluster is back to normal once no recoveryStep remains in which more than
+	// one proposal in a hundred is missed or waits longer than normalWait.
+	recoveryStep = 100 * time.Millisecond
+	normalWait   = 100 * time.Millisecond
+)
+
+// phase counts the proposals of one phase of a workload.
+type phase struct {
+	from, to  time.Duration
+	rate      float64
+	decisions int        // told during the phase, whenever they were proposed
+	proposals *histogram // planned for the phase
+	steps     []struct{ all, slow int }
+}
+
+func newPhases(w *workload.Workload) (phases []*phase) {
+	var from time.Duration
+	for _, p := range w.Phases {
+		length := time.Duration(p.Seconds * float64(time.Second))
+		next := &phase{from: from, to: from + length, rate: p.Rate, proposals: newHistogram(3)}
+		next.steps = make([]struct{ all, slow int }, length/recoveryStep+1)
+		phases, from = append(phases, next), next.to
+	}
+	return phases
+}
+
+func (p *phase) add(o outcome, timeout time.Duration) {
+	if o.first && p.from <= o.ended && o.ended < p.to {
+		p.decisions++
+	}
+	if at := o.request.At; o.request.Kind != workload.Read && p.from <= at && at < p.to {
+		p.proposals.addOutcome(o, timeout)
+		step := &p.steps[(at-p.from)/recoveryStep]
+		if step.all++; o.answer.Outcome.missed() || o.ended-at > normalWait {
+			step.slow++
+		}
+	}
+}
+
+func (p *phase) report() PhaseReport {
+	r := PhaseReport{AtSeconds: p.from.Seconds(), Offered: p.rate, Proposals: p.proposals.waits()}
+	r.Decided = float64(p.decisions) / (p.to - p.from).Seconds()
+	for i, step := range p.steps {
+		if step.slow*100 > step.all {
+			r.NormalAfter = min(time.Duration(i+1)*recoveryStep, p.to-p.from).Seconds()
+		}
+	}
+	return r
+}
+
+const forever = time.Duration(math.MaxInt64 / 2)
+
+// majorities lists the stretches of a run in which every group had a majority.
+// The last one lasts for ever, unless an outage is under way.
+type majorities []history.Span
+
+func newMajorities() majorities { return majorities{{From: -history.Settling, To: forever}} }
+
+// set records whether there is an outage from the given time on.
+func (m *majorities) set(outage bool, at time.Duration) {
+	switch last := &(*m)[len(*m)-1]; {
+	case outage && last.To == forever:
+		last.To = at
+	case !outage && last.To != forever:
+		*m = append(*m, history.Span{From: at, To: forever})
+	}
+}
+
+// late reports whether a proposal broke promise 4 as its caller saw it, from its
+// planned start and across all its attempts.
+func (m majorities) late(o outcome) bool {
+	return slices.ContainsFunc(m, func(up history.Span) bool {
+		settled := up.From + history.Settling
+		due := max(o.request.At, settled) + history.Patience
+		if o.ended < settled || min(o.ended, due) > up.To {
+			return false
+		}
+		return o.ended > due || o.request.At >= settled && o.answer.Outcome.missed()
+	})
 }

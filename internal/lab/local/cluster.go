@@ -1,6 +1,10 @@
-// Package local runs a cluster of real node processes on loopback, and does to
-// them what life does to machines: it kills, freezes and restarts them, and
-// empties, rolls back and damages their disks.
+// Package local runs a cluster of real node processes on loopback, and injects faults into it.
+//
+//   - cluster.go, node.go, ports.go: starting, stopping and freezing processes
+//   - faults.go: each kind of fault in a workload, and the state that it leaves
+//   - rig.go: equipping a cluster for some faults, and applying them
+//   - files.go: emptying, rolling back and damaging a stopped node's data
+//   - baddisk.go, network.go: the disk and the network that can be made to fail
 package local
 
 import (
@@ -17,8 +21,10 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // crowd is the number of nodes beyond which each runs Go code on one thread only.
@@ -253,3 +259,44 @@ func each(nodes []*Node, do func(*Node) error) error {
 	wg.Wait()
 	return errors.Join(errs...)
 }
+
+const credentialLife = 365 * 24 * time.Hour
+
+// secure makes the cluster's authority, and a credential that may do anything.
+func (c *Cluster) secure() error {
+	m, err := new(topology.Map), error(nil)
+	if c.cfg.Binary != "" { // another system has no cluster file
+		if m, err = topology.Load(c.File); err != nil {
+			return err
+		}
+	}
+	if c.authority, err = access.OpenAuthority(c.certs(), m.Cluster); err != nil {
+		return err
+	}
+	issue := c.authority.IssueToken
+	if c.cfg.Mutual {
+		issue = c.authority.IssueClient
+	}
+	credential, err := issue("lab", access.Rights{Admin: true, Propose: []string{""}}, time.Now().Add(credentialLife))
+	if err != nil {
+		return err
+	}
+	ca := filepath.Join(c.certs(), access.CAFile)
+	c.Flags = []string{"--ca", ca, "--credential", credential.Path}
+	if c.Client, err = access.LoadClient(ca, credential.Path); err != nil {
+		return err
+	}
+	return each(c.Nodes, c.certify)
+}
+
+// certify makes a node serve TLS, if the cluster does.
+func (c *Cluster) certify(n *Node) error {
+	if c.authority == nil {
+		return nil
+	}
+	n.Command, n.client = append(n.Command, "--tls", c.certs()), c.Client
+	_, err := c.authority.IssueNode(n.Name, []string{"127.0.0.1"}, time.Now().Add(credentialLife))
+	return err
+}
+
+func (c *Cluster) certs() string { return filepath.Join(c.cfg.Dir, "certs") }

@@ -26,7 +26,7 @@ type Node struct {
 	Addr     string // where clients reach it
 	PeerAddr string // where other nodes reach it
 	Data     string // its data directory
-	MarkDir  string // where it keeps the mark that vouches for Data; no fault here touches it
+	MarkDir  string // where it keeps the rollback counter that shows Data to be current; only a reboot removes it
 	Log      string // the file to which each of its processes appends its output
 
 	// Command and Env, which adds to this process's environment, are read at

@@ -3,6 +3,8 @@ package workload
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"errors"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -222,4 +224,102 @@ func hex16(n uint64) string {
 	var raw [8]byte
 	binary.BigEndian.PutUint64(raw[:], n)
 	return hex.EncodeToString(raw[:])
+}
+
+// lottery is Shares in a fixed order, which a map does not have.
+type lottery struct {
+	numbers []int
+	upTo    []float64 // running total of the shares
+}
+
+func (s Shares) lottery(otherwise int) lottery {
+	if len(s) == 0 {
+		s = Shares{otherwise: 1}
+	}
+	l := lottery{numbers: slices.Sorted(maps.Keys(s))}
+	total := 0.0
+	for _, number := range l.numbers {
+		total += s[number]
+		l.upTo = append(l.upTo, total)
+	}
+	return l
+}
+
+func (l lottery) draw(random *rand.Rand) int {
+	// The ticket lies in (0, total], so a share of 0 never wins.
+	ticket := (1 - random.Float64()) * l.upTo[len(l.upTo)-1]
+	i, _ := slices.BinarySearch(l.upTo, ticket)
+	return l.numbers[i]
+}
+
+// zipf draws a rank k from 1 to n with weight k^-s. Unlike rand.Zipf it takes
+// any s from 0 up, and another n at each call.
+//
+// It draws a point under the curve x^-s. The curve is convex, so the area
+// within half a unit of k is at least k^-s, and the excess is rejected.
+func zipf(random *rand.Rand, s float64, n int) int {
+	area, inverse := math.Log, math.Exp
+	if s != 1 {
+		area = func(x float64) float64 { return math.Pow(x, 1-s) / (1 - s) }
+		inverse = func(a float64) float64 { return math.Pow(a*(1-s), 1/(1-s)) }
+	}
+	low, high := area(1.5)-1, area(float64(n)+0.5)
+	for {
+		a := low + random.Float64()*(high-low)
+		k := min(max(math.Round(inverse(a)), 1), float64(n))
+		if k == 1 || a >= area(k+0.5)-math.Pow(k, -s) {
+			return int(k)
+		}
+	}
+}
+
+const (
+	// lateShare is the share of an open revisit's requests that are proposals.
+	lateShare = 0.2
+	// longestStride limits how many slots are passed over for one request. Each
+	// takes a microsecond to plan, which would make the generator late.
+	longestStride = 100
+)
+
+// revisit turns w, which an earlier run took to its end, into a later visit to
+// that run's slots. The earlier plan says what each was decided, so the visit
+// needs no record of the run, however many slots it had.
+//
+// At rate 0 the visit reads every slot once. At any other it is an open loop of
+// reads and late proposals, each on another slot, from the oldest on.
+func (w *Workload) revisit(rate float64) error {
+	first := w.Phases[0]
+	if w.Clients == 0 || w.Slots == 0 || len(first.Racers) > 0 || first.ReproposalsPerSlot > 0 {
+		return errors.New(`only a closed loop with a number of "slots" and no rivals can be revisited, such as fill`)
+	}
+	earlier := *w
+	earlier.Phases = slices.Clone(w.Phases)
+	w.earlier, w.Name = &earlier, w.Name+"-revisited"
+	w.Phases = []Phase{{Seconds: first.Seconds, Rate: rate}}
+	if rate != 0 {
+		w.Clients = 0
+	}
+	return nil
+}
+
+// Revisits reports whether the workload is a later visit to an earlier run's slots.
+func (w *Workload) Revisits() bool { return w.earlier != nil }
+
+// revisitSlot plans a request on the next of the earlier run's slots.
+func (p *Plan) revisitSlot() {
+	ph, stride := p.phase(), 1
+	if ph.Rate > 0 {
+		stride = int(min(max(1, float64(p.workload.Slots)/(ph.Rate*ph.Seconds)), longestStride))
+	}
+	var old Request
+	for goal := min(p.slots+stride, p.workload.Slots); p.slots < goal; {
+		if old, _ = p.earlier.Next(); old.Kind == First {
+			p.slots++
+		}
+	}
+	r := Request{At: p.now, Kind: Read, Slot: old.Slot, Region: old.Region, Decided: old.Value}
+	if ph.Rate > 0 && p.random.Float64() < lateShare {
+		r.Kind, r.Value = Late, p.value()
+	}
+	p.add(r)
 }

@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // Each machine has two devices. Nothing real is at these paths, for the few calls that go around vfs.
@@ -25,7 +25,7 @@ const (
 type device struct {
 	world     *world
 	root      *inode
-	condition diskfault.Condition
+	condition local.DiskCondition
 	// hidesFull has a full disk report free space, as when another program has just taken it.
 	hidesFull bool
 	mended    chan struct{} // closed and replaced when a stall ends
@@ -54,7 +54,7 @@ func newDevice(w *world) *device {
 	return &device{world: w, root: newDirectory(), mended: make(chan struct{}), locks: map[string]bool{}}
 }
 
-func (d *device) setCondition(c diskfault.Condition) {
+func (d *device) setCondition(c local.DiskCondition) {
 	close(d.mended)
 	d.condition, d.mended = c, make(chan struct{})
 }

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -185,7 +185,7 @@ const stopPatience = 10 * time.Second
 func (a action) stop() {
 	m := a.nodes[0]
 	p := m.process
-	if p == nil || a.record.State()[m.number].Process != fault.Running || m.data.condition.Stalled || m.data.condition.ReadsStalled {
+	if p == nil || a.record.State()[m.number].Process != local.Running || m.data.condition.Stalled || m.data.condition.ReadsStalled {
 		return
 	}
 	a.say(a.nodes[:1], "stop")

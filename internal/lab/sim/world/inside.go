@@ -13,8 +13,8 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -213,7 +213,7 @@ const slowestFlush = 250 * time.Millisecond
 func (w *world) flushEnds(s *shadow) {
 	m := s.machine
 	took := time.Since(s.flushBegan)
-	if took > slowestFlush && hook.Drawn("memTableBytes") && !hook.Starved && m.struck.Before(s.flushBegan) && m.data.condition == (diskfault.Condition{}) {
+	if took > slowestFlush && hook.Drawn("memTableBytes") && !hook.Starved && m.struck.Before(s.flushBegan) && m.data.condition == (local.DiskCondition{}) {
 		hook.Starved = true
 		w.kernel(func() {
 			w.log.Warn("small memtables have stalled a sound disk, so no answers are owed in time", "node", m.name, "flush", took)

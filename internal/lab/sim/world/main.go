@@ -28,8 +28,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/chaos"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -196,7 +196,7 @@ func (w *world) run() {
 	formed := w.awaitReady()
 	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
 	var err error
-	w.record, err = chaos.NewRecord(endpoints, fault.Healthy(w.setup.Nodes, joining))
+	w.record, err = chaos.NewRecord(endpoints, local.Healthy(w.setup.Nodes, joining))
 	check(err)
 	if !formed {
 		return

@@ -11,9 +11,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/netfault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // The network is TCP as a program sees it: each connection delivers its bytes in order, late
@@ -24,9 +23,9 @@ import (
 const firstRetransmission = 200 * time.Millisecond
 
 // link returns the state of the way between two machines. Clients have no machine, and a sound link to each.
-func (w *world) link(from, to *machine) netfault.Link {
+func (w *world) link(from, to *machine) local.Link {
 	if from == nil || to == nil || w.record == nil {
-		return netfault.Link{}
+		return local.Link{}
 	}
 	return w.record.State()[from.number].Links[to.number]
 }
@@ -51,9 +50,9 @@ func (w *world) noteLinks(reset []*machine) {
 	for _, a := range w.machines {
 		for _, b := range w.machines {
 			s := &a.links[b.number]
-			sound := w.link(a, b) == netfault.Link{} && w.link(b, a) == netfault.Link{}
+			sound := w.link(a, b) == local.Link{} && w.link(b, a) == local.Link{}
 			for _, end := range []*machine{a, b} {
-				sound = sound && state[end.number].Process == fault.Running && state[end.number].Role == fault.Member
+				sound = sound && state[end.number].Process == local.Running && state[end.number].Role == local.Member
 			}
 			if !sound || slices.Contains(reset, a) || slices.Contains(reset, b) {
 				s.last, s.since = s.lastSound(), time.Time{}

@@ -17,8 +17,8 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -37,7 +37,7 @@ func (w *world) admin() *admin.Client {
 // await reports whether something comes to hold in the time that a recovery may take. Drawn
 // constants can make a copy take a round trip for each record, so they earn it more.
 func (w *world) await(every time.Duration, holds func() bool) bool {
-	limit := fault.RecoveryTime
+	limit := local.RecoveryTime
 	if len(hook.Constants) > 0 {
 		limit *= 5
 	}

@@ -6,22 +6,24 @@ import (
 	"sync"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// chronicle records how the situation changed during a run. It is safe for
+// stateLog records how the situation changed during a run. It is safe for
 // concurrent use.
-type chronicle struct {
+type stateLog struct {
 	now func() time.Duration
 	// slowCopies says that catching up has no deadline: a node counts only once it says that it is ready.
 	slowCopies bool
 
-	mu      sync.Mutex
-	periods []period
-	faults  []workload.Fault // with the times at which they really struck
-	hiccups []history.Span   // when this machine, and so every node, was held up
+	mu         sync.Mutex
+	periods    []period
+	faults     []workload.Fault // with the times at which they really struck
+	hostStalls []history.Span   // when this machine, and so every node, was held up
 }
 
 // period lasts until the next one. While a fault is being done, the cluster may
@@ -32,8 +34,8 @@ type period struct {
 	situations []situation
 }
 
-func newChronicle(healthy fault.State, now func() time.Duration) *chronicle {
-	return &chronicle{now: now, periods: []period{{0, []situation{firstSituation(healthy)}}}}
+func newStateLog(healthy local.State, now func() time.Duration) *stateLog {
+	return &stateLog{now: now, periods: []period{{0, []situation{firstSituation(healthy)}}}}
 }
 
 func (p period) latest() situation { return p.situations[len(p.situations)-1] }
@@ -51,17 +53,17 @@ func (p period) recovered(node int) period {
 	return next
 }
 
-func (c *chronicle) last() period { return c.periods[len(c.periods)-1] }
+func (c *stateLog) last() period { return c.periods[len(c.periods)-1] }
 
 // current returns the situation, and a number that changes with each fault.
-func (c *chronicle) current() (s situation, version int) {
+func (c *stateLog) current() (s situation, version int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.last().latest(), len(c.faults)
 }
 
 // begin records that a fault is about to be done, and end that it has been.
-func (c *chronicle) begin(f workload.Fault) {
+func (c *stateLog) begin(f workload.Fault) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	before := c.last().latest()
@@ -70,7 +72,7 @@ func (c *chronicle) begin(f workload.Fault) {
 	c.faults = append(c.faults, f)
 }
 
-func (c *chronicle) end() {
+func (c *stateLog) end() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.periods = append(c.periods, period{c.now(), []situation{c.last().latest()}})
@@ -78,7 +80,7 @@ func (c *chronicle) end() {
 
 // recovered records that a node said it was ready, unless a fault has struck
 // since the given version, in which case the answer may be out of date.
-func (c *chronicle) recovered(node, version int) {
+func (c *stateLog) recovered(node, version int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if version != len(c.faults) {
@@ -89,31 +91,31 @@ func (c *chronicle) recovered(node, version int) {
 	c.periods = append(c.periods, next)
 }
 
-func (c *chronicle) hiccup(span history.Span) {
+func (c *stateLog) hostStall(span history.Span) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.hiccups = append(c.hiccups, span)
+	c.hostStalls = append(c.hostStalls, span)
 }
 
 // since returns a copy that knows only what came after a time.
-func (c *chronicle) since(from time.Duration) *chronicle {
+func (c *stateLog) since(from time.Duration) *stateLog {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	first := sort.Search(len(c.periods), func(i int) bool { return c.periods[i].from > from })
-	return &chronicle{now: c.now, periods: slices.Clone(c.periods[max(first-1, 0):]), hiccups: slices.Clone(c.hiccups)}
+	return &stateLog{now: c.now, periods: slices.Clone(c.periods[max(first-1, 0):]), hostStalls: slices.Clone(c.hostStalls)}
 }
 
 // surely returns the longest stretches before end in which something surely held.
-func (c *chronicle) surely(end time.Duration, holds func(situation) bool) []history.Span {
+func (c *stateLog) surely(end time.Duration, holds func(situation) bool) []history.Span {
 	return c.spans(end, func(p period) bool { return p.all(holds) })
 }
 
 // perhaps returns those in which it may have held.
-func (c *chronicle) perhaps(end time.Duration, holds func(situation) bool) []history.Span {
+func (c *stateLog) perhaps(end time.Duration, holds func(situation) bool) []history.Span {
 	return c.spans(end, func(p period) bool { return slices.ContainsFunc(p.situations, holds) })
 }
 
-func (c *chronicle) spans(end time.Duration, counts func(period) bool) (spans []history.Span) {
+func (c *stateLog) spans(end time.Duration, counts func(period) bool) (spans []history.Span) {
 	open := false
 	for _, p := range c.periods {
 		in := counts(p)
@@ -130,14 +132,14 @@ func (c *chronicle) spans(end time.Duration, counts func(period) bool) (spans []
 // withDeadlines returns a copy in which a holder that must catch up counts as a voter once it has
 // had the time to, whether or not it has said so. That time runs only while the node has the others
 // that it needs: a majority to copy from, or after a reboot one node more, to compare with.
-func (c *chronicle) withDeadlines(end time.Duration, holders []int) *chronicle {
+func (c *stateLog) withDeadlines(end time.Duration, holders []int) *stateLog {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	allowed := map[memory]time.Duration{rebooted: history.Settling + history.Patience, doubted: fault.RecoveryTime}
+	allowed := map[memory]time.Duration{rebooted: history.Settling + history.Patience, doubted: local.RecoveryTime}
 	first := c.periods[0].latest()
 	needs := map[memory][][]int{rebooted: first.smallerMinorities(holders), doubted: first.minorities(holders)}
 	used, overdue, seen := map[int]time.Duration{}, map[int]bool{}, map[int]int{}
-	out := &chronicle{now: c.now, slowCopies: c.slowCopies, faults: slices.Clone(c.faults), hiccups: slices.Clone(c.hiccups)}
+	out := &stateLog{now: c.now, slowCopies: c.slowCopies, faults: slices.Clone(c.faults), hostStalls: slices.Clone(c.hostStalls)}
 	if c.slowCopies {
 		out.periods = slices.Clone(c.periods)
 		return out
@@ -183,7 +185,7 @@ func (c *chronicle) withDeadlines(end time.Duration, holders []int) *chronicle {
 
 // reach returns what each node, and the Go client, could count on before end,
 // from the groups whose seats are among the given holders.
-func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reach {
+func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach {
 	c = c.withDeadlines(end, holders)
 	first := c.periods[0].latest()
 	if len(holders) == 0 {
@@ -208,9 +210,9 @@ func (c *chronicle) reach(end time.Duration, holders []int) map[int]history.Reac
 				r.Unheard = append(r.Unheard, c.surely(end, func(s situation) bool { return s.unheard(few) })...)
 			}
 		}
-		r.Served = without(history.Outermost(r.Served), c.hiccups)
+		r.Served = without(history.Outermost(r.Served), c.hostStalls)
 		if node != history.AnyNode {
-			r.Awake = without(c.surely(end, func(s situation) bool { return s.awake(node) }), c.hiccups)
+			r.Awake = without(c.surely(end, func(s situation) bool { return s.awake(node) }), c.hostStalls)
 			r.Voting = overlap(r.Served, c.surely(end, func(s situation) bool { return s.votes(node, sound) && !s.shrinking() }))
 		}
 		all[node] = r
@@ -239,7 +241,7 @@ func overlap(a, b []history.Span) (both []history.Span) {
 }
 
 // smallSides returns each set of nodes that was cut off with few of the holders, or none.
-func (c *chronicle) smallSides(holders []int, few int) (sides [][]int) {
+func (c *stateLog) smallSides(holders []int, few int) (sides [][]int) {
 	for _, f := range c.faults {
 		inside := slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !slices.Contains(f.Nodes.Numbers, node) })
 		if (f.Do == "isolate" || f.Do == "mute") && len(inside) <= few {
@@ -264,4 +266,61 @@ func without(spans, holes []history.Span) []history.Span {
 		spans = left
 	}
 	return spans
+}
+
+// cohort is the record of some groups, and the nodes among which their seats are.
+type cohort struct {
+	holders []int
+	record  *history.History
+}
+
+// divide divides a record among the groups that have had the same holders, which held lists for each group.
+func divide(h *history.History, layout *topology.Map, held [][]int) (cohorts []cohort) {
+	first := make([]int, len(held)) // for each group, the first that is like it
+	for group, holders := range held {
+		first[group] = slices.IndexFunc(held, func(other []int) bool { return slices.Equal(other, holders) })
+	}
+	for group, part := range h.Split(func(slot string) int { return first[layout.Locate(slot).Group] }) {
+		cohorts = append(cohorts, cohort{held[group], part})
+	}
+	return cohorts
+}
+
+// cohorts returns the parts of the record that are judged apart. With more nodes than seats, some groups may
+// have a majority while others have none. If the run does not know who held which, any node may have.
+func (r *run) cohorts() ([]cohort, error) {
+	if o := r.external; o != nil && r.FaultLog != "" {
+		return divide(r.history, o.layout, o.held), nil
+	}
+	changesMembers := func(f workload.Fault) bool { return slices.Contains([]string{"add", "remove", "replace"}, f.Do) }
+	if r.cluster == nil || r.Workload.Nodes <= paxos.MaxSeats || slices.ContainsFunc(r.Workload.Faults, changesMembers) {
+		last, _ := r.stateLog.current()
+		return []cohort{{last.everyNode(), r.history}}, nil
+	}
+	layout, err := topology.Load(r.cluster.File)
+	if err != nil {
+		return nil, err
+	}
+	return divide(r.history, layout, holdersIn(layout)), nil
+}
+
+// holdersIn lists the holders of each group in a cluster's first map, by their places in it.
+func holdersIn(layout *topology.Map) [][]int {
+	held := make([][]int, len(layout.Groups))
+	for number, n := range layout.Nodes {
+		for _, group := range layout.GroupsOf(n.ID) {
+			held[group] = append(held[group], number)
+		}
+	}
+	return held
+}
+
+// judge adds to findings what each cohort's record shows, and returns when the Go client was owed answers.
+func (c *stateLog) judge(cohorts []cohort, end time.Duration, findings history.Findings) (served []history.Span) {
+	for _, cohort := range cohorts {
+		reach := c.reach(end, cohort.holders)
+		findings.Add(cohort.record.Check(reach))
+		served = append(served, reach[history.AnyNode].Served...)
+	}
+	return served
 }

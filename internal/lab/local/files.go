@@ -1,12 +1,17 @@
 package local
 
 import (
+	"cmp"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
 // Wipe empties a stopped node's data directory.
@@ -55,10 +60,11 @@ func (n *Node) Restore() error {
 // depends only on the file's size.
 func (n *Node) Corrupt() error {
 	return n.whileStopped("corrupt", func() error {
-		path, err := largestFile(n.Data)
-		if err != nil {
-			return err
+		files, err := dataFiles(n)
+		if len(files) == 0 {
+			return cmp.Or(err, fmt.Errorf("%s holds no data", n.Data))
 		}
+		path := slices.MaxFunc(files, func(a, b dataFile) int { return cmp.Compare(a.Size(), b.Size()) }).path
 		content, err := os.ReadFile(path)
 		if err != nil {
 			return err
@@ -92,21 +98,54 @@ func replaceDir(to, from string) error {
 	return os.CopyFS(to, os.DirFS(from))
 }
 
-func largestFile(dir string) (string, error) {
-	var largest string
-	var size int64
-	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+// truncate keeps only a share of the newest write-ahead log.
+func truncate(n *Node, f workload.Fault) error {
+	files, err := dataFiles(n)
+	if err != nil {
+		return err
+	}
+	logs := slices.DeleteFunc(files, func(f dataFile) bool { return filepath.Ext(f.path) != ".log" })
+	if len(logs) == 0 {
+		return nil // the node was killed before it had written anything
+	}
+	newest := slices.MaxFunc(logs, func(a, b dataFile) int { return a.ModTime().Compare(b.ModTime()) })
+	return os.Truncate(newest.path, int64(f.Share*float64(newest.Size())))
+}
+
+// rot flips one bit, which lies a share of the way through the node's files.
+// Each file counts the same, so the small ones that describe the rest get their turn.
+func rot(n *Node, f workload.Fault) error {
+	files, err := dataFiles(n)
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	index, within := math.Modf(f.Share * float64(len(files)))
+	path := files[int(index)].path
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	bit := int(within * float64(8*len(content)))
+	content[bit/8] ^= 1 << (bit % 8)
+	return os.WriteFile(path, content, 0o600)
+}
+
+type dataFile struct {
+	fs.FileInfo
+	path string
+}
+
+// dataFiles lists what a stopped node stores, leaving out empty files.
+func dataFiles(n *Node) (files []dataFile, err error) {
+	err = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.Type().IsRegular() {
 			return err
 		}
 		info, err := entry.Info()
-		if err == nil && info.Size() > size {
-			largest, size = path, info.Size()
+		if err == nil && info.Size() > 0 {
+			files = append(files, dataFile{info, path})
 		}
 		return err
 	})
-	if err == nil && size == 0 {
-		err = fmt.Errorf("%s holds no data", dir)
-	}
-	return largest, err
+	return files, err
 }

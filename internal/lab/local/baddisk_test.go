@@ -1,4 +1,4 @@
-package diskfault_test
+package local_test
 
 import (
 	"errors"
@@ -11,21 +11,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 type bench struct {
 	*testing.T
 	dir  string
-	disk *diskfault.Disk
+	disk *local.Disk
 	log  vfs.File
 }
 
 // onDisk runs a story about one log file, on a clock that is not real.
 func onDisk(t *testing.T, story func(bench)) {
 	synctest.Test(t, func(t *testing.T) {
-		b := bench{T: t, dir: t.TempDir(), disk: diskfault.Wrap(vfs.Default)}
-		t.Cleanup(func() { time.Sleep(2 * diskfault.Lag) }) // lets the watcher end
+		b := bench{T: t, dir: t.TempDir(), disk: local.WrapDisk(vfs.Default)}
+		t.Cleanup(func() { time.Sleep(2 * local.DiskLag) }) // lets the watcher end
 		b.disk.Watch(t.Context(), filepath.Join(b.dir, "control"))
 		var err error
 		b.log, err = b.disk.Create(filepath.Join(b.dir, "1.log"), vfs.WriteCategoryUnspecified)
@@ -42,9 +42,9 @@ func (b bench) must(err error) {
 	}
 }
 
-func (b bench) set(c diskfault.Condition) {
-	b.must(diskfault.Set(filepath.Join(b.dir, "control"), c))
-	time.Sleep(2 * diskfault.Lag)
+func (b bench) set(c local.DiskCondition) {
+	b.must(local.SetDisk(filepath.Join(b.dir, "control"), c))
+	time.Sleep(2 * local.DiskLag)
 }
 
 func (b bench) write(text string) error {
@@ -61,12 +61,12 @@ func (b bench) holds(want string) {
 
 func TestAFullDiskSaysSoUntilThereIsRoom(t *testing.T) {
 	onDisk(t, func(b bench) {
-		b.set(diskfault.Condition{Full: true})
+		b.set(local.DiskCondition{Full: true})
 		usage, _ := b.disk.GetDiskUsage(b.dir)
 		if err := b.write("lost"); !errors.Is(err, syscall.ENOSPC) || usage.AvailBytes != 0 {
 			b.Errorf("a write gave %v, with %d bytes free", err, usage.AvailBytes)
 		}
-		b.set(diskfault.Condition{})
+		b.set(local.DiskCondition{})
 		b.must(b.write("kept"))
 		b.holds("kept")
 	})
@@ -74,12 +74,12 @@ func TestAFullDiskSaysSoUntilThereIsRoom(t *testing.T) {
 
 func TestAStalledDiskFinishesItsWriteLater(t *testing.T) {
 	onDisk(t, func(b bench) {
-		b.set(diskfault.Condition{Stalled: true})
+		b.set(local.DiskCondition{Stalled: true})
 		done := make(chan error)
 		go func() { done <- b.write("late") }()
 		time.Sleep(10 * time.Second)
 		b.holds("")
-		b.set(diskfault.Condition{})
+		b.set(local.DiskCondition{})
 		b.must(<-done)
 		b.holds("late")
 	})
@@ -87,7 +87,7 @@ func TestAStalledDiskFinishesItsWriteLater(t *testing.T) {
 
 func TestAVolatileDiskKeepsOnlyWhatASlowFlushHasFinished(t *testing.T) {
 	onDisk(t, func(b bench) {
-		b.set(diskfault.Condition{Volatile: true, Flush: time.Second})
+		b.set(local.DiskCondition{Volatile: true, Flush: time.Second})
 		b.must(b.write("vote"))
 		done := make(chan error)
 		go func() { done <- b.log.SyncData() }()

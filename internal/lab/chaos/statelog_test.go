@@ -7,20 +7,20 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// tell writes the chronicle of five nodes from lines such as "10 kill 0 1". Each
-// fault takes a second. "ready" is a node's own word, and "hiccup" the machine's.
+// tell writes the state log of five nodes from lines such as "10 kill 0 1". Each
+// fault takes a second. "ready" is a node's own word, and "host stall" the machine's.
 func tell(lines ...string) map[int]history.Reach {
-	return tellOf(fault.Healthy(5, []workload.Fault{{Do: "replace", To: []int{5}}}), []int{0, 1, 2, 3, 4, 5}, lines...)
+	return tellOf(local.Healthy(5, []workload.Fault{{Do: "replace", To: []int{5}}}), []int{0, 1, 2, 3, 4, 5}, lines...)
 }
 
-func tellOf(healthy fault.State, holders []int, lines ...string) map[int]history.Reach {
+func tellOf(healthy local.State, holders []int, lines ...string) map[int]history.Reach {
 	var now time.Duration
-	c := newChronicle(healthy, func() time.Duration { return now })
+	c := newStateLog(healthy, func() time.Duration { return now })
 	for _, line := range lines {
 		words := strings.Fields(line)
 		now, _ = time.ParseDuration(words[0] + "s")
@@ -32,8 +32,8 @@ func tellOf(healthy fault.State, holders []int, lines ...string) map[int]history
 		switch _, version := c.current(); f.Do {
 		case "ready":
 			c.recovered(f.Nodes.Numbers[0], version)
-		case "hiccup":
-			c.hiccup(history.Span{From: now, To: now + time.Second})
+		case "hostStall":
+			c.hostStall(history.Span{From: now, To: now + time.Second})
 		default:
 			c.begin(f)
 			now += time.Second
@@ -72,7 +72,7 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
 		{"a seat that is changing hands may not vote", 0, []string{"10 kill 3 4", "20 add 5", "30 start 4"}, []int{0, 20, 31, 100}, nil},
 		{"a removed node is not missed", 0, []string{"10 add 5", "11 settle", "12 remove 4", "13 settle", "20 kill 2 3 4"}, []int{0, 20, 14, 100}, nil},
-		{"the machine itself stalls", 0, []string{"50 hiccup"}, []int{0, 50, 51, 100}, nil},
+		{"the machine itself stalls", 0, []string{"50 hostStall"}, []int{0, 50, 51, 100}, nil},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			reach := tell(story.faults...)[story.node]
@@ -97,7 +97,7 @@ func TestAMuteNodeIsUnheardAndThoseWhoHearNobodyAreStranded(t *testing.T) {
 
 func TestInALargeClusterOnlyAGroupsOwnHoldersCount(t *testing.T) {
 	holders := []int{0, 4, 8, 12, 16}
-	reach := tellOf(fault.Healthy(20, nil), holders, "10 isolate 0 1 2 3", "20 heal", "30 kill 5 6 7 9", "40 kill 4 8 12")
+	reach := tellOf(local.Healthy(20, nil), holders, "10 isolate 0 1 2 3", "20 heal", "30 kill 5 6 7 9", "40 kill 4 8 12")
 	for _, story := range []struct {
 		who              string
 		node             int

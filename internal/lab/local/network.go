@@ -1,11 +1,4 @@
-// Package netfault is a bad network between local nodes, made of TCP proxies,
-// so that it needs no privileges.
-//
-// It shows an application what TCP would show it. Lost packets are a stall,
-// never a gap. A cut is silence, never a reset: what was sent into it arrives
-// if it heals, however stale, but only at TCP's next retransmission, which
-// after a long cut is a long way off.
-package netfault
+package local
 
 import (
 	"bytes"
@@ -16,6 +9,13 @@ import (
 	"sync"
 	"time"
 )
+
+// Faults of the network are done by TCP proxies between the nodes, which need no privileges.
+//
+// They show an application what TCP would show it. Lost packets are a stall,
+// never a gap. A cut is silence, never a reset: what was sent into it arrives
+// if it heals, however stale, but only at TCP's next retransmission, which
+// after a long cut is a long way off.
 
 // Linux's bounds on the time between two retransmissions.
 const (
@@ -47,8 +47,8 @@ type Network struct {
 	open  map[net.Conn]route
 }
 
-// New returns a perfect network with no nodes on it.
-func New(identify Identify) *Network {
+// NewNetwork returns a perfect network with no nodes on it.
+func NewNetwork(identify Identify) *Network {
 	n := &Network{identify: identify, links: map[route]Link{}, open: map[net.Conn]route{}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	return n

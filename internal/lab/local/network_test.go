@@ -1,4 +1,4 @@
-package netfault_test
+package local_test
 
 import (
 	"errors"
@@ -10,19 +10,18 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/lab/netfault"
 )
 
 // pair is node 0 dialling node 1. A dialler's first byte is its number.
 type pair struct {
 	*testing.T
-	*netfault.Network
+	*local.Network
 	public   string
 	listener net.Listener
 }
 
 func newPair(t *testing.T) pair {
-	network := netfault.New(func(r io.Reader) (int, []byte, error) {
+	network := local.NewNetwork(func(r io.Reader) (int, []byte, error) {
 		var first [1]byte
 		_, err := io.ReadFull(r, first[:])
 		return int(first[0] - '0'), first[:], err
@@ -98,14 +97,14 @@ func (p pair) hearsTheEnd(conn net.Conn) {
 func TestACutIsSilentInOneDirectionAndDeliversStaleBytesWhenItHeals(t *testing.T) {
 	p := newPair(t)
 	zero, one := p.connect()
-	p.Set(0, 1, netfault.Link{Cut: true})
+	p.Set(0, 1, local.Link{Cut: true})
 	p.say(one, "still heard")
 	p.hears(zero, "still heard")
 	p.say(zero, "last words")
 	zero.Close()
 	p.hearsNothing(one)
 
-	p.Set(0, 1, netfault.Link{})
+	p.Set(0, 1, local.Link{})
 	p.hears(one, "last words")
 	p.hearsTheEnd(one)
 }
@@ -114,17 +113,17 @@ func TestADeadNodeRefusesOnlyWhereItCanBeReached(t *testing.T) {
 	p := newPair(t)
 	p.listener.Close()
 	p.hearsTheEnd(p.dial())
-	p.Set(1, 0, netfault.Link{Cut: true})
+	p.Set(1, 0, local.Link{Cut: true})
 	p.hearsNothing(p.dial())
-	p.Set(1, 0, netfault.Link{})
-	p.Set(0, 1, netfault.Link{Cut: true})
+	p.Set(1, 0, local.Link{})
+	p.Set(0, 1, local.Link{Cut: true})
 	p.hearsNothing(p.dial())
 }
 
 func TestDelayAndLossKeepTheOrder(t *testing.T) {
 	p := newPair(t)
 	zero, one := p.connect()
-	p.Set(0, 1, netfault.Link{Delay: 50 * time.Millisecond, Loss: 0.05})
+	p.Set(0, 1, local.Link{Delay: 50 * time.Millisecond, Loss: 0.05})
 	began := time.Now()
 	for _, letter := range "in order" {
 		p.say(zero, string(letter))

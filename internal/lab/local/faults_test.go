@@ -1,4 +1,4 @@
-package fault_test
+package local_test
 
 import (
 	"bytes"
@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/verdict-project/verdict/internal/lab/fault"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
@@ -23,13 +22,13 @@ func faults(t *testing.T, list string) (parsed []workload.Fault) {
 }
 
 // equip lays out three nodes that are never started.
-func equip(t *testing.T, list string) (*local.Cluster, *fault.Rig, error) {
+func equip(t *testing.T, list string) (*local.Cluster, *local.Rig, error) {
 	cluster, err := local.New(local.Config{Dir: t.TempDir(), Nodes: 3})
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(cluster.Close)
-	rig, err := fault.NewRig(cluster, faults(t, list))
+	rig, err := local.NewRig(cluster, faults(t, list))
 	if err == nil {
 		t.Cleanup(rig.Close)
 	}
@@ -45,7 +44,7 @@ func TestWhichLinksAFaultCuts(t *testing.T) {
 		`{"do": "isolate", "nodes": [0]}, {"do": "delay"}`:              "0>1 0>2 1>0 2>0",
 		`{"do": "isolate", "nodes": [0]}, {"do": "heal"}`:               "",
 	} {
-		state := fault.Healthy(3, nil)
+		state := local.Healthy(3, nil)
 		for _, f := range faults(t, list) {
 			state = state.After(f)
 		}
@@ -67,7 +66,7 @@ func TestNodesGetOnlyTheEquipmentThatTheirFaultsNeed(t *testing.T) {
 	for verb, want := range map[string][2]bool{"kill": {}, "mute": {true, false}, "slow-disk": {false, true}} {
 		cluster, _, err := equip(t, `{"do": "`+verb+`", "nodes": [0]}`)
 		command := cluster.Nodes[2].Command
-		got := [2]bool{slices.Contains(command, "--peer-listen"), slices.Contains(command, fault.ServeCommand)}
+		got := [2]bool{slices.Contains(command, "--peer-listen"), slices.Contains(command, local.ServeCommand)}
 		if err != nil || got != want {
 			t.Errorf("for %s a node runs %q (%v)", verb, command, err)
 		}

@@ -4,15 +4,16 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// encore is how long the load goes on once all is well again: long enough for
+// coolDown is how long the load goes on once all is well again: long enough for
 // whatever is still pending to fall due.
-const encore = history.Settling + history.Patience + time.Second/2
+const coolDown = history.Settling + history.Patience + time.Second/2
 
 // mending undoes every fault that lasts.
 func mending(nodes []int) (faults []workload.Fault) {
@@ -46,8 +47,8 @@ func (r *run) play(ctx context.Context) error {
 		if err := r.strike(ctx, f); err != nil {
 			return err
 		}
-		// If a node ails, what follows could lose data through no fault of Verdict's.
-		if r.struck++; r.ailing() || r.Cutoff > 0 && r.now() > r.Cutoff {
+		// If a node has crashed or failed to catch up, what follows could lose data through no fault of Verdict's.
+		if r.struck++; r.nodeFailed() || r.Cutoff > 0 && r.now() > r.Cutoff {
 			return r.mend(ctx)
 		}
 		late = r.now() - f.At()
@@ -63,7 +64,7 @@ func (r *run) mend(ctx context.Context) error {
 		}
 	}
 	err := r.strike(ctx, workload.Fault{Do: "await", Nodes: workload.Nodes{Numbers: r.members()}})
-	sleep(ctx, encore)
+	sleep(ctx, coolDown)
 	return cmp.Or(err, ctx.Err())
 }
 
@@ -76,10 +77,10 @@ func (r *run) strike(ctx context.Context, f workload.Fault) error {
 	for node := range r.cluster.Nodes {
 		r.noticeExit(node)
 	}
-	r.chronicle.begin(f)
+	r.stateLog.begin(f)
 	err := r.rig.Apply(ctx, f)
-	r.chronicle.end()
-	r.turnTo(r.present())
+	r.stateLog.end()
+	r.setNodes(r.present())
 
 	promise, tests := promiseTestedBy[f.Do]
 	switch {
@@ -117,4 +118,79 @@ func describe(f workload.Fault) string {
 		text += fmt.Sprint(" ", f.Share)
 	}
 	return text
+}
+
+const watchInterval = 50 * time.Millisecond
+
+// every calls do, with a pause after each call, until ctx ends.
+func every(ctx context.Context, pause time.Duration, do func()) {
+	for ctx.Err() == nil {
+		do()
+		sleep(ctx, pause)
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+// watchNode notes when a node has caught up, and when it exits unasked.
+func (r *run) watchNode(ctx context.Context, node int) {
+	every(ctx, watchInterval, func() {
+		s, version := r.stateLog.current()
+		if s.catchingUp(node) && r.cluster.Nodes[node].Ready(ctx) == nil {
+			r.stateLog.recovered(node, version)
+		}
+		if r.striking.TryLock() {
+			defer r.striking.Unlock()
+			r.noticeExit(node)
+		}
+	})
+}
+
+// noticeExit needs r.striking, or it could take a kill for a crash.
+func (r *run) noticeExit(node int) {
+	n := r.cluster.Nodes[node]
+	if s, _ := r.stateLog.current(); s.awake(node) && !n.Running() {
+		r.broke(history.StaysUp, "", "node "+n.Name+" exited"+n.LogTail())
+		r.stateLog.begin(workload.Fault{Do: "kill", Nodes: workload.Nodes{Numbers: []int{node}}})
+		r.stateLog.end()
+	}
+}
+
+// watchDeadlines tells the log of missed deadlines while the run goes on. The
+// report does not rest on it.
+func (r *run) watchDeadlines(ctx context.Context) {
+	const interval = 10 * time.Second
+	for ctx.Err() == nil {
+		sleep(ctx, interval)
+		now := r.now()
+		recent := r.stateLog.since(now - interval - clientPatience - history.Settling)
+		last, _ := recent.current()
+		// If the machine is being held up, that is noted only afterwards.
+		for _, burst := range r.history.Missed(recent.reach(now, last.everyNode()), now-history.Patience) {
+			r.say("BROKEN: %s", burst)
+		}
+	}
+}
+
+// watchMachine notes when this machine fails to run a process, or to flush a
+// file, within a quarter of a second. The nodes share its processors and its
+// disk, so they were not up then in any sense that a promise could rest on.
+// It asks no node, so a node that is merely slow gets no excuse from it.
+func (r *run) watchMachine(ctx context.Context, scratch *os.File) {
+	const limit = 250 * time.Millisecond
+	last := r.now()
+	every(ctx, watchInterval, func() {
+		_, _ = scratch.WriteAt([]byte{1}, 0) // only the time that it takes matters
+		_ = scratch.Sync()
+		now := r.now()
+		if now-last > watchInterval+limit {
+			r.stateLog.hostStall(history.Span{From: last, To: now})
+		}
+		last = now
+	})
 }

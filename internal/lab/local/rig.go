@@ -1,8 +1,7 @@
-// Package fault does a workload's faults to a local cluster: to its processes,
-// its files, its disks and the network between its nodes.
-package fault
+package local
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -12,10 +11,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 
-	"github.com/verdict-project/verdict/internal/lab/diskfault"
-	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/lab/netfault"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
@@ -30,16 +27,16 @@ const (
 
 // Rig is a local cluster equipped for faults. It does one at a time.
 type Rig struct {
-	cluster *local.Cluster
+	cluster *Cluster
 	state   State
-	network *netfault.Network // nil if no fault needs it
-	ports   *local.Ports      // where the nodes listen behind their proxies
-	changes [][]string        // the commands of the changes of members under way
+	network *Network   // nil if no fault needs it
+	ports   *Ports     // where the nodes listen behind their proxies
+	changes [][]string // the commands of the changes of members under way
 }
 
 // NewRig equips a cluster that has not started yet. It adds only what the given
 // faults need, so a run without any measures the nodes as they are shipped.
-func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
+func NewRig(cluster *Cluster, faults []workload.Fault) (*Rig, error) {
 	r := &Rig{cluster: cluster, state: Healthy(len(cluster.Nodes), faults)}
 	var needs equipment
 	for i, f := range faults {
@@ -63,7 +60,7 @@ func NewRig(cluster *local.Cluster, faults []workload.Fault) (*Rig, error) {
 }
 
 // layOut adds nodes to the cluster. They get their numbers in order.
-func layOut(cluster *local.Cluster, newcomers []int) error {
+func layOut(cluster *Cluster, newcomers []int) error {
 	for _, number := range newcomers {
 		if number != len(cluster.Nodes) {
 			return fmt.Errorf("the next new node is number %d, not %d", len(cluster.Nodes), number)
@@ -83,7 +80,7 @@ func (r *Rig) Start(ctx context.Context, lasting ...workload.Fault) error {
 			return err
 		}
 	}
-	founders := local.Cluster{Nodes: r.cluster.Nodes[:len(r.state.Members())]}
+	founders := Cluster{Nodes: r.cluster.Nodes[:len(r.state.Members())]}
 	return founders.Start(ctx)
 }
 
@@ -99,7 +96,7 @@ func (r *Rig) fitBadDisks() error {
 	for i, n := range r.cluster.Nodes {
 		n.Command[0], n.Command[1] = binary, ServeCommand
 		n.Env = append(n.Env, DiskVariable+"="+diskControl(n))
-		if err := r.setDisk(i, diskfault.Condition{}); err != nil {
+		if err := r.setDisk(i, DiskCondition{}); err != nil {
 			return err
 		}
 	}
@@ -134,10 +131,10 @@ func withBadDisk(binary, dir string) (string, error) {
 }
 
 func (r *Rig) fitProxies() (err error) {
-	if r.ports, err = local.Reserve(len(r.cluster.Nodes)); err != nil {
+	if r.ports, err = Reserve(len(r.cluster.Nodes)); err != nil {
 		return err
 	}
-	r.network = netfault.New(dialler)
+	r.network = NewNetwork(dialler)
 	for i, n := range r.cluster.Nodes {
 		private := fmt.Sprintf("127.0.0.1:%d", r.ports.First+i)
 		n.Command = append(n.Command, "--peer-listen", private)
@@ -190,11 +187,11 @@ func (r *Rig) Apply(ctx context.Context, f workload.Fault) error {
 	return nil
 }
 
-func (r *Rig) setDisk(node int, c diskfault.Condition) error {
-	return diskfault.Set(diskControl(r.cluster.Nodes[node]), c)
+func (r *Rig) setDisk(node int, c DiskCondition) error {
+	return SetDisk(diskControl(r.cluster.Nodes[node]), c)
 }
 
-func diskControl(n *local.Node) string { return n.Data + ".disk" }
+func diskControl(n *Node) string { return n.Data + ".disk" }
 
 // Close takes the proxies down. The cluster is its owner's to close.
 func (r *Rig) Close() {
@@ -202,4 +199,105 @@ func (r *Rig) Close() {
 		r.network.Close()
 	}
 	r.ports.Release()
+}
+
+// Changes of members are made as an operator makes them, with "verdict node".
+// Each is only begun, so that other faults can strike while it is under way.
+
+// Role is a node's part in the cluster.
+type Role uint8
+
+// The roles. A node that is Joining or Leaving may or may not hold its seats.
+const (
+	Member Role = iota
+	Joining
+	Leaving
+	Outside // not added yet, or removed
+)
+
+// newcomers returns the nodes that a fault brings in.
+func newcomers(f workload.Fault) []int {
+	switch f.Do {
+	case "add":
+		return f.Nodes.Numbers
+	case "replace":
+		return f.To
+	}
+	return nil
+}
+
+func leave(n *NodeState, _ workload.Fault) { n.Role = Leaving }
+
+func settled(n *NodeState, _ workload.Fault) {
+	switch n.Role {
+	case Joining:
+		n.Role = Member
+	case Leaving:
+		n.Role = Outside
+	}
+}
+
+// beginChange also starts the newcomers, each with a cluster file of its own.
+func (r *Rig) beginChange(ctx context.Context, f workload.Fault) error {
+	change := []string{"node", f.Do}
+	if f.Do != "add" {
+		for _, i := range f.Nodes.Numbers {
+			change = append(change, r.cluster.Nodes[i].Name)
+		}
+	}
+	for _, i := range newcomers(f) {
+		change = append(change, r.cluster.Nodes[i].Name+"="+r.cluster.Nodes[i].Addr)
+	}
+	r.changes = append(r.changes, change)
+	if _, err := r.operate(ctx, append(slices.Clone(change), "--detach")); err != nil {
+		return err
+	}
+	for _, i := range newcomers(f) {
+		n := r.cluster.Nodes[i]
+		file, err := r.operate(ctx, []string{"node", "map"})
+		if err != nil {
+			return err
+		}
+		n.Command[slices.Index(n.Command, r.cluster.File)] = n.Data + ".yaml"
+		if err := errors.Join(os.WriteFile(n.Data+".yaml", file, 0o644), n.Start()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Rig) setHome(ctx context.Context, f workload.Fault) error {
+	_, err := r.operate(ctx, []string{"home", "set", f.Rule, "--detach"})
+	return err
+}
+
+// settle repeats the commands of the changes begun, which now wait for their end.
+func (r *Rig) settle(ctx context.Context, _ workload.Fault) error {
+	var errs []error
+	for _, change := range r.changes {
+		_, err := r.operate(ctx, change)
+		errs = append(errs, err)
+	}
+	r.changes = nil
+	return errors.Join(errs...)
+}
+
+func (r *Rig) operate(ctx context.Context, args []string) ([]byte, error) {
+	var endpoints []string
+	for i, n := range r.state {
+		if n.Role == Member && n.Process == Running {
+			endpoints = append(endpoints, r.cluster.Nodes[i].Addr)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, RecoveryTime)
+	defer cancel()
+	flags := []string{"--endpoints", strings.Join(endpoints, ","), "--timeout", RecoveryTime.String()}
+	cmd := exec.CommandContext(ctx, r.cluster.Nodes[0].Command[0], slices.Concat(args, flags, r.cluster.Flags)...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("verdict %s: %w: %s", strings.Join(args, " "), err, bytes.TrimSpace(stderr.Bytes()))
+	}
+	return out, nil
 }

@@ -1,0 +1,295 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// "verdict bench" measures a Verdict cluster with the load driver: one that runs
+// already, or a local one that it starts and applies the workload's faults to.
+
+// startPatience is how long a local cluster may take to form.
+const startPatience = 5 * time.Minute
+
+// BenchConfig is a run of the load driver, less its Targets.
+type BenchConfig struct {
+	Config
+	// GoClient sends the requests through the Go client, and not over plain
+	// HTTP to a random endpoint.
+	GoClient bool
+	// HTTP, if it is "2" or "1.1", sends them through Go's stock HTTP client, which
+	// offers that version at most. The default is a lean client of HTTP/1.1.
+	HTTP string
+	// Client says whether to use TLS, and as whom. BenchLocal supplies its own.
+	Client access.Client
+
+	// Proxy, if set, is a verdict binary. BenchLocal runs it as "verdict proxy", and sends every request there in plain text.
+	Proxy string
+
+	proxyAddress string
+	// dialler, if the workload has regions, reaches the nodes from the machine of one.
+	dialler func(node int) func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Bench drives the cluster that has the given layout, through some of its nodes.
+// A workload's node numbers count through the layout's nodes from 0. Without
+// cfg.Inject, somebody else is taken to apply the faults at their times.
+func Bench(ctx context.Context, layout *topology.Map, endpoints []string, cfg BenchConfig) (*Report, error) {
+	var callers callers
+	defer callers.close()
+	if err := callers.connect(&cfg, endpoints); err != nil {
+		return nil, err
+	}
+	cfg.Holds = func(node int, slot string) bool {
+		if node < 0 || node >= len(layout.Nodes) {
+			return false
+		}
+		_, seated := layout.SeatOf(layout.Locate(slot).Group, layout.Nodes[node].ID)
+		return seated
+	}
+	state := local.Healthy(len(layout.Nodes), cfg.Workload.Faults)
+	cfg.Outage = func() bool { return state.Impaired() > (min(len(layout.Nodes), paxos.MaxSeats)-1)/2 }
+	var addresses []string
+	for _, node := range layout.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	counters, inject := StartCounting(addresses, cfg.Client), cfg.Inject
+	cfg.Inject = func(f workload.Fault) error {
+		state = state.After(f)
+		if counters.Before(f); inject == nil {
+			return nil
+		}
+		return inject(f)
+	}
+	report, err := Run(ctx, cfg.Config)
+	if err == nil {
+		counters.Finish(report)
+	}
+	return report, err
+}
+
+// BenchLocal starts a cluster of the workload's size, drives it and kills it.
+func BenchLocal(ctx context.Context, shape local.Config, cfg BenchConfig) (*Report, error) {
+	w := cfg.Workload
+	shape.Nodes, shape.Zones, shape.Homes = w.Nodes, w.Zones(), w.Homes
+	cluster, err := local.New(shape)
+	if err != nil {
+		return nil, err
+	}
+	defer cluster.Close()
+	layout, err := topology.Load(cluster.File)
+	if err != nil {
+		return nil, err
+	}
+	rig, err := local.NewRig(cluster, slices.Concat(w.Distances(), w.Faults))
+	if err != nil {
+		return nil, fmt.Errorf("workload %s: %w", cfg.Workload.Name, err)
+	}
+	defer rig.Close()
+	starting, cancel := context.WithTimeout(ctx, startPatience)
+	defer cancel()
+	if err := rig.Start(starting, w.Distances()...); err != nil {
+		return nil, err
+	}
+	if cfg.Client = cluster.Client; w.Distances() != nil {
+		cfg.dialler = rig.Dialler
+	}
+	if cfg.Proxy != "" {
+		proxy, err := cluster.StartProxy(starting, cfg.Proxy)
+		if err != nil {
+			return nil, err
+		}
+		cfg.proxyAddress = proxy.Addr
+	}
+	cfg.Inject = func(f workload.Fault) error { return rig.Apply(ctx, f) }
+	report, err := Bench(ctx, layout, cluster.Endpoints()[:shape.Nodes], cfg)
+	if err != nil {
+		return nil, err
+	}
+	// Fail-over would hide a node that died by itself, or never came back.
+	for i, n := range cluster.Nodes {
+		if rig.State()[i].Process != local.Down && !n.Running() {
+			return report, fmt.Errorf("node %s exited by itself%s", n.Name, n.LogTail())
+		}
+	}
+	return report, nil
+}
+
+// callers are the clients of one run.
+type callers struct{ closers []func() }
+
+// connect gives cfg its Targets. The callers in a region are told only of its nodes,
+// as a local load balancer would, although the Go client then finds the others.
+func (cs *callers) connect(cfg *BenchConfig, endpoints []string) (err error) {
+	w := cfg.Workload
+	if cfg.proxyAddress != "" {
+		cfg.Targets, err = cs.targets(&BenchConfig{HTTP: cfg.HTTP}, []string{cfg.proxyAddress})
+		return err
+	}
+	if len(w.Regions) == 0 {
+		cfg.Targets, err = cs.targets(cfg, endpoints)
+		return err
+	}
+	if len(endpoints) != w.Nodes {
+		return fmt.Errorf("the workload has regions, so list all of its %d nodes in order", w.Nodes)
+	}
+	for _, region := range w.Regions {
+		var near []string
+		for _, node := range region.Nodes {
+			near = append(near, endpoints[node])
+		}
+		var options []client.Option
+		if cfg.dialler != nil {
+			options = append(options, client.WithDialer(cfg.dialler(region.Nodes[0])))
+		}
+		targets, err := cs.targets(cfg, near, options...)
+		if err != nil {
+			return err
+		}
+		cfg.Regional = append(cfg.Regional, targets)
+	}
+	return nil
+}
+
+func (cs *callers) targets(cfg *BenchConfig, endpoints []string, options ...client.Option) (targets []Target, _ error) {
+	if cfg.GoClient {
+		c, err := client.New(endpoints, append(options, client.WithTLS(cfg.Client.TLS), client.WithToken(cfg.Client.Token))...)
+		if err != nil {
+			return nil, err
+		}
+		cs.closers = append(cs.closers, func() { c.Close() })
+		return []Target{Client(c)}, nil
+	}
+	for _, endpoint := range endpoints {
+		if cfg.HTTP != "" {
+			stock := NewStock(endpoint, cfg.Client, cfg.HTTP == "2")
+			targets, cs.closers = append(targets, stock), append(cs.closers, stock.Close)
+		} else {
+			lean := NewHTTP(endpoint)
+			lean.Client = cfg.Client
+			targets, cs.closers = append(targets, lean), append(cs.closers, lean.Close)
+		}
+	}
+	return targets, nil
+}
+
+func (cs *callers) close() {
+	for _, close := range cs.closers {
+		close()
+	}
+}
+
+const (
+	ballotsMetric = "verdict_ballots_total"
+	cpuMetric     = "process_cpu_seconds_total"
+)
+
+// lethal are the faults that end a process, and with it its counters.
+var lethal = []string{"kill", "stop", "reboot", "power-loss"}
+
+// Counters counts the ballots that a cluster's nodes begin and the processor time
+// that they use, from their metrics. Those cost a node time, so they are read only
+// at the ends of a run and just before a node dies.
+type Counters []counter
+
+type counter struct {
+	client access.Client
+	addr   string
+	total  reading
+	base   reading // from which the present process counts
+	dead   bool    // as far as the faults say
+	lost   bool    // a reading failed, so total is too low
+}
+
+type reading struct{ ballots, cpu float64 }
+
+// StartCounting takes the first reading of the nodes at the given addresses.
+func StartCounting(addresses []string, client access.Client) Counters {
+	all := make(Counters, len(addresses))
+	for i, addr := range addresses {
+		all[i].client, all[i].addr = client, addr
+	}
+	all.each(func(c *counter) { c.base = c.read() })
+	return all
+}
+
+// Before must be called before each fault is applied.
+func (all Counters) Before(f workload.Fault) {
+	for _, node := range f.Nodes.Numbers {
+		switch {
+		case node < 0 || node >= len(all):
+		case f.Do == "start":
+			all[node].dead = false
+		case slices.Contains(lethal, f.Do):
+			all[node].close()
+		}
+	}
+}
+
+// Finish puts the counts in a report, if they are whole.
+func (all Counters) Finish(r *Report) {
+	all.each((*counter).close)
+	if r.Decisions == 0 || slices.ContainsFunc(all, func(c counter) bool { return c.lost }) {
+		return
+	}
+	for _, c := range all {
+		r.BallotsPerSlot += c.total.ballots / float64(r.Decisions)
+		r.CPUPerThousand += 1000 * c.total.cpu / float64(r.Decisions)
+	}
+}
+
+func (all Counters) each(do func(*counter)) {
+	var wg sync.WaitGroup
+	for i := range all {
+		wg.Go(func() { do(&all[i]) })
+	}
+	wg.Wait()
+}
+
+// close adds what the node's present process has counted.
+func (c *counter) close() {
+	if c.dead {
+		return
+	}
+	now := c.read()
+	c.total.ballots += now.ballots - c.base.ballots
+	c.total.cpu += now.cpu - c.base.cpu
+	c.base, c.dead, c.lost = reading{}, true, c.lost || now.ballots < c.base.ballots
+}
+
+func (c *counter) read() (r reading) {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	resp, err := c.client.Do(ctx, http.MethodGet, c.addr, "/metrics", nil)
+	if err != nil {
+		c.lost = true
+		return r
+	}
+	defer resp.Body.Close()
+	lines := bufio.NewScanner(resp.Body)
+	for lines.Scan() {
+		switch name, value, _ := strings.Cut(lines.Text(), " "); name {
+		case ballotsMetric:
+			r.ballots, _ = strconv.ParseFloat(value, 64)
+		case cpuMetric:
+			r.cpu, _ = strconv.ParseFloat(value, 64)
+		}
+	}
+	c.lost = c.lost || lines.Err() != nil || resp.StatusCode != http.StatusOK
+	return r
+}
