@@ -96,7 +96,7 @@ func (c *cluster) add(n topology.Node) (err error) {
 	m := &member{backdoor: c.address(3*len(c.nodes) + 2)}
 	m.config = server.Config{Listen: m.backdoor, Node: node.Config{
 		Map: c.layout, Name: n.Name, Logger: slog.New(slog.DiscardHandler),
-		Dir: filepath.Join(c.dir, n.Name), MarkDir: filepath.Join(c.dir, "marks"),
+		Dir: filepath.Join(c.dir, n.Name), CounterDir: filepath.Join(c.dir, "counters"),
 	}}
 	if m.gate, err = newGate(n.Address, m.backdoor); err != nil {
 		return err

@@ -11,12 +11,12 @@ RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
     -ldflags "-X github.com/verdict-project/verdict/internal/process.commit=$COMMIT" ./cmd/verdict
 
 FROM alpine:3
-RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /mark
+RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /rollback-counter
 COPY --from=build /verdict /usr/local/bin/verdict
 USER verdict
-# Give /mark a volume too. The default place for the mark, /dev/shm, ends with the
+# Give /rollback-counter a volume too. The default place for the rollback counter, /dev/shm, ends with the
 # container, and a node would take every restart for a reboot.
-VOLUME /data /mark
+VOLUME /data /rollback-counter
 # Mount the directory of --tls, not its files, or renewed ones will not be seen.
 EXPOSE 7400 7401
 ENTRYPOINT ["verdict"]

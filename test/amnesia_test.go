@@ -11,7 +11,7 @@ import (
 func TestANodeThatHasForgottenDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 	for _, story := range []struct {
 		name, fault string
-		rebooted    bool // so that its mark is gone too
+		rebooted    bool // so that its rollback counter is gone too
 	}{
 		{"empty disk", "wipe", false},
 		{"empty disk after a reboot", "wipe", true},
@@ -27,7 +27,7 @@ func TestANodeThatHasForgottenDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
 			c.do("kill", 0, 1, 2)
 			c.do(story.fault, 0)
 			if story.rebooted {
-				if err := os.RemoveAll(c.Nodes[0].MarkDir); err != nil {
+				if err := os.RemoveAll(c.Nodes[0].CounterDir); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -35,7 +35,7 @@ func BenchmarkCatchUp(b *testing.B) {
 	defer caller.Close()
 	c.targets = []load.Target{load.Client(caller)}
 	victim := c.Nodes[0]
-	forgetMark := func() error { return os.RemoveAll(victim.MarkDir) }
+	forgetMark := func() error { return os.RemoveAll(victim.CounterDir) }
 	nothing := func() error { return nil }
 
 	c.flood(b, *stored)
@@ -108,7 +108,7 @@ func (c *benchCluster) outage(b *testing.B, lasts time.Duration, whileDown, onRe
 func (c *benchCluster) blackout(b *testing.B) error {
 	err := c.Apply("kill", 0, 1, 2, 3, 4)
 	for _, n := range c.Nodes {
-		err = errors.Join(err, os.RemoveAll(n.MarkDir))
+		err = errors.Join(err, os.RemoveAll(n.CounterDir))
 	}
 	start := time.Now()
 	err = errors.Join(err, c.Start(b.Context()))

@@ -37,7 +37,7 @@ func TestRecord(t *testing.T) {
 	dir := t.TempDir()
 	c := adopt(t, localtest.New(t, local.Config{Nodes: 3, Groups: 2, Zones: []string{"east", "west", "north"}, Dir: dir}))
 	for _, n := range c.Nodes {
-		n.Command = append(n.Command, "--sync-mark") // so that the marks hold on another machine
+		n.Command = append(n.Command, "--sync-rollback-counter") // so that the rollback counters hold on another machine
 	}
 	var peers, clients tap
 	for _, n := range c.Nodes[:2] {

@@ -29,7 +29,7 @@ import (
 // testdata/releases has what each wrote and said; record_test.go makes those files. If one of these tests
 // fails, mend the code: a published release cannot be recorded again.
 
-// recording is what a fixture holds besides the cluster file, and the data and marks of its three nodes.
+// recording is what a fixture holds besides the cluster file, and the data and rollback counters of its three nodes.
 type recording struct {
 	Decisions []decision
 	Peers     []conversation // Said by node 2, and Heard from node 1

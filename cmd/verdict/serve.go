@@ -88,8 +88,13 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&o.cfg.Hosts, "host", nil, "without TLS, also answer requests for this host `NAME`, such as a load balancer's")
 	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
-	flags.StringVar(&o.cfg.Node.MarkDir, "mark-dir", "", "the `DIR` for the mark that shows the data to be current; never back it up or restore it")
-	flags.BoolVar(&o.cfg.Node.SyncMark, "sync-mark", false, "sync the mark with every flush, so that it holds after a reboot too; put --mark-dir on a second device")
+	flags.StringVar(&o.cfg.Node.CounterDir, "rollback-counter-dir", "", "the `DIR` for the rollback counter that shows the data to be current; never back it up or restore it")
+	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-rollback-counter", false, "sync the rollback counter with every flush, so that it holds after a reboot too; put --rollback-counter-dir on a second device")
+	// The former names of those two still work, so that an upgrade need not edit command lines.
+	flags.StringVar(&o.cfg.Node.CounterDir, "mark-dir", "", "")
+	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-mark", false, "")
+	flags.MarkHidden("mark-dir")
+	flags.MarkHidden("sync-mark")
 	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
 	flags.StringVar(&o.logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
@@ -101,7 +106,7 @@ func (o *serveOptions) addCompletions(cmd *cobra.Command) {
 	cmd.MarkFlagFilename("cluster", "yaml", "yml")
 	cmd.MarkFlagDirname("tls")
 	cmd.MarkFlagDirname("data")
-	cmd.MarkFlagDirname("mark-dir")
+	cmd.MarkFlagDirname("rollback-counter-dir")
 	cmd.RegisterFlagCompletionFunc("node", func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
 		return nodeNames(o.clusterFile), cobra.ShellCompDirectiveNoFileComp
 	})

@@ -121,7 +121,7 @@ func TestEveryOptionRendersValidObjectsWhosePodsAreRestricted(t *testing.T) {
 tls: {issuerRef: {kind: ClusterIssuer, name: ours}}
 image: {repository: example/verdict, tag: "1", pullSecrets: [{name: pull}]}
 data: {size: 1Ti, storageClass: ssd}
-mark: {ownVolume: true, storageClass: small}
+rollbackCounter: {ownVolume: true, storageClass: small}
 revoked: ["1f"]
 extraArgs: [--log-level=debug]
 podAnnotations: {team: payments}

@@ -64,7 +64,7 @@ func layerOf(binary string) (v1.Layer, error) {
 	var files bytes.Buffer
 	w := tar.NewWriter(&files)
 	for _, header := range []tar.Header{
-		{Name: "data/", Uid: 7400, Gid: 7400}, {Name: "mark/", Uid: 7400, Gid: 7400},
+		{Name: "data/", Uid: 7400, Gid: 7400}, {Name: "rollback-counter/", Uid: 7400, Gid: 7400},
 		{Name: "usr/"}, {Name: "usr/local/"}, {Name: "usr/local/bin/"},
 		{Name: "usr/local/bin/verdict", Size: int64(len(program))},
 	} {

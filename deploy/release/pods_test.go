@@ -180,7 +180,7 @@ func (c *cluster) newPod(name, ip string, spec corev1.PodSpec, container corev1.
 		fmt.Fprintln(&hosts, c.ip(ordinal), host(ordinal), clientsHost)
 	}
 	write(p.root+"/etc/hosts", []byte(hosts.String()))
-	// Every pod lands on a machine that has not rebooted, where an old mark is most easily believed.
+	// Every pod lands on a machine that has not rebooted, where an old rollback counter is most easily believed.
 	write(p.root+"/proc/sys/kernel/random/boot_id", []byte("one boot"))
 	for _, mount := range container.VolumeMounts {
 		for _, volume := range spec.Volumes {

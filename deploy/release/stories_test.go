@@ -145,11 +145,11 @@ func TestByDefaultRestoringEveryClaimOfAPodChangesNoAnswer(t *testing.T) {
 	c.expectRefusalsUntilAFourthIsBack()
 }
 
-func TestAMarkOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *testing.T) {
+func TestACounterOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *testing.T) {
 	c := newCluster(t)
 	file := found(t, 0, 1, 2, 3, 4)
 	c.makeSecretsByHand(file)
-	c.helm(valuesOf(file, "mark: {ownVolume: true}\ntls: {certManager: false}"))
+	c.helm(valuesOf(file, "rollbackCounter: {ownVolume: true}\ntls: {certManager: false}"))
 	c.restoreBesideTwoThatNeverKnew("data")
 	c.expectRefusalsUntilAFourthIsBack()
 
@@ -160,11 +160,11 @@ func TestAMarkOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *testin
 	c.create(3).awaitReady()
 }
 
-// This is why the mark has no volume by default, and shows that the two tests above could fail.
-func TestAMarkRestoredWithItsDataDecidesASlotTwice(t *testing.T) {
+// This is why the rollback counter has no volume by default, and shows that the two tests above could fail.
+func TestACounterRestoredWithItsDataDecidesASlotTwice(t *testing.T) {
 	c := newCluster(t)
-	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "mark: {ownVolume: true}"))
-	c.restoreBesideTwoThatNeverKnew("data", "mark")
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "rollbackCounter: {ownVolume: true}"))
+	c.restoreBesideTwoThatNeverKnew("data", "rollback-counter")
 	c.expect(2, "fate", "void", "void")
 }
 

@@ -170,15 +170,15 @@ func (n *node) endFlush(env *check.Env) {
 	n.replica.EndFlush()
 }
 
-// land makes the batch durable. If it holds a new life, others may now hear of that.
-// A replica that heard of its own next life would claim a greater one, and so on for ever.
+// land makes the batch durable. If it holds a new incarnation, others may now hear of that.
+// A replica that heard of its own next incarnation would claim a greater one, and so on for ever.
 func (n *node) land(env *check.Env) {
 	before := n.disk.durable
 	if n.disk.endFlush(true); n.disk.durable.header == before.header {
 		return
 	}
 	if header := n.disk.durable.savedHeader(); header.Epoch[header.Seat] != before.savedHeader().Epoch[header.Seat] {
-		env.Mark(fmt.Sprintf("life %v", header.Epoch[header.Seat]))
+		env.Mark(fmt.Sprintf("incarnation %v", header.Epoch[header.Seat]))
 	}
 }
 

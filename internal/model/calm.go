@@ -122,8 +122,8 @@ func (c *calm) play(g *group) *check.Violation {
 // disconnected returns the seats whose holders take no part in the calm.
 func (n *node) disconnected() (seats paxos.Seats) {
 	epoch := n.replica.Header().Epoch
-	for seat, life := range epoch[:epoch.Size()] {
-		if !n.connected.has(int(life.Holder) - 1) {
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		if !n.connected.has(int(incarnation.Holder) - 1) {
 			seats = seats.With(paxos.Seat(seat))
 		}
 	}

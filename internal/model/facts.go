@@ -11,25 +11,27 @@ import (
 
 // What the lemmas look at: disks, messages, and what a replica says of itself.
 
-// speaker is a seat's life, and what it knew of the others when it spoke.
+// speaker is a seat's incarnation, and what it knew of the others when it spoke.
 type speaker struct {
 	node  int
 	seat  paxos.Seat
 	epoch replica.Epoch
 }
 
-func (s *speaker) life() replica.Life { return s.epoch[s.seat] }
+func (s *speaker) incarnation() replica.Incarnation { return s.epoch[s.seat] }
 
 // mayJoin reports whether one quorum could count both: they are of two seats, and
-// neither knows that the other's life has ended.
+// neither knows that the other's incarnation has ended.
 func (s *speaker) mayJoin(other *speaker) bool {
 	return s.seat != other.seat && !s.fences(other) && !other.fences(s)
 }
 
-func (s *speaker) fences(other *speaker) bool { return isBelow(other.life(), s.epoch[other.seat]) }
+func (s *speaker) fences(other *speaker) bool {
+	return isBelow(other.incarnation(), s.epoch[other.seat])
+}
 
-// isBelow and isLower order lives and ballots as the argument does, whatever the code does.
-func isBelow(a, b replica.Life) bool {
+// isBelow and isLower order incarnations and ballots as the argument does, whatever the code does.
+func isBelow(a, b replica.Incarnation) bool {
 	if a.Term != b.Term {
 		return a.Term < b.Term
 	}

@@ -117,7 +117,7 @@ func (g *group) config(id int, settled bool) replica.Config {
 		cfg.Seat, cfg.Term = 0, 1
 	}
 	if settled {
-		cfg.Holders[0] = replica.Life{Term: 1, Holder: nodeID(g.Replicas)}
+		cfg.Holders[0] = replica.Incarnation{Term: 1, Holder: nodeID(g.Replicas)}
 	}
 	return cfg
 }

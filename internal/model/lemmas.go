@@ -17,7 +17,7 @@ func (g *group) argument() check.Argument {
 	}
 	return check.Argument{Node: memberOf, Message: wordOf, Lemmas: []check.Lemma{
 		lemma("a disk is behind until it has caught up", facts.gapsAreAdmitted),
-		lemma("a life votes only once a majority knows of it", g.livesAreKnown),
+		lemma("an incarnation votes only once a majority knows of it", g.incarnationsAreKnown),
 		lemma("what was said is remembered or fenced", facts.wordsAreKept),
 		lemma("each phase ends with a quorum", g.phasesHaveQuorums),
 		lemma("a ballot has one proposal", facts.ballotsAreUnique),
@@ -38,23 +38,23 @@ func (f facts) gapsAreAdmitted() error {
 	return nil
 }
 
-// livesAreKnown is what makes the next claim in a seat outrank all that have voted
+// incarnationsAreKnown is what makes the next claim in a seat outrank all that have voted
 // there. A renewal keeps its term and count, and so needs nobody to know of it.
-func (g *group) livesAreKnown(f facts) error {
+func (g *group) incarnationsAreKnown(f facts) error {
 	known := func(s *speaker) error {
-		life := s.life()
-		if life.Term == 0 && life.Count == 1 && !g.Forming {
+		incarnation := s.incarnation()
+		if incarnation.Term == 0 && incarnation.Count == 1 && !g.Forming {
 			return nil
 		}
-		life.Boot = 0
+		incarnation.Boot = 0
 		knowers := paxos.Seats(0).With(s.seat)
 		for w := range f.words {
-			if !isBelow(w.epoch[s.seat], life) {
+			if !isBelow(w.epoch[s.seat], incarnation) {
 				knowers = knowers.With(w.seat)
 			}
 		}
 		if knowers.Len() <= f.size/2 {
-			return fmt.Errorf("%s votes in a life that only %d of %d seats have shown that they know", nodeName(s.node), knowers.Len(), f.size)
+			return fmt.Errorf("%s votes in an incarnation that only %d of %d seats have shown that they know", nodeName(s.node), knowers.Len(), f.size)
 		}
 		return nil
 	}
@@ -73,18 +73,18 @@ func (g *group) livesAreKnown(f facts) error {
 	return nil
 }
 
-// wordsAreKept: unless a voter's life is above the one that spoke, its disk holds
+// wordsAreKept: unless a voter's incarnation is above the one that spoke, its disk holds
 // the promise, the vote, the epoch and the homes that were shown.
 func (f facts) wordsAreKept() error {
 	for w := range f.words {
 		m := f.nodes[w.node].(*member)
 		switch {
-		case !m.votes || isBelow(w.life(), m.life()):
+		case !m.votes || isBelow(w.incarnation(), m.incarnation()):
 		case w.binds() && !m.keeps(w):
-			return fmt.Errorf("%s votes in no later life than its reply to ballot %s, which its disk does not hold", nodeName(m.node), ballotText(w.ballot))
-		case w.life() == m.life() && w.epoch != m.epoch && !m.knowsAllOf(&w.epoch):
+			return fmt.Errorf("%s votes in no later incarnation than its reply to ballot %s, which its disk does not hold", nodeName(m.node), ballotText(w.ballot))
+		case w.incarnation() == m.incarnation() && w.epoch != m.epoch && !m.knowsAllOf(&w.epoch):
 			return fmt.Errorf("%s has shown the epoch %s, which its disk does not hold", nodeName(m.node), epochText("", w.epoch))
-		case w.life() == m.life() && w.homes > m.homes:
+		case w.incarnation() == m.incarnation() && w.homes > m.homes:
 			return fmt.Errorf("%s has promised to reject the homes before map %d, and its disk does not say so", nodeName(m.node), w.homes.Version())
 		}
 	}
@@ -92,8 +92,8 @@ func (f facts) wordsAreKept() error {
 }
 
 func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
-	for seat, life := range epoch {
-		if isBelow(m.epoch[seat], life) {
+	for seat, incarnation := range epoch {
+		if isBelow(m.epoch[seat], incarnation) {
 			return false
 		}
 	}
@@ -101,7 +101,7 @@ func (m *member) knowsAllOf(epoch *replica.Epoch) bool {
 }
 
 // phasesHaveQuorums: when a proposer first sends an accept or a decision, a majority
-// has agreed to the phase before it, in lives that the proposer takes to be present.
+// has agreed to the phase before it, in incarnations that the proposer takes to be present.
 func (g *group) phasesHaveQuorums(f facts) error {
 	never := func(*member, *paxos.Record) bool { return false }
 	backed := func(w *word, kind replica.Kind, ballot *word) bool {
@@ -143,14 +143,14 @@ func (f facts) ballotsAreUnique() error {
 	return nil
 }
 
-// quorumsAreKept: a later life may lack a reply of its seat only if no quorum can count it.
+// quorumsAreKept: a later incarnation may lack a reply of its seat only if no quorum can count it.
 func (f facts) quorumsAreKept() error {
 	for w := range f.words {
 		if !w.binds() {
 			continue
 		}
 		for m := range f.voters {
-			if m.seat != w.seat || m.life().Term < w.life().Term || m.keeps(w) {
+			if m.seat != w.seat || m.incarnation().Term < w.incarnation().Term || m.keeps(w) {
 				continue
 			}
 			holds := func(_ *member, r *paxos.Record) bool {
@@ -165,7 +165,7 @@ func (f facts) quorumsAreKept() error {
 }
 
 // acceptsAreSafe is the invariant of Paxos. A vote counts for nothing if it tells
-// the proposer that its own life has ended.
+// the proposer that its own incarnation has ended.
 func (f facts) acceptsAreSafe() error {
 	for low, high := range f.rivals {
 		if !isLower(low.ballot, high.ballot) {

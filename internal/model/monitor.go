@@ -104,8 +104,8 @@ type monitor struct {
 	// late holds the reads that began after their slot's decision was told.
 	late   []string
 	doomed int
-	// witnesses are those that an export has met since the first slot was decided.
-	witnesses []replica.Witness
+	// attestations are those that an export has met since the first slot was decided.
+	attestations []replica.Attestation
 }
 
 // Observe implements check.Monitor.
@@ -115,7 +115,7 @@ func (m *monitor) Observe(id int, event any) error {
 	case doomed:
 		m.doomed++
 	case emptyHanded:
-		return m.exported(replica.Witness(e))
+		return m.exported(replica.Attestation(e))
 	case learned:
 		return m.decided(id, e.slot, e.decision)
 	case readBegan:

@@ -88,7 +88,7 @@ func (n *node) restart(evidence replica.Standing) {
 	n.start(evidence)
 }
 
-// noteClaim notes a life that bears this process's id.
+// noteClaim notes an incarnation that bears this process's id.
 func (n *node) noteClaim() {
 	header := n.replica.Header()
 	n.shown = n.shown || header.Epoch[header.Seat].Boot == bootID(n.boots)

@@ -30,7 +30,7 @@ func (g *group) owesProgress(connected []*node) bool {
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas)
 }
 
-// givesWayTo reports whether other is to take n's seat, or knows that n's life has ended.
+// givesWayTo reports whether other is to take n's seat, or knows that n's incarnation has ended.
 func (n *node) givesWayTo(other *node) bool {
 	own, theirs := n.replica.Header(), other.replica.Header()
 	return own.Seat == theirs.Seat && own.Term < theirs.Term || isBelow(own.Epoch[own.Seat], theirs.Epoch[own.Seat])

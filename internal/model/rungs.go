@@ -87,7 +87,7 @@ var (
 		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                 // an ordinary ballot used twice
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                                // catching up
 		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                                // a change of members
-		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the witnesses of an export
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the attestations of an export
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true},  // an error in a copy
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                          // two who believe that they are the home
 		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true}, // a survivor that is passed over
@@ -106,7 +106,7 @@ var (
 	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
 	fences = withoutJoins([]Scenario{
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
-		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended life
+		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended incarnation
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
 	})
 	rehomings = withoutJoins([]Scenario{
@@ -163,7 +163,7 @@ var twoRollbacks = []Scenario{
 
 // troubles and costlyTroubles are all that the model can do to a group, a kind at a time.
 var troubles = []feature{
-	func(s *Scenario) { s.Proposers, s.Repairs, s.Restarted = 3, 1, true }, // after a restart, a repair renews a life
+	func(s *Scenario) { s.Proposers, s.Repairs, s.Restarted = 3, 1, true }, // after a restart, a repair renews an incarnation
 	func(s *Scenario) { s.Reads, s.Retries, s.Export = 2, 1, true },
 	func(s *Scenario) { s.Retries, s.Cancels = 1, 1 },
 	func(s *Scenario) { s.Retries, s.Crashes, s.Renewal = 1, 1, true },

@@ -45,7 +45,7 @@ type Scenario struct {
 	Rehome bool
 	// Forming starts from empty disks, instead of from a group that has formed.
 	Forming bool
-	// Renewal lets a home that has restarted copy, claim a life and copy again,
+	// Renewal lets a home that has restarted copy, claim an incarnation and copy again,
 	// which earns it a new home ballot.
 	Renewal bool
 	// Vouches lets an operator vouch, truthfully, for a disk after a reboot.
@@ -63,7 +63,7 @@ type Scenario struct {
 	// standing. All its replies then pile up, which makes a search several times larger.
 	Hurried bool
 	// AnyBoot lets the process after a disk loss have a boot id above or below all
-	// earlier ones. That decides whether its first claim fences its forgotten life.
+	// earlier ones. That decides whether its first claim fences its forgotten incarnation.
 	AnyBoot bool
 	// Anywhere lets the proposers be any of the nodes.
 	Anywhere bool
@@ -115,7 +115,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
-		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new life, to earn its ballot back"},
+		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
 		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so two rollbacks may go unnoticed"},
@@ -211,7 +211,7 @@ func (s *Scenario) nodes() int {
 	return s.Replicas
 }
 
-// ChangesEpoch reports whether any replica can come to copy from the others, and to claim a life.
+// ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
 	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
 }

@@ -121,25 +121,25 @@ func standingText(standing replica.Standing, joined bool) string {
 	return standing.String()
 }
 
-// epochText lists, after the prefix, the lives other than the founders' first.
+// epochText lists, after the prefix, the incarnations other than the founders' first.
 func epochText(prefix string, epoch replica.Epoch) string {
-	var lives []string
-	for seat, life := range epoch[:epoch.Size()] {
-		holder := nodeName(int(life.Holder) - 1)
-		if life.Term > 1 {
+	var incarnations []string
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		holder := nodeName(int(incarnation.Holder) - 1)
+		if incarnation.Term > 1 {
 			holder += "'" // it has been given its seat back
 		}
 		switch {
-		case life.Count == 0:
-			lives = append(lives, holder+"?")
-		case life != replica.Life{Holder: nodeID(seat), Count: 1, Boot: bootID(0)}:
-			lives = append(lives, fmt.Sprintf("%s#%d.%x", holder, life.Count, life.Boot))
+		case incarnation.Count == 0:
+			incarnations = append(incarnations, holder+"?")
+		case incarnation != replica.Incarnation{Holder: nodeID(seat), Count: 1, Boot: bootID(0)}:
+			incarnations = append(incarnations, fmt.Sprintf("%s#%d.%x", holder, incarnation.Count, incarnation.Boot))
 		}
 	}
-	if len(lives) == 0 {
+	if len(incarnations) == 0 {
 		return ""
 	}
-	return prefix + strings.Join(lives, "+")
+	return prefix + strings.Join(incarnations, "+")
 }
 
 // ballotText prints a round, the seat by its founder's name, and the boot.

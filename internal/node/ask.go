@@ -17,32 +17,32 @@ type replicaRequest struct {
 // Ask hands a request to the group's replica. If there is none, or it could not
 // finish a round, the answer is a refusal at once, so that the asker loses no time.
 // It never waits for the disk. The answer may, so the asker needs a timer.
-func (rs *Replicas) Ask(t *Turn, group uint32, req *replicaRequest, from Asker) {
+func (rs *Replicas) Ask(out *OutputBatch, group uint32, req *replicaRequest, from Asker) {
 	g := rs.group(group)
 	if !g.enter() {
-		t.Answer(from, replica.Refused, "")
+		out.Answer(from, replica.Refused, "")
 		return
 	}
-	defer g.leave(t)
-	g.take(t, req, from)
+	defer g.leave(out)
+	g.take(out, req, from)
 }
 
 // take hands a request to the replica, now or once its record is in memory.
-func (g *group) take(t *Turn, req *replicaRequest, from Asker) {
+func (g *group) take(out *OutputBatch, req *replicaRequest, from Asker) {
 	if !g.replica.Voting() || g.inMemory(req.Slot) {
-		g.askOrRefuse(t, req, from)
+		g.askOrRefuse(out, req, from)
 		return
 	}
 	later := *req
-	l := g.lookUp(func(t *Turn) { g.askOrRefuse(t, &later, from) }, req.Slot)
+	l := g.lookUp(func(out *OutputBatch) { g.askOrRefuse(out, &later, from) }, req.Slot)
 	l.asker = from
-	l.start(t, g.host.records)
+	l.start(out, g.host.records)
 }
 
-func (g *group) askOrRefuse(t *Turn, req *replicaRequest, from Asker) {
+func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
 	switch {
 	case !g.canRunRound() && !g.replica.Knows(req.Slot):
-		t.Answer(from, replica.Refused, "")
+		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
 	default:
@@ -51,12 +51,12 @@ func (g *group) askOrRefuse(t *Turn, req *replicaRequest, from Asker) {
 }
 
 // AskIfDecided is Ask if the replica has the slot's decision in memory, and otherwise returns false.
-func (rs *Replicas) AskIfDecided(t *Turn, group uint32, req *replicaRequest, from Asker) bool {
+func (rs *Replicas) AskIfDecided(out *OutputBatch, group uint32, req *replicaRequest, from Asker) bool {
 	g := rs.group(group)
 	if !g.enter() {
 		return false
 	}
-	defer g.leave(t)
+	defer g.leave(out)
 	known := g.replica.Knows(req.Slot)
 	if known {
 		g.ask(req, from)
@@ -74,8 +74,8 @@ func (g *group) canRunRound() bool {
 	}
 	header := g.replica.Header()
 	size, reached := header.Epoch.Size(), 0
-	for _, life := range header.Epoch[:size] {
-		if life.Holder == g.node.ID || g.node.Up(life.Holder) {
+	for _, incarnation := range header.Epoch[:size] {
+		if incarnation.Holder == g.node.ID || g.node.Up(incarnation.Holder) {
 			reached++
 		}
 	}
@@ -108,9 +108,9 @@ func (g *group) ask(req *replicaRequest, from Asker) {
 	g.asks[id] = a
 }
 
-func (g *group) answer(t *Turn, answer replica.Answer) {
+func (g *group) answer(out *OutputBatch, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
-	t.Answer(a.asker, answer.Outcome, answer.Decision.Value)
-	g.closeIfDone(t, a.slot)
+	out.Answer(a.asker, answer.Outcome, answer.Decision.Value)
+	g.closeIfDone(out, a.slot)
 }

@@ -71,9 +71,9 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 }
 
 // start answers the call from memory, which costs no more than to refuse it, or else has it admitted.
-func (c *call) start(t *Turn) {
+func (c *call) start(out *OutputBatch) {
 	n := c.node
-	if c.attempts[0].call = c; n.replicas.AskIfDecided(t, c.route.Group, &c.req, &c.attempts[0]) {
+	if c.attempts[0].call = c; n.replicas.AskIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
 		return
 	}
 	c.mu.Lock()
@@ -83,15 +83,15 @@ func (c *call) start(t *Turn) {
 	}
 	c.mu.Unlock()
 	if admitted {
-		c.admit(t)
+		c.admit(out)
 	}
 }
 
-func (c *call) admit(t *Turn) {
+func (c *call) admit(out *OutputBatch) {
 	c.mu.Lock()
 	c.admitted = true
 	c.mu.Unlock()
-	c.advance(t)
+	c.advance(out)
 }
 
 func (c *call) setTimer(delay time.Duration) {
@@ -103,17 +103,17 @@ func (c *call) setTimer(delay time.Duration) {
 }
 
 func (c *call) expired() {
-	t := c.node.outbox.Begin()
-	defer t.End()
+	out := c.node.outbox.Begin()
+	defer out.End()
 	if c.node.admission.withdraw(c) {
-		c.finish(t, c.shed())
+		c.finish(out, c.shed())
 	} else {
-		c.advance(t)
+		c.advance(out)
 	}
 }
 
 // advance asks another replica if it is time to, and sets the timer; or it gives the call up.
-func (c *call) advance(t *Turn) {
+func (c *call) advance(out *OutputBatch) {
 	n, now := c.node, time.Now()
 	c.mu.Lock()
 	if c.done == nil || !c.admitted {
@@ -127,7 +127,7 @@ func (c *call) advance(t *Turn) {
 	}
 	remote := next != nil && next.node != n.id
 	if remote {
-		n.forwards.send(t, next)
+		n.forwards.send(out, next)
 	}
 	delay, pending := c.nextLook(now)
 	if wanted && pending {
@@ -136,9 +136,9 @@ func (c *call) advance(t *Turn) {
 	c.mu.Unlock()
 
 	if !wanted || !pending {
-		c.finish(t, c.unavailable())
+		c.finish(out, c.unavailable())
 	} else if next != nil && !remote {
-		n.replicas.Ask(t, c.route.Group, &c.req, next)
+		n.replicas.Ask(out, c.route.Group, &c.req, next)
 	}
 }
 
@@ -223,16 +223,16 @@ func (c *call) nextLook(now time.Time) (delay time.Duration, pending bool) {
 var outcomes = [...]Outcome{replica.Won: Won, replica.Lost: Lost, replica.Chosen: Decided, replica.Undecided: Undecided, replica.Conflict: Conflict}
 
 // Answered implements Asker.
-func (a *attempt) Answered(t *Turn, outcome replica.Outcome, value string) {
+func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
 	c := a.call
 	if outcome != replica.Refused {
-		c.finish(t, Result{Outcome: outcomes[outcome], Value: value})
+		c.finish(out, Result{Outcome: outcomes[outcome], Value: value})
 		return
 	}
 	c.mu.Lock()
 	a.state = refused
 	c.mu.Unlock()
-	c.advance(t)
+	c.advance(out)
 }
 
 func (c *call) unavailable() Result {
@@ -252,7 +252,7 @@ func (c *call) shed() Result {
 }
 
 // finish ends the call unless it has ended, and passes its place on.
-func (c *call) finish(t *Turn, result Result) {
+func (c *call) finish(out *OutputBatch, result Result) {
 	c.mu.Lock()
 	done, admitted := c.done, c.admitted
 	if c.done = nil; done != nil && c.timer != nil {
@@ -266,7 +266,7 @@ func (c *call) finish(t *Turn, result Result) {
 	done(result)
 	if admitted {
 		if next := c.node.admission.leave(); next != nil {
-			next.admit(t)
+			next.admit(out)
 		}
 	}
 }

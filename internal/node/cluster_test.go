@@ -34,7 +34,7 @@ type member struct {
 	*node.Node // nil while stopped
 	disk       *vfs.MemFS
 	fs         vfs.FS // disk, or a wrapper of it
-	markDir    string
+	counterDir string
 	trustDisk  bool
 	metrics    *prometheus.Registry
 	file       *topology.Map // its cluster file, if it is no founder
@@ -59,7 +59,7 @@ func newLoneCluster(t testing.TB, size, groups int) *cluster {
 	var nodes []topology.Node
 	for i := range size {
 		nodes = append(nodes, topology.Node{Name: "n" + strconv.Itoa(i), Address: fmt.Sprintf("127.0.0.1:%d", ports.First+2*i)})
-		c.members = append(c.members, &member{markDir: t.TempDir()})
+		c.members = append(c.members, &member{counterDir: t.TempDir()})
 		c.setDisk(i, vfs.NewCrashableMem())
 	}
 	if c.layout, _, err = topology.New(nodes, groups); err != nil {
@@ -103,7 +103,7 @@ func (c *cluster) start(nodes ...int) {
 		listener, err := net.Listen("tcp", self.PeerAddress())
 		if m.metrics = prometheus.NewRegistry(); err == nil {
 			m.Node, err = node.Start(node.Config{
-				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, MarkDir: m.markDir, TrustDisk: m.trustDisk,
+				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
 				Metrics: m.metrics,
 			})
 		}
@@ -127,10 +127,10 @@ func (c *cluster) snapshot(i int) *vfs.MemFS {
 	return c.members[i].disk.CrashClone(vfs.CrashCloneCfg{})
 }
 
-// reboot loses the marks of stopped nodes, as a reboot does.
+// reboot loses the rollback counters of stopped nodes, as a reboot does.
 func (c *cluster) reboot(nodes ...int) {
 	for _, i := range nodes {
-		c.members[i].markDir = c.t.TempDir()
+		c.members[i].counterDir = c.t.TempDir()
 	}
 }
 

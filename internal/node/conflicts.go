@@ -96,8 +96,8 @@ func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic stri
 }
 
 func (rd *RecordReader) answerConflicts(question []byte) ([]byte, error) {
-	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Witness, error) {
-		return replica.Witness{}, rd.node.Replicas.ScanConflicts(r.Group, r.After, visit)
+	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
+		return replica.Attestation{}, rd.node.Replicas.ScanConflicts(r.Group, r.After, visit)
 	})
 }
 

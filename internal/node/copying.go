@@ -102,8 +102,8 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 		return 0
 	}
 	epoch := g.replica.Header().Epoch
-	for seat, life := range epoch[:epoch.Size()] {
-		if g.node.Down(life.Holder) && now.Sub(g.node.LastUp(life.Holder)) >= unreachableAfter {
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		if g.node.Down(incarnation.Holder) && now.Sub(g.node.LastUp(incarnation.Holder)) >= unreachableAfter {
 			seats = seats.With(paxos.Seat(seat))
 		}
 	}
@@ -209,7 +209,7 @@ func (g *group) stopFetching() {
 }
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
-func (g *group) takePage(t *Turn, m *replica.Message) {
+func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if m.Seat == g.replica.Header().Seat {
 		// An earlier holder, with an old map or a late reply. No pull goes to this seat,
 		// so a fetch from it would never end.
@@ -219,7 +219,7 @@ func (g *group) takePage(t *Turn, m *replica.Message) {
 	c, repair, now := &g.copying, g.host.repair, time.Now()
 	c.seats[m.Seat].level.flushed = g.levelWith(m.Seat) // before its cursor moves
 	g.replica.Receive(m)
-	learned := g.apply(t)
+	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)
 		repair.copied.Add(entries)

@@ -24,7 +24,7 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 	}
 	rs, err := openReplicas(hostConfig{
 		ID:      layout.Nodes[0].ID,
-		Store:   store.Options{FS: fs, Dir: t.TempDir(), MarkDir: t.TempDir()},
+		Store:   store.Options{FS: fs, Dir: t.TempDir(), CounterDir: t.TempDir()},
 		Map:     func() *topology.Map { return layout },
 		Outbox:  NewOutbox(),
 		Up:      func(uint32) bool { return false },

@@ -25,19 +25,19 @@ func (r Range) encode() []byte {
 
 // excerpt is the first records in a Range, from one replica's disk.
 type excerpt struct {
-	witness replica.Witness
-	entries []replica.Entry
-	more    bool
+	attestation replica.Attestation
+	entries     []replica.Entry
+	more        bool
 }
 
 func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
-	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Witness, error) {
+	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
 		return rd.node.Replicas.Scan(r.Group, r.Prefix, r.After, visit)
 	})
 }
 
 // excerptOf encodes the first entries that scan finds in an encoded Range.
-func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Witness, error)) ([]byte, error) {
+func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
 	r := wire.NewReader(question)
 	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
 	if err := r.Finish(); err != nil {
@@ -46,7 +46,7 @@ func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (repl
 
 	var entries []byte
 	count, more := uint64(0), false
-	witness, err := scan(asked, func(e replica.Entry) bool {
+	attestation, err := scan(asked, func(e replica.Entry) bool {
 		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
 			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
 			count++
@@ -56,12 +56,12 @@ func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (repl
 	if err != nil {
 		return nil, err
 	}
-	return append(wire.AppendUint(wire.AppendBool(witness.Append(nil), more), count), entries...), nil
+	return append(wire.AppendUint(wire.AppendBool(attestation.Append(nil), more), count), entries...), nil
 }
 
 func decodeExcerpt(b []byte) (excerpt, error) {
 	r := wire.NewReader(b)
-	e := excerpt{witness: replica.ReadWitness(&r), more: r.Bool()}
+	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool()}
 	for range r.Count() {
 		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
 	}

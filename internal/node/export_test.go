@@ -39,11 +39,11 @@ func (n *Node) Occupy(places int) (release func()) {
 	defer n.admission.mu.Unlock()
 	n.admission.working += places
 	return func() {
-		t := n.outbox.Begin()
-		defer t.End()
+		out := n.outbox.Begin()
+		defer out.End()
 		for range places {
 			if next := n.admission.leave(); next != nil {
-				next.admit(t)
+				next.admit(out)
 			}
 		}
 	}

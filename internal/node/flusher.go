@@ -175,14 +175,14 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 	return groups, updates, writes
 }
 
-// release tells the groups that their writes are durable, all in one turn.
+// release tells the groups that their writes are durable, all in one output batch.
 func (f *flusher) release(groups []*group) {
-	t := f.host.node.Outbox.Begin()
-	defer t.End()
+	out := f.host.node.Outbox.Begin()
+	defer out.End()
 	for _, g := range groups {
 		if g.enter() {
 			g.endFlush()
-			g.leave(t)
+			g.leave(out)
 		}
 	}
 }

@@ -255,7 +255,7 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		n, err := node.Start(node.Config{Map: edited, Name: "n0", Dir: "/data", PeerListener: listener, FS: c.members[0].fs, MarkDir: c.members[0].markDir})
+		n, err := node.Start(node.Config{Map: edited, Name: "n0", Dir: "/data", PeerListener: listener, FS: c.members[0].fs, CounterDir: c.members[0].counterDir})
 		if err == nil { // a store that is slow to open reports later
 			select {
 			case err = <-n.Failed():

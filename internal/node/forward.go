@@ -22,7 +22,7 @@ type forwards struct {
 func (f *forwards) init() { f.last, f.attempts = rand.Uint64()>>1, map[uint64]*attempt{} }
 
 // send passes an attempt's request to its node. One that is sent again keeps its id.
-func (f *forwards) send(t *Turn, a *attempt) {
+func (f *forwards) send(out *OutputBatch, a *attempt) {
 	if a.forward == 0 {
 		f.mu.Lock()
 		f.last++
@@ -30,8 +30,8 @@ func (f *forwards) send(t *Turn, a *attempt) {
 		f.mu.Unlock()
 	}
 	req := &a.call.req
-	b := wire.AppendString(wire.AppendWord(t.Message(TagForward), a.forward), req.Slot)
-	t.Send(a.node, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
+	b := wire.AppendString(wire.AppendWord(out.Message(TagForward), a.forward), req.Slot)
+	out.Send(a.node, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
 }
 
 func (f *forwards) remove(attempts []attempt) {
@@ -45,7 +45,7 @@ func (f *forwards) remove(attempts []attempt) {
 }
 
 // receiveForward never forwards again, so a request cannot go round in circles.
-func (n *Node) receiveForward(t *Turn, from uint32, r *wire.Reader) error {
+func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) error {
 	id := r.Word()
 	req := replicaRequest{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
 	if err := r.Finish(); err != nil {
@@ -53,9 +53,9 @@ func (n *Node) receiveForward(t *Turn, from uint32, r *wire.Reader) error {
 	}
 	group := n.Map().Locate(req.Slot).Group
 	if !n.replicas.Has(group) {
-		n.sendVersion(t, from) // one of the two may have a stale map
+		n.sendVersion(out, from) // one of the two may have a stale map
 	}
-	n.replicas.Ask(t, group, &req, forwarder{from, id})
+	n.replicas.Ask(out, group, &req, forwarder{from, id})
 	return nil
 }
 
@@ -66,12 +66,12 @@ type forwarder struct {
 }
 
 // Answered implements Asker.
-func (f forwarder) Answered(t *Turn, outcome replica.Outcome, value string) {
-	b := wire.AppendUint(wire.AppendWord(t.Message(TagReply), f.id), uint64(outcome))
-	t.Send(f.node, peer.Urgent, wire.AppendString(b, value))
+func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
+	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))
+	out.Send(f.node, peer.Urgent, wire.AppendString(b, value))
 }
 
-func (f *forwards) receiveReply(t *Turn, r *wire.Reader) error {
+func (f *forwards) receiveReply(out *OutputBatch, r *wire.Reader) error {
 	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Conflict))), r.Text()
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
@@ -80,7 +80,7 @@ func (f *forwards) receiveReply(t *Turn, r *wire.Reader) error {
 	a := f.attempts[id]
 	f.mu.Unlock()
 	if a != nil {
-		a.Answered(t, outcome, value)
+		a.Answered(out, outcome, value)
 	}
 	return nil
 }

@@ -111,34 +111,34 @@ func (n *Node) greet(id uint32) {
 }
 
 func (n *Node) announce(to ...uint32) {
-	t := n.outbox.Begin()
-	defer t.End()
+	out := n.outbox.Begin()
+	defer out.End()
 	for _, id := range to {
 		if id != n.id {
-			n.sendVersion(t, id)
+			n.sendVersion(out, id)
 		}
 	}
 }
 
-func (n *Node) sendVersion(t *Turn, to uint32) {
-	t.Send(to, peer.Urgent, wire.AppendUint(t.Message(TagVersion), uint64(n.Map().Version)))
+func (n *Node) sendVersion(out *OutputBatch, to uint32) {
+	out.Send(to, peer.Urgent, wire.AppendUint(out.Message(TagVersion), uint64(n.Map().Version)))
 }
 
 // receiveVersion has whichever of the two nodes has the newer map send it.
-func (n *Node) receiveVersion(t *Turn, from uint32, r *wire.Reader) error {
+func (n *Node) receiveVersion(out *OutputBatch, from uint32, r *wire.Reader) error {
 	theirs, ours := r.Uint32(), n.Map().Version
 	switch err := r.Finish(); {
 	case err != nil:
 		return err
 	case theirs > ours:
-		n.sendVersion(t, from)
+		n.sendVersion(out, from)
 	case theirs < ours:
-		n.sendMap(t, from)
+		n.sendMap(out, from)
 	}
 	return nil
 }
 
-func (n *Node) sendMap(t *Turn, to uint32) {
+func (n *Node) sendMap(out *OutputBatch, to uint32) {
 	m := &n.gossip
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -149,7 +149,7 @@ func (n *Node) sendMap(t *Turn, to uint32) {
 		m.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
 	}
 	m.sent[to] = time.Now()
-	t.Send(to, peer.Bulk, append(t.Message(TagMap), m.message...))
+	out.Send(to, peer.Bulk, append(out.Message(TagMap), m.message...))
 }
 
 func (n *Node) receiveMap(r *wire.Reader) error {

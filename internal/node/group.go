@@ -59,20 +59,20 @@ func (g *group) enter() bool {
 }
 
 // leave carries out the effects of the events since enter, and unlocks.
-func (g *group) leave(t *Turn) {
-	g.apply(t)
+func (g *group) leave(out *OutputBatch) {
+	g.apply(out)
 	g.mu.Unlock()
 }
 
 // apply carries out the replica's effects, and returns how many decisions it has
-// learned. What could block or come back to this group waits for the turn's end.
-func (g *group) apply(t *Turn) (learned int) {
+// learned. What could block or come back to this group waits for the output batch's end.
+func (g *group) apply(out *OutputBatch) (learned int) {
 	effects := g.replica.Effects()
 	for i := range effects.Messages {
-		g.send(t, &effects.Messages[i])
+		g.send(out, &effects.Messages[i])
 	}
 	for _, answer := range effects.Answers {
-		g.answer(t, answer)
+		g.answer(out, answer)
 	}
 	var settled []string // slots for which proposals are parked
 	for _, entry := range effects.Learned {
@@ -92,11 +92,11 @@ func (g *group) apply(t *Turn) (learned int) {
 		g.host.fail(effects.Err)
 	}
 	if g.host.flusher.enqueue(g) {
-		t.NeedFlush(g.host.flusher)
+		out.NeedFlush(g.host.flusher)
 	}
 	for _, slot := range settled {
 		g.unpark(slot)
-		g.apply(t)
+		g.apply(out)
 	}
 	return len(effects.Learned)
 }
@@ -123,20 +123,20 @@ func (g *group) endFlush() {
 
 // close refuses all that waits, and every later event.
 func (g *group) close() {
-	t := g.node.Outbox.Begin()
-	defer t.End()
+	out := g.node.Outbox.Begin()
+	defer out.End()
 	if !g.enter() {
 		return
 	}
 	defer g.mu.Unlock()
 	g.closed = true
 	for _, a := range g.asks {
-		t.Answer(a.asker, replica.Refused, "")
+		out.Answer(a.asker, replica.Refused, "")
 	}
 	for _, s := range g.open {
 		s.timer.Stop()
 		for _, p := range s.parked {
-			t.Answer(p.asker, replica.Refused, "")
+			out.Answer(p.asker, replica.Refused, "")
 		}
 	}
 }

@@ -13,10 +13,10 @@ type inbox struct{ *Node }
 // Receive implements peer.Handler.
 func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
 	<-n.started
-	t := n.outbox.Begin()
-	defer t.End()
+	out := n.outbox.Begin()
+	defer out.End()
 	for _, message := range messages {
-		if err := n.receive(t, from, message); err != nil {
+		if err := n.receive(out, from, message); err != nil {
 			n.malformed.Inc()
 		}
 	}
@@ -32,28 +32,28 @@ func (n inbox) Changed(node uint32, up bool) {
 }
 
 // receive passes a message on by its tag. Each receiver acts only if it understands all of it.
-func (n *Node) receive(t *Turn, from uint32, message []byte) error {
+func (n *Node) receive(out *OutputBatch, from uint32, message []byte) error {
 	if len(message) == 0 {
 		return wire.ErrMalformed
 	}
 	switch tag, r := message[0], wire.NewReader(message[1:]); tag {
 	case TagReplica:
-		err := n.replicas.Receive(t, from, message[1:])
+		err := n.replicas.Receive(out, from, message[1:])
 		if errors.Is(err, ErrNoReplica) {
-			n.sendVersion(t, from) // one of the two may have a stale map
+			n.sendVersion(out, from) // one of the two may have a stale map
 			return nil
 		}
 		return err
 	case TagAbandoned:
 		return n.replicas.ReceiveAbandoned(from, &r)
 	case TagForward:
-		return n.receiveForward(t, from, &r)
+		return n.receiveForward(out, from, &r)
 	case TagReply:
-		return n.forwards.receiveReply(t, &r)
+		return n.forwards.receiveReply(out, &r)
 	case TagWatch, TagWake:
 		return n.receiveWatch(from, tag, &r)
 	case TagVersion:
-		return n.receiveVersion(t, from, &r)
+		return n.receiveVersion(out, from, &r)
 	case TagMap:
 		return n.receiveMap(&r)
 	case TagInquiry, TagResponse:

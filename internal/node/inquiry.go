@@ -68,10 +68,10 @@ func (d *RPC) Ask(ctx context.Context, to uint32, topic string, question []byte)
 	d.waiting.Store(id, arrived)
 	defer d.waiting.Delete(id)
 
-	t := d.outbox.Begin()
-	b := wire.AppendString(wire.AppendWord(t.Message(TagInquiry), id), topic)
-	t.Send(to, peer.Urgent, wire.AppendString(b, string(question)))
-	t.End()
+	out := d.outbox.Begin()
+	b := wire.AppendString(wire.AppendWord(out.Message(TagInquiry), id), topic)
+	out.Send(to, peer.Urgent, wire.AppendString(b, string(question)))
+	out.End()
 
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
@@ -146,10 +146,10 @@ func (d *RPC) serve(from uint32, id uint64, topic string, question []byte) {
 	if len(body) > maxUrgentResponse {
 		lane = peer.Bulk
 	}
-	t := d.outbox.Begin()
-	defer t.End()
+	out := d.outbox.Begin()
+	defer out.End()
 	b := wire.AppendString(wire.AppendWord([]byte{TagResponse}, id), failure)
-	t.Send(from, lane, wire.AppendString(b, string(body)))
+	out.Send(from, lane, wire.AppendString(b, string(body)))
 }
 
 func (d *RPC) deliver(id uint64, failure string, body []byte) {

@@ -31,7 +31,7 @@ type Listing struct {
 }
 
 // List returns the first decisions in a range. It leaves out none that a client
-// was told before the call (see replica.Witness), and fails rather than risk that.
+// was told before the call (see replica.Attestation), and fails rather than risk that.
 func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
 	excerpts, err := rd.gather(ctx, r)
 	if err != nil {
@@ -65,7 +65,7 @@ func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) 
 		}
 	}
 	var excerpts []excerpt
-	var witnesses []replica.Witness
+	var attestations []replica.Attestation
 	var failures strings.Builder
 	ask(paxos.Majority(len(rd.node.Map().Groups[r.Group])))
 	for slow := time.After(spareAfter); pending > 0; {
@@ -76,9 +76,9 @@ func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) 
 			if pending--; got.err != nil {
 				fmt.Fprintf(&failures, "; node %s: %v", rd.nameOf(got.from), got.err)
 			} else {
-				excerpts, witnesses = append(excerpts, got.excerpt), append(witnesses, got.witness)
+				excerpts, attestations = append(excerpts, got.excerpt), append(attestations, got.attestation)
 			}
-			if replica.Conclusive(witnesses) {
+			if replica.Conclusive(attestations) {
 				return excerpts, nil
 			}
 			if got.err != nil || pending == 0 {

@@ -44,7 +44,7 @@ func (c *cluster) list(at int, prefix string) map[string]paxos.Proposal {
 func (c *cluster) plant(i int, records map[string]paxos.Record) {
 	c.t.Helper()
 	m, self := c.members[i], c.layout.Nodes[i]
-	s, err := store.Open(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: m.fs, MarkDir: m.markDir})
+	s, err := store.Open(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: m.fs, CounterDir: m.counterDir})
 	if err != nil {
 		c.t.Fatal(err)
 	}

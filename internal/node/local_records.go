@@ -27,23 +27,23 @@ func (rs *Replicas) Record(group uint32, slot string) (record paxos.Record, stat
 }
 
 // Scan is [store.Group.Scan] on the disk of a replica that has caught up. The
-// witness is taken first, so the records include all that it speaks for.
-func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Witness, error) {
+// attestation is taken first, so the records include all that it speaks for.
+func (rs *Replicas) Scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
 	g := rs.group(group)
 	if !g.enter() {
-		return replica.Witness{}, ErrNoReplica
+		return replica.Attestation{}, ErrNoReplica
 	}
 	saved, _ := g.disk.Saved()
-	witness, ok := g.replica.Witness(saved)
+	attestation, ok := g.replica.Attest(saved)
 	g.mu.Unlock()
 	if !ok {
-		return witness, errors.New("its replica has not caught up")
+		return attestation, errors.New("its replica has not caught up")
 	}
 	err := g.disk.Scan(prefix, after, visit)
 	if rs.group(group) != g {
-		return witness, ErrNoReplica // and its records may have been discarded meanwhile
+		return attestation, ErrNoReplica // and its records may have been discarded meanwhile
 	}
-	return witness, err
+	return attestation, err
 }
 
 // ScanConflicts is [store.Group.ScanConflicts], whether or not the replica has caught up.

@@ -11,8 +11,8 @@ import (
 // lookup is an event that waits for records.
 type lookup struct {
 	group *group
-	event func(*Turn) // runs with the group entered
-	asker Asker       // if set, is refused should the event never run
+	event func(*OutputBatch) // runs with the group entered
+	asker Asker              // if set, is refused should the event never run
 
 	pins []*pin
 	cold []coldRecord
@@ -25,7 +25,7 @@ type coldRecord struct {
 }
 
 // lookUp pins the slots of an event. The group must be entered.
-func (g *group) lookUp(event func(*Turn), slots ...string) *lookup {
+func (g *group) lookUp(event func(*OutputBatch), slots ...string) *lookup {
 	l := &lookup{group: g, event: event, pins: make([]*pin, len(slots))}
 	for i, slot := range slots {
 		if l.pins[i] = g.pin(slot); !l.pins[i].known {
@@ -37,9 +37,9 @@ func (g *group) lookUp(event func(*Turn), slots ...string) *lookup {
 
 // start runs the event now if it lacks nothing, and otherwise leaves it to r.
 // The group must be entered.
-func (l *lookup) start(t *Turn, r *reader) {
+func (l *lookup) start(out *OutputBatch, r *reader) {
 	if len(l.cold) == 0 || !r.add(l) {
-		l.conclude(t, len(l.cold) == 0)
+		l.conclude(out, len(l.cold) == 0)
 	}
 }
 
@@ -52,49 +52,49 @@ func (l *lookup) read() {
 	}
 }
 
-func (l *lookup) finish(t *Turn) {
+func (l *lookup) finish(out *OutputBatch) {
 	if !l.group.enter() {
-		l.refuse(t)
+		l.refuse(out)
 		return
 	}
-	defer l.group.leave(t)
+	defer l.group.leave(out)
 	for _, c := range l.cold {
 		if l.err == nil && !c.pin.known { // or else a flush has ended with a newer record
 			c.pin.record, c.pin.known = c.record, true
 		}
 	}
-	l.conclude(t, l.err == nil)
+	l.conclude(out, l.err == nil)
 }
 
-func (l *lookup) conclude(t *Turn, found bool) {
+func (l *lookup) conclude(out *OutputBatch, found bool) {
 	if found {
-		l.event(t)
+		l.event(out)
 	} else {
-		l.refuse(t)
+		l.refuse(out)
 	}
 	for _, p := range l.pins {
 		l.group.unpin(p)
 	}
 }
 
-func (l *lookup) refuse(t *Turn) {
+func (l *lookup) refuse(out *OutputBatch) {
 	if l.asker != nil {
-		t.Answer(l.asker, replica.Refused, "")
+		out.Answer(l.asker, replica.Refused, "")
 	}
 }
 
 // withRecords runs an event once it has read the slots' records, and reports whether
 // it did. It waits for the disk, so it is for a goroutine that nobody waits for.
 func (g *group) withRecords(event func(), slots ...string) (ran bool) {
-	t := g.node.Outbox.Begin()
-	defer t.End()
+	out := g.node.Outbox.Begin()
+	defer out.End()
 	if !g.enter() {
 		return false
 	}
-	l := g.lookUp(func(*Turn) { event(); ran = true }, slots...)
+	l := g.lookUp(func(*OutputBatch) { event(); ran = true }, slots...)
 	g.mu.Unlock()
 	l.read()
-	l.finish(t)
+	l.finish(out)
 	return ran
 }
 
@@ -122,9 +122,9 @@ func (p *blankPage) read() {
 	}
 }
 
-func (p *blankPage) finish(t *Turn) {
+func (p *blankPage) finish(out *OutputBatch) {
 	if p.err == nil && p.group.enter() {
 		p.group.mu.Unlock()
-		p.group.transmit(t, &p.Message)
+		p.group.transmit(out, &p.Message)
 	}
 }

@@ -25,7 +25,7 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 	keep(t, g, "slot", vote)
 
 	var seen paxos.Record
-	slow := g.lookUp(func(*Turn) { seen, _ = g.replica.Record("slot") }, "slot")
+	slow := g.lookUp(func(*OutputBatch) { seen, _ = g.replica.Record("slot") }, "slot")
 	slow.read()
 	if len(slow.cold) != 1 || slow.cold[0].record != vote {
 		t.Fatal("the vote was not read from the disk")

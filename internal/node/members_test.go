@@ -25,7 +25,7 @@ func (c *cluster) newcomer() topology.Node {
 	}
 	c.t.Cleanup(ports.Release)
 	i := len(c.members)
-	c.members = append(c.members, &member{markDir: c.t.TempDir()})
+	c.members = append(c.members, &member{counterDir: c.t.TempDir()})
 	c.t.Cleanup(func() { c.stop(i) })
 	c.setDisk(i, vfs.NewCrashableMem())
 	return topology.Node{Name: "n" + strconv.Itoa(i), Address: ports.Addr()}

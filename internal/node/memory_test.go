@@ -67,7 +67,7 @@ func (s *shuffle) beginEvent(slot string) {
 		s.event(slot)
 		return
 	}
-	l := s.g.lookUp(func(*Turn) { s.event(slot) }, slot)
+	l := s.g.lookUp(func(*OutputBatch) { s.event(slot) }, slot)
 	s.pending = append(s.pending, []func(){l.read, func() {
 		if len(l.cold) > 0 && l.cold[0].record != s.written[slot] {
 			s.overtaken++
@@ -86,7 +86,7 @@ func (s *shuffle) event(slot string) {
 		value := strings.Repeat("v", 1+2000*s.chance.IntN(2))
 		s.written[slot], _ = want.Accept(paxos.Ballot{Round: want.Promised.Round + 1}, paxos.Proposal{Key: "key", Value: value})
 		s.g.replica.Salvage([]replica.Entry{{Slot: slot, Record: s.written[slot]}})
-		s.inTurn(func(t *Turn) { s.g.apply(t) })
+		s.inTurn(func(out *OutputBatch) { s.g.apply(out) })
 	}
 }
 
@@ -107,8 +107,8 @@ func (s *shuffle) beginFlush() {
 	})
 }
 
-func (s *shuffle) inTurn(f func(*Turn)) {
-	t := s.g.node.Outbox.Begin()
-	defer t.End()
-	f(t)
+func (s *shuffle) inTurn(f func(*OutputBatch)) {
+	out := s.g.node.Outbox.Begin()
+	defer out.End()
+	f(out)
 }

@@ -15,27 +15,27 @@ const groupBytes = 2
 // ErrNoReplica says that the node runs no replica of a group.
 var ErrNoReplica = errors.New("it runs no replica of the group")
 
-func (g *group) send(t *Turn, m *replica.Message) {
+func (g *group) send(out *OutputBatch, m *replica.Message) {
 	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
 		g.open[m.Slot].prepared = true
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m})
 	} else {
-		g.transmit(t, m)
+		g.transmit(out, m)
 	}
 }
 
-func (g *group) transmit(t *Turn, m *replica.Message) {
+func (g *group) transmit(out *OutputBatch, m *replica.Message) {
 	lane := peer.Urgent
 	if m.Kind == replica.Pull || m.Kind == replica.Page {
 		lane = peer.Bulk
 	}
-	t.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(t.Message(TagReplica), uint16(g.id))))
+	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(TagReplica), uint16(g.id))))
 }
 
 // Receive hands another node's message, without its tag, to the replica that it is for.
-func (rs *Replicas) Receive(t *Turn, from uint32, b []byte) error {
+func (rs *Replicas) Receive(out *OutputBatch, from uint32, b []byte) error {
 	if len(b) < groupBytes {
 		return wire.ErrMalformed
 	}
@@ -47,9 +47,9 @@ func (rs *Replicas) Receive(t *Turn, from uint32, b []byte) error {
 	if !g.enter() {
 		return ErrNoReplica
 	}
-	defer g.leave(t)
+	defer g.leave(out)
 	if g.admit(m.Kind, len(b)) {
-		g.receive(t, &m)
+		g.receive(out, &m)
 	}
 	return nil
 }
@@ -73,15 +73,15 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 }
 
 // receive hands a message to the replica, now or once its records are in memory.
-func (g *group) receive(t *Turn, m *replica.Message) {
+func (g *group) receive(out *OutputBatch, m *replica.Message) {
 	g.noteRival(m)
 	switch {
 	case m.Kind == replica.Page:
 		later := *m
-		g.lookUp(func(t *Turn) { g.takePage(t, &later) }, slotsOf(m.Page.Entries)...).start(t, g.host.pages)
+		g.lookUp(func(out *OutputBatch) { g.takePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
 	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
 		later := *m
-		g.lookUp(func(t *Turn) { g.receive(t, &later) }, m.Slot).start(t, g.host.records)
+		g.lookUp(func(out *OutputBatch) { g.receive(out, &later) }, m.Slot).start(out, g.host.records)
 	default:
 		g.replica.Receive(m)
 	}

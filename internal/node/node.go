@@ -41,10 +41,10 @@ type Config struct {
 	PeerListener net.Listener
 	Guard        *access.Guard // nil for plain text
 
-	// FS, MarkDir and SyncMark are as in store.Options.
-	FS       vfs.FS
-	MarkDir  string
-	SyncMark bool
+	// FS, CounterDir and SyncCounter are as in store.Options.
+	FS          vfs.FS
+	CounterDir  string
+	SyncCounter bool
 	// TrustDisk vouches at every start for a disk of unknown standing.
 	TrustDisk bool
 
@@ -141,7 +141,7 @@ func (n *Node) openReplicas() (*Replicas, error) {
 		ID: n.id,
 		Store: store.Options{
 			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: n.id, NodeName: cfg.Name,
-			FS: cfg.FS, MarkDir: cfg.MarkDir, SyncMark: cfg.SyncMark, Logger: n.log,
+			FS: cfg.FS, CounterDir: cfg.CounterDir, SyncCounter: cfg.SyncCounter, Logger: n.log,
 		},
 		TrustDisk:      cfg.TrustDisk,
 		Map:            n.Map,

@@ -15,7 +15,7 @@ const (
 	burst = 4
 )
 
-// Outbox ends turns: it writes to their peers and wakes the flusher.
+// Outbox ends output batches: it writes to their peers and wakes the flusher.
 //
 // A packet or a flush costs far more than a decision in it, so output leaves in batches, at most
 // one for each round trip to the nearest neighbour, as in Nagle's algorithm. Where packets are
@@ -40,7 +40,7 @@ type OutboxNetwork interface {
 	Nearest() time.Duration
 }
 
-// NewOutbox returns an outbox, which must be connected before its first turn ends.
+// NewOutbox returns an outbox, which must be connected before its first output batch ends.
 func NewOutbox() *Outbox { return &Outbox{began: time.Now()} }
 
 // Connect gives the outbox its network.
@@ -50,24 +50,24 @@ func (o *Outbox) Connect(network OutboxNetwork) { o.network = network }
 func (o *Outbox) Gap() time.Duration { return min(o.network.Nearest(), maxGap) }
 
 // release lets t's output go, with whatever was held, or else holds it too.
-func (o *Outbox) release(t *Turn) {
+func (o *Outbox) release(out *OutputBatch) {
 	now := time.Since(o.began)
 	var flusher Flusher
 	o.mu.Lock()
-	o.collect(t)
+	o.collect(out)
 	switch {
 	case len(o.peers) == 0 && o.flusher == nil:
 	case now >= o.next:
 		gap := o.Gap()
 		o.next = max(o.next, now-burst*gap) + gap
-		t.peers, o.peers = o.peers, t.peers
+		out.peers, o.peers = o.peers, out.peers
 		flusher, o.flusher = o.flusher, nil
 	case !o.holding:
 		o.hold(o.next - now)
 	}
 	o.mu.Unlock()
 
-	for _, to := range t.peers {
+	for _, to := range out.peers {
 		o.network.Flush(to)
 	}
 	if flusher != nil {
@@ -76,15 +76,15 @@ func (o *Outbox) release(t *Turn) {
 }
 
 // collect moves what t has to do into the outbox.
-func (o *Outbox) collect(t *Turn) {
-	for _, to := range t.peers {
+func (o *Outbox) collect(out *OutputBatch) {
+	for _, to := range out.peers {
 		if !slices.Contains(o.peers, to) {
 			o.peers = append(o.peers, to)
 		}
 	}
-	t.peers = t.peers[:0]
-	if t.flusher != nil {
-		o.flusher = t.flusher
+	out.peers = out.peers[:0]
+	if out.flusher != nil {
+		o.flusher = out.flusher
 	}
 }
 
@@ -100,8 +100,8 @@ func (o *Outbox) expired() {
 	o.mu.Lock()
 	o.holding = false
 	o.mu.Unlock()
-	t := o.Begin()
-	o.release(t)
-	t.peers = t.peers[:0]
-	t.End()
+	out := o.Begin()
+	o.release(out)
+	out.peers = out.peers[:0]
+	out.End()
 }

@@ -29,14 +29,14 @@ func newMachine(roundTrip time.Duration) *machine {
 	return m
 }
 
-// busy ends turns that each need a write and a flush, a given time apart.
-func (m *machine) busy(turns int, apart time.Duration) {
-	for range turns {
+// busy ends batches that each need a write and a flush, a given time apart.
+func (m *machine) busy(batches int, apart time.Duration) {
+	for range batches {
 		time.Sleep(apart)
-		t := m.Begin()
-		t.Send(1, peer.Urgent, nil)
-		t.NeedFlush(m)
-		t.End()
+		out := m.Begin()
+		out.Send(1, peer.Urgent, nil)
+		out.NeedFlush(m)
+		out.End()
 	}
 }
 
@@ -44,12 +44,12 @@ func TestLightTrafficIsNeverHeldAndHeavyTrafficSharesItsFlushes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		m := newMachine(80 * time.Millisecond)
 		if m.busy(4, 0); m.flushes.Load() != 4 || m.writes.Load() != 4 {
-			t.Errorf("4 turns had %d flushes and %d writes at once", m.flushes.Load(), m.writes.Load())
+			t.Errorf("4 batches had %d flushes and %d writes at once", m.flushes.Load(), m.writes.Load())
 		}
 		m.busy(1000, 0)
 		flushes := m.flushes.Load()
 		if flushes > 10 {
-			t.Errorf("1,000 turns in one instant had %d flushes", flushes)
+			t.Errorf("1,000 batches in one instant had %d flushes", flushes)
 		}
 		time.Sleep(5 * time.Millisecond)
 		if later := m.flushes.Load() - flushes; later != 1 || m.writes.Load() != flushes+1 {
@@ -59,13 +59,13 @@ func TestLightTrafficIsNeverHeldAndHeavyTrafficSharesItsFlushes(t *testing.T) {
 }
 
 func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
-	const turns, apart = 1000, 200 * time.Microsecond
+	const batches, apart = 1000, 200 * time.Microsecond
 	synctest.Test(t, func(t *testing.T) {
 		quick, slow := newMachine(apart/2), newMachine(10*apart)
-		quick.busy(turns, apart)
-		slow.busy(turns, apart)
-		if quick.writes.Load() != turns || slow.writes.Load() > turns/8 {
-			t.Errorf("%d turns had %d writes on a quick network, and %d on a slow one", turns, quick.writes.Load(), slow.writes.Load())
+		quick.busy(batches, apart)
+		slow.busy(batches, apart)
+		if quick.writes.Load() != batches || slow.writes.Load() > batches/8 {
+			t.Errorf("%d batches had %d writes on a quick network, and %d on a slow one", batches, quick.writes.Load(), slow.writes.Load())
 		}
 	})
 }

@@ -78,14 +78,14 @@ func (g *group) holderName(seat paxos.Seat) string {
 
 // eachGroup enters each group in turn, and counts those for which f is true.
 func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
-	t := rs.node.Outbox.Begin()
-	defer t.End()
+	out := rs.node.Outbox.Begin()
+	defer out.End()
 	for _, g := range rs.host.Load().all() {
 		if g.enter() {
 			if f(g) {
 				count++
 			}
-			g.leave(t)
+			g.leave(out)
 		}
 	}
 	return count

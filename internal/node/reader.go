@@ -27,11 +27,11 @@ type errand interface {
 	// read is called with no lock held, and may take for ever.
 	read()
 	// finish acts on what was read, and does not block.
-	finish(t *Turn)
+	finish(out *OutputBatch)
 }
 
 // reader runs errands on goroutines that nobody waits for. One goroutine does as many
-// as it can, and finishes them in one turn. But before each read it makes sure that another
+// as it can, and finishes them in one output batch. But before each read it makes sure that another
 // is on its way to what is left, so that a slow read holds up nothing but its own errand.
 type reader struct {
 	outbox     *Outbox
@@ -155,9 +155,9 @@ func (r *reader) finishAll() {
 	r.finished = nil
 	r.mu.Unlock()
 	defer r.mu.Lock()
-	t := r.outbox.Begin()
-	defer t.End()
+	out := r.outbox.Begin()
+	defer out.End()
 	for _, e := range finished {
-		e.finish(t)
+		e.finish(out)
 	}
 }

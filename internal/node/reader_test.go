@@ -11,8 +11,8 @@ import (
 // delay is an errand whose read takes so long.
 type delay time.Duration
 
-func (d delay) read()      { time.Sleep(time.Duration(d)) }
-func (delay) finish(*Turn) {}
+func (d delay) read()             { time.Sleep(time.Duration(d)) }
+func (delay) finish(*OutputBatch) {}
 
 func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 	h := loneReplica(t, vfs.Default).host

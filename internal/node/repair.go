@@ -80,12 +80,12 @@ func (r *repair) run(ctx context.Context) {
 
 func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
-	t := r.host.node.Outbox.Begin()
-	defer t.End()
+	out := r.host.node.Outbox.Begin()
+	defer out.End()
 	for _, g := range r.host.all() {
 		if g.enter() {
 			next = min(next, g.tick(now))
-			g.leave(t)
+			g.leave(out)
 		}
 	}
 	return next

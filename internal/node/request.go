@@ -59,9 +59,9 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 		return n.wait(ctx, req)
 	}
 	result := make(chan Result, 1)
-	t := n.outbox.Begin()
-	n.submit(ctx, t, req, func(r Result) { result <- r })
-	t.End()
+	out := n.outbox.Begin()
+	n.submit(ctx, out, req, func(r Result) { result <- r })
+	out.End()
 	select {
 	case r := <-result:
 		return r
@@ -80,9 +80,9 @@ var (
 // Submit is Do without a goroutine. It calls done once, perhaps before it
 // returns. done runs on a goroutine that others wait for, and must not block.
 func (n *Node) Submit(req Request, done func(Result)) {
-	t := n.outbox.Begin()
-	n.submit(context.Background(), t, req, done)
-	t.End()
+	out := n.outbox.Begin()
+	n.submit(context.Background(), out, req, done)
+	out.End()
 }
 
 // Burst submits requests that arrived together, so that all of them cost one
@@ -90,7 +90,7 @@ func (n *Node) Submit(req Request, done func(Result)) {
 // which must not block before End.
 type Burst struct {
 	node *Node
-	turn *Turn
+	out  *OutputBatch
 }
 
 // Burst begins a burst.
@@ -98,13 +98,13 @@ func (n *Node) Burst() Burst { return Burst{n, n.outbox.Begin()} }
 
 // Submit is like [Node.Submit], but the request may go no further until End.
 func (b Burst) Submit(req Request, done func(Result)) {
-	b.node.submit(context.Background(), b.turn, req, done)
+	b.node.submit(context.Background(), b.out, req, done)
 }
 
 // End sends the burst's requests on their way.
-func (b Burst) End() { b.turn.End() }
+func (b Burst) End() { b.out.End() }
 
-func (n *Node) submit(caller context.Context, t *Turn, req Request, done func(Result)) {
+func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, done func(Result)) {
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return
@@ -120,7 +120,7 @@ func (n *Node) submit(caller context.Context, t *Turn, req Request, done func(Re
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
 		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
 	}
-	c.start(t)
+	c.start(out)
 }
 
 // deadlineFrom returns when a call that begins now is given up. However long it has queued, one replica gets its time.

@@ -79,13 +79,13 @@ func (g *group) nextLook(waited time.Duration) time.Duration {
 }
 
 // closeIfDone drops the slot's entry if nobody waits for the slot any more.
-func (g *group) closeIfDone(t *Turn, slot string) {
+func (g *group) closeIfDone(out *OutputBatch, slot string) {
 	s := g.open[slot]
 	if s == nil || g.replica.Open(slot) {
 		return
 	}
 	if s.prepared && !g.replica.Knows(slot) {
-		g.sendAbandoned(t, slot)
+		g.sendAbandoned(out, slot)
 	}
 	if s.prepared = false; len(s.parked) == 0 {
 		s.timer.Stop()
@@ -95,11 +95,11 @@ func (g *group) closeIfDone(t *Turn, slot string) {
 }
 
 // sendAbandoned tells the other seats to wait no longer for this replica's round.
-func (g *group) sendAbandoned(t *Turn, slot string) {
+func (g *group) sendAbandoned(out *OutputBatch, slot string) {
 	epoch := g.replica.Header().Epoch
-	for _, life := range epoch[:epoch.Size()] {
-		if life.Holder != g.node.ID {
-			t.Send(life.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(t.Message(TagAbandoned), uint64(g.id)), slot))
+	for _, incarnation := range epoch[:epoch.Size()] {
+		if incarnation.Holder != g.node.ID {
+			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(TagAbandoned), uint64(g.id)), slot))
 		}
 	}
 }
@@ -120,12 +120,12 @@ func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
 }
 
 func (g *group) look(slot string, s *openSlot) {
-	t := g.node.Outbox.Begin()
-	defer t.End()
+	out := g.node.Outbox.Begin()
+	defer out.End()
 	if !g.enter() {
 		return
 	}
-	defer g.leave(t)
+	defer g.leave(out)
 	if g.open[slot] != s {
 		return // the timer fired just as the slot was closed
 	}
@@ -143,14 +143,14 @@ func (g *group) look(slot string, s *openSlot) {
 		g.replica.Timeout(slot)
 	}
 	s.timer.Reset(g.nextLook(now.Sub(s.asked)))
-	g.closeIfDone(t, slot)
+	g.closeIfDone(out, slot)
 }
 
 func (g *group) linkBrokeWithin(while time.Duration) bool {
 	epoch := g.replica.Header().Epoch
-	for _, life := range epoch[:epoch.Size()] {
+	for _, incarnation := range epoch[:epoch.Size()] {
 		// What is sent to a node that stays down is lost again.
-		if g.node.BrokeWithin(life.Holder, while) && g.node.Up(life.Holder) {
+		if g.node.BrokeWithin(incarnation.Holder, while) && g.node.Up(incarnation.Holder) {
 			return true
 		}
 	}

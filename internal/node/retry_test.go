@@ -51,7 +51,7 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	header.Epoch[other].Count++
 	g.replica.Receive(&replica.Message{Kind: replica.NoVote, Seat: other, Epoch: header.Epoch})
 	if !preparesAfterFlush() {
-		t.Error("a round waits for its timer, though another seat has begun a new life")
+		t.Error("a round waits for its timer, though another seat has begun a new incarnation")
 	}
 }
 
@@ -63,7 +63,7 @@ func TestAReadAsksAgainInANewEpochUnlessItWaitsForARival(t *testing.T) {
 				r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}})
 				r.hear(replica.Message{Kind: replica.HasVote})
 			}
-			r.event(func(*Turn) {
+			r.event(func(*OutputBatch) {
 				header := r.replica.Header()
 				other := (header.Seat + 1) % 3
 				header.Epoch[other].Count++
@@ -108,29 +108,29 @@ func (noListener) Close() error              { return nil }
 
 type nobody struct{}
 
-func (nobody) Answered(*Turn, replica.Outcome, string) {}
-func (nobody) Receive(uint32, peer.Lane, [][]byte)     {}
-func (nobody) Changed(uint32, bool)                    {}
+func (nobody) Answered(*OutputBatch, replica.Outcome, string) {}
+func (nobody) Receive(uint32, peer.Lane, [][]byte)            {}
+func (nobody) Changed(uint32, bool)                           {}
 
-func (r distantReplica) event(event func(*Turn)) {
-	t := r.node.Outbox.Begin()
-	defer t.End()
+func (r distantReplica) event(event func(*OutputBatch)) {
+	out := r.node.Outbox.Begin()
+	defer out.End()
 	r.enter()
-	defer r.leave(t)
-	event(t)
+	defer r.leave(out)
+	event(out)
 }
 
 func (r distantReplica) read() {
-	r.event(func(*Turn) { r.ask(&replicaRequest{Slot: "slot"}, nobody{}) })
+	r.event(func(*OutputBatch) { r.ask(&replicaRequest{Slot: "slot"}, nobody{}) })
 }
 
 // hear delivers a message from another seat.
 func (r distantReplica) hear(m replica.Message) {
-	r.event(func(t *Turn) {
+	r.event(func(out *OutputBatch) {
 		header := r.replica.Header()
 		m.Slot, m.Seat, m.Epoch = "slot", (header.Seat+1)%3, header.Epoch
 		m.From, m.Query = header.Epoch[m.Seat].Holder, replica.QueryID{Boot: 1, Request: r.lastRequest}
-		r.receive(t, &m)
+		r.receive(out, &m)
 	})
 }
 
@@ -138,7 +138,7 @@ func (r distantReplica) hear(m replica.Message) {
 func (r distantReplica) roundAfter(delay time.Duration) (round uint64) {
 	time.Sleep(delay)
 	synctest.Wait()
-	r.event(func(*Turn) {
+	r.event(func(*OutputBatch) {
 		record, _ := r.replica.Record("slot")
 		round = record.Promised.Round
 	})
@@ -170,7 +170,7 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 	for vote, cast := range map[string]func(distantReplica){
 		"from before a restart": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*Turn) { clear(r.rivals.rounds) })
+			r.event(func(*OutputBatch) { clear(r.rivals.rounds) })
 		},
 		"from before an outage": func(r distantReplica) {
 			r.hear(accept)
@@ -178,15 +178,15 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 		},
 		"for a node that has restarted": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+			r.event(func(*OutputBatch) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
 		},
 		"over a link too slow for it to end in time": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*Turn) { r.node.RoundTrip = func(uint32) time.Duration { return 800 * time.Millisecond } })
+			r.event(func(*OutputBatch) { r.node.RoundTrip = func(uint32) time.Duration { return 800 * time.Millisecond } })
 		},
 		"for a node that has just died": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*Turn) { r.node.Suspects = func(uint32) bool { return true } })
+			r.event(func(*OutputBatch) { r.node.Suspects = func(uint32) bool { return true } })
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -203,7 +203,7 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 func TestARoundDoesNotWaitForARivalThatIsAsStuck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
-		r.event(func(*Turn) { r.ask(&replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(*OutputBatch) { r.ask(&replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
 		own := paxos.Ballot{Round: 1, Seat: r.replica.Header().Seat, Boot: 1}
 		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 2}})
 		time.Sleep(roundTrip)
@@ -255,14 +255,16 @@ func TestAReadLeavesARivalAtWorkTimeForTwoSlowFlushes(t *testing.T) {
 // replicaOutcomes is an Asker that keeps what it is told.
 type replicaOutcomes chan replica.Outcome
 
-func (o replicaOutcomes) Answered(_ *Turn, outcome replica.Outcome, _ string) { o <- outcome }
+func (o replicaOutcomes) Answered(_ *OutputBatch, outcome replica.Outcome, _ string) { o <- outcome }
 
 func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	theirs := paxos.Proposal{Key: "theirs"}
 	meet := func(t *testing.T) (distantReplica, replicaOutcomes) {
 		r, told := newDistantReplica(t), make(replicaOutcomes, 1)
 		r.hear(replica.Message{Kind: replica.Accept, Ballot: paxos.Ballot{Round: 1}, Proposal: theirs})
-		r.event(func(t *Turn) { r.take(t, &replicaRequest{Slot: "slot", Propose: true, Proposal: theirs}, told) })
+		r.event(func(out *OutputBatch) {
+			r.take(out, &replicaRequest{Slot: "slot", Propose: true, Proposal: theirs}, told)
+		})
 		if r.roundAfter(5*roundTrip) != 1 {
 			t.Error("a proposal undoes a round that is at work")
 		}
@@ -277,7 +279,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := meet(t)
-		r.event(func(*Turn) { r.node.Suspects = func(uint32) bool { return true } })
+		r.event(func(*OutputBatch) { r.node.Suspects = func(uint32) bool { return true } })
 		if r.roundAfter(aLook*5/4) != 2 {
 			t.Error("a proposal goes on waiting for a node that is suspected")
 		}
@@ -290,17 +292,17 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 		askedAgainIn := func(while time.Duration) (again bool) {
 			began := time.Now()
 			r.roundAfter(while)
-			r.event(func(*Turn) { again = r.open["slot"].asked.After(began) })
+			r.event(func(*OutputBatch) { again = r.open["slot"].asked.After(began) })
 			return again
 		}
-		r.event(func(*Turn) { r.ask(&replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(*OutputBatch) { r.ask(&replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
 		if askedAgainIn(Patience - time.Millisecond) {
 			t.Error("it repeats what a live connection will deliver")
 		}
 		if !askedAgainIn(Patience * 2 / 3) {
 			t.Error("it never repeats what a seat may have dropped")
 		}
-		r.event(func(*Turn) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+		r.event(func(*OutputBatch) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
 		if !askedAgainIn(aLook * 5 / 4) {
 			t.Error("it does not repeat what was lost with a connection")
 		}
@@ -333,7 +335,7 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
 		r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
-		r.event(func(t *Turn) { r.take(t, &replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
+		r.event(func(out *OutputBatch) { r.take(out, &replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
 		var rs Replicas
 		rs.host.Store(r.host)
 		r.host.groups = make([]atomic.Pointer[group], r.id+1)

@@ -63,7 +63,7 @@ func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok b
 	}
 	for i, seat := range seats {
 		// To name a new holder here would fence the old one before the copy.
-		cfg.Holders[i] = replica.Life{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
+		cfg.Holders[i] = replica.Incarnation{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
 	}
 	return cfg, true
 }
@@ -143,11 +143,11 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 }
 
 func (h *host) rehome(g *group, homes paxos.Homes) {
-	t := h.node.Outbox.Begin()
-	defer t.End()
+	out := h.node.Outbox.Begin()
+	defer out.End()
 	if g.enter() {
 		g.replica.Rehome(homes)
-		g.leave(t)
+		g.leave(out)
 	}
 }
 
@@ -158,8 +158,8 @@ func (g *group) dispensable(nodes []uint32) bool {
 	}
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0
-	for seat, life := range epoch[:epoch.Size()] {
-		if slices.Contains(nodes, life.Holder) && life.Holder != g.node.ID && g.copying.seats[seat].voting() {
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		if slices.Contains(nodes, incarnation.Holder) && incarnation.Holder != g.node.ID && g.copying.seats[seat].voting() {
 			voters++
 		}
 	}

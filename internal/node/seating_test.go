@@ -45,6 +45,6 @@ func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 
 	next := h.group(0)
 	if got := next.replica.Header().Epoch[seat]; next == g || got != claimed[seat] {
-		t.Errorf("the next replica knows of life %+v, and the disk of %+v", got, claimed[seat])
+		t.Errorf("the next replica knows of incarnation %+v, and the disk of %+v", got, claimed[seat])
 	}
 }

@@ -45,12 +45,12 @@ type census map[ReplicaState][]string
 
 func (g *group) census() census {
 	header, reach := g.replica.Header(), census{}
-	for seat, life := range header.Epoch[:header.Epoch.Size()] {
-		holder, _ := g.node.Map().Node(life.Holder)
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
+		holder, _ := g.node.Map().Node(incarnation.Holder)
 		switch s, own := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat; {
 		case own && !g.heir():
 			reach[g.state()] = append(reach[g.state()], holder.Address)
-		case !own && !s.heard.IsZero() && g.node.Up(life.Holder):
+		case !own && !s.heard.IsZero() && g.node.Up(incarnation.Holder):
 			state := stateOf(s.joined, s.standing)
 			reach[state] = append(reach[state], holder.Address)
 		}
@@ -59,12 +59,12 @@ func (g *group) census() census {
 }
 
 // awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
-// life in which the group formed. It has lost nothing, and joins as soon as it hears of that.
+// incarnation in which the group formed. It has lost nothing, and joins as soon as it hears of that.
 func (g *group) awaitsFounder() bool {
 	header := g.replica.Header()
-	for seat, life := range header.Epoch[:header.Epoch.Size()] {
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s := &g.copying.seats[seat]
-		if life == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(life.Holder) {
+		if incarnation == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(incarnation.Holder) {
 			return true
 		}
 	}

@@ -92,9 +92,9 @@ func (n *Node) watchElsewhere(slot string) {
 }
 
 func (n *Node) sendSlot(to uint32, tag byte, slot string) {
-	t := n.outbox.Begin()
-	defer t.End()
-	t.Send(to, peer.Urgent, wire.AppendString(t.Message(tag), slot))
+	out := n.outbox.Begin()
+	defer out.End()
+	out.Send(to, peer.Urgent, wire.AppendString(out.Message(tag), slot))
 }
 
 // receiveWatch acts on another node's wish to hear if a slot is decided before

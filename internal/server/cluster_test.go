@@ -52,7 +52,7 @@ func layOut(t testing.TB) []*member {
 	var members []*member
 	for _, n := range nodes {
 		log := slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelWarn}))
-		cfg := node.Config{Map: m, Name: n.Name, Dir: t.TempDir(), MarkDir: t.TempDir(), FS: vfs.Default, Logger: log}
+		cfg := node.Config{Map: m, Name: n.Name, Dir: t.TempDir(), CounterDir: t.TempDir(), FS: vfs.Default, Logger: log}
 		members = append(members, &member{t: t, addr: n.Address, cfg: server.Config{Node: cfg}})
 	}
 	return members

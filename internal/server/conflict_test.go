@@ -33,7 +33,7 @@ func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
 	decide(a, "later", "its flush stores that decision")
 	a.stop()
 	b.stop()
-	b.cfg.Node.Dir, b.cfg.Node.MarkDir, b.cfg.Node.TrustDisk = rolledBack, t.TempDir(), true
+	b.cfg.Node.Dir, b.cfg.Node.CounterDir, b.cfg.Node.TrustDisk = rolledBack, t.TempDir(), true
 	b.start()
 	c.start()
 	decide(b, "twice", "second")

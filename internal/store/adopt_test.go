@@ -45,7 +45,7 @@ func TestAnOldCopyThatNobodyFlushedSurvivesALossOfPowerOnceItIsOpened(t *testing
 func TestACopyThatNobodyFlushedSurvivesALossOfPowerWhateverTheEvidence(t *testing.T) {
 	for evidence, prepare := range map[replica.Standing]func(*testing.T, *node){
 		replica.Current: func(*testing.T, *node) {},
-		replica.Unknown: func(t *testing.T, n *node) { n.opts.MarkDir = t.TempDir() }, // another machine
+		replica.Unknown: func(t *testing.T, n *node) { n.opts.CounterDir = t.TempDir() }, // another machine
 		replica.Behind:  func(_ *testing.T, n *node) { n.open().join(0) },
 	} {
 		t.Run(evidence.String(), func(t *testing.T) {

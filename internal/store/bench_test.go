@@ -35,9 +35,9 @@ type benchStore struct {
 
 func newBenchStore(b *testing.B) *benchStore {
 	s := &benchStore{b: b, opts: store.Options{Dir: b.TempDir(), Node: 1, Logger: slog.New(slog.DiscardHandler)}}
-	s.opts.MarkDir = b.TempDir()
-	if inMemory, err := os.MkdirTemp("/dev/shm", "marks"); err == nil { // like the default
-		s.opts.MarkDir = inMemory
+	s.opts.CounterDir = b.TempDir()
+	if inMemory, err := os.MkdirTemp("/dev/shm", "counters"); err == nil { // like the default
+		s.opts.CounterDir = inMemory
 		b.Cleanup(func() { must(b, os.RemoveAll(inMemory)) })
 	}
 	s.open()

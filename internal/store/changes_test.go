@@ -204,7 +204,7 @@ func drawEntry(t *rapid.T) replica.Entry {
 // Three nodes write, crash, roll back and copy from each other, with any cursor
 // that they ever held. Whoever is told End must hold all that the source does.
 func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
-	markDirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+	counterDirs := []string{t.TempDir(), t.TempDir(), t.TempDir()}
 	rapid.Check(t, func(t *rapid.T) {
 		type backup struct {
 			disk *vfs.MemFS
@@ -213,7 +213,7 @@ func TestWhoeverReachesTheEndOfACopyHoldsEverything(t *testing.T) {
 		var nodes [3]*modelled
 		var backups [3][]backup
 		for i := range nodes {
-			nodes[i] = &modelled{newNodeIn(t, markDirs[i]).open(), records{}, []replica.Cursor{"", "rubbish"}}
+			nodes[i] = &modelled{newNodeIn(t, counterDirs[i]).open(), records{}, []replica.Cursor{"", "rubbish"}}
 			nodes[i].Shrink()
 		}
 		pick := rapid.IntRange(0, len(nodes)-1)

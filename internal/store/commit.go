@@ -46,7 +46,7 @@ func (s *Store) Commit(updates []Update) error {
 }
 
 // write is the only way to the disk: it syncs what fill adds, together with the
-// next position, and then moves the mark. The caller holds s.writing.
+// next position, and then moves the rollback counter. The caller holds s.writing.
 func (s *Store) write(fill func(*stager)) error {
 	return s.use(func() error {
 		token := rand.Uint64()
@@ -64,8 +64,8 @@ func (s *Store) write(fill func(*stager)) error {
 		if err := s.persist(st.batch); err != nil {
 			return err
 		}
-		if s.mark != nil && s.fuse.Err() == nil {
-			s.fuse.Blow(s.mark.Advance(s.position.Stamp))
+		if s.counter != nil && s.fuse.Err() == nil {
+			s.fuse.Blow(s.counter.Advance(s.position.Stamp))
 		}
 		return nil
 	})

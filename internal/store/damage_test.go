@@ -119,7 +119,7 @@ func spoilt(t *testing.T, try func(t *testing.T, n *node)) {
 			t.Run(path.Base(file)+" "+way, func(t *testing.T) {
 				t.Parallel()
 				n := newNodeIn(t, t.TempDir()).swap(aged.disk)
-				must(t, os.CopyFS(n.opts.MarkDir, os.DirFS(aged.opts.MarkDir)))
+				must(t, os.CopyFS(n.opts.CounterDir, os.DirFS(aged.opts.CounterDir)))
 				spoil(n)
 				try(t, n)
 			})
@@ -146,7 +146,7 @@ func TestADamagedStoreNeverPassesForCurrentWithRecordsMissing(t *testing.T) {
 	})
 }
 
-func TestAManifestThatLosesTablesIsNoticedWithoutAMark(t *testing.T) {
+func TestAManifestThatLosesTablesIsNoticedWithoutACounter(t *testing.T) {
 	aged := agedNode(t)
 	// A log that waits to be overwritten would make up for the table that it became.
 	for _, log := range aged.logs() {
@@ -177,7 +177,7 @@ func TestALogThatEndsEarlyIsKept(t *testing.T) {
 	n.expectKeptAside(cut)
 }
 
-func TestRotInTheMiddleOfALogIsNoticedWithoutAMarkAndCostsOneCommit(t *testing.T) {
+func TestRotInTheMiddleOfALogIsNoticedWithoutACounterAndCostsOneCommit(t *testing.T) {
 	aged := agedNode(t)
 	log := aged.logInUse()
 	n := newNodeIn(t, t.TempDir()).swap(aged.disk)

@@ -8,8 +8,8 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// Why an old copy never comes out Current. Nothing is confirmed before the mark
-// names its commit, and no Open returns before it has moved the mark
+// Why an old copy never comes out Current. Nothing is confirmed before the rollback counter
+// names its commit, and no Open returns before it has moved the rollback counter
 // to its own lineage. So a store that has the marked commit has all that was
 // confirmed, or else carries the doubt that an earlier Open wrote into it in
 // the same commit as its new lineage.
@@ -30,27 +30,27 @@ func (d doubts) about(headerFlush uint64) replica.Standing {
 	return replica.Current
 }
 
-// finding is what Open makes of a store and the mark that it found.
+// finding is what Open makes of a store and the rollback counter that it found.
 type finding struct {
 	standing replica.Standing
 	reason   string
 }
 
-// judge calls an empty store new only if no mark shows that the node has run before, in
+// judge calls an empty store new only if no rollback counter shows that the node has run before, in
 // whatever directory. New stores found their groups, and would decide every slot again.
-func judge(p position, blank bool, marked *RollbackCounter) finding {
-	found := marked.Found
+func judge(p position, blank bool, counter *RollbackCounter) finding {
+	found := counter.Found
 	reached := found == nil || p.judged == found.Stamp || p.Lineage == found.Lineage && p.Flushes >= found.Flushes
 	switch {
 	case p.Lineage == 0 && p.doubts.behindAt > 0:
 		return finding{replica.Behind, "it replaces damaged files"}
 	case reached && blank:
 		return finding{replica.Current, "it is new"}
-	case reached && (found == nil || marked.Expired):
-		return finding{replica.Unknown, "there is no mark to compare it with, as after a reboot"}
+	case reached && (found == nil || counter.Expired):
+		return finding{replica.Unknown, "there is no rollback counter to compare it with, as after a reboot"}
 	case reached:
-		return finding{replica.Current, "it has reached its mark"}
-	case blank && marked.Elsewhere():
+		return finding{replica.Current, "it has reached its rollback counter"}
+	case blank && counter.Elsewhere():
 		return finding{replica.Behind, "it is empty, and this node last ran in another directory: check --data"}
 	case blank:
 		return finding{replica.Behind, "it is empty, and was not before"}
@@ -61,18 +61,18 @@ func judge(p position, blank bool, marked *RollbackCounter) finding {
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
-func (s *Store) inspect(marked *RollbackCounter) (finding, error) {
+func (s *Store) inspect(counter *RollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadGroups))
-	return judge(s.position, len(s.groups) == 0, marked), err
+	return judge(s.position, len(s.groups) == 0, counter), err
 }
 
-// beginLineage makes the finding durable, and only then moves the mark.
-func (s *Store) beginLineage(marked *RollbackCounter, f finding) error {
+// beginLineage makes the finding durable, and only then moves the rollback counter.
+func (s *Store) beginLineage(counter *RollbackCounter, f finding) error {
 	p := &s.position
 	p.Lineage = rand.Uint64()
 	p.judged = Stamp{}
-	if marked.Found != nil {
-		p.judged = marked.Found.Stamp
+	if counter.Found != nil {
+		p.judged = counter.Found.Stamp
 	}
 	switch f.standing {
 	case replica.Unknown:
@@ -91,11 +91,11 @@ func (s *Store) beginLineage(marked *RollbackCounter, f finding) error {
 	if err := s.use(s.beginLog); err != nil {
 		return err
 	}
-	if err := marked.Begin(p.Stamp); err != nil {
+	if err := counter.Begin(p.Stamp); err != nil {
 		return err
 	}
 	p.judged = Stamp{}
-	s.mark, s.doubts = marked, p.doubts
+	s.counter, s.doubts = counter, p.doubts
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
 	return nil
 }

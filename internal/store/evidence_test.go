@@ -27,7 +27,7 @@ func TestAnOldCopyIsBehindUntilEachGroupHasTakenNote(t *testing.T) {
 
 	n.swap(old).open().expectEvidence(0, replica.Behind)
 	n.decide(10, 20)
-	n.crash().open().expectEvidence(0, replica.Behind) // although the mark matches now
+	n.crash().open().expectEvidence(0, replica.Behind) // although the rollback counter matches now
 
 	n.join(0)
 	n.expectEvidence(0, replica.Current)
@@ -61,7 +61,7 @@ func TestAnEmptyDirectoryIsBehindIfTheNodeRanBefore(t *testing.T) {
 	}
 }
 
-func TestAMarkFromBeforeARebootStillExposesAnOldCopy(t *testing.T) {
+func TestACounterFromBeforeARebootStillExposesAnOldCopy(t *testing.T) {
 	n := workingNode(t)
 	old := n.backup()
 	n.decide(10, 11)
@@ -69,10 +69,10 @@ func TestAMarkFromBeforeARebootStillExposesAnOldCopy(t *testing.T) {
 	n.swap(old).open().expectEvidence(0, replica.Behind)
 }
 
-func TestAfterARebootOnlyASyncedMarkCounts(t *testing.T) {
+func TestAfterARebootOnlyASyncedCounterCounts(t *testing.T) {
 	n := workingNode(t)
 	store.Reboot(t)
-	n.opts.SyncMark = true
+	n.opts.SyncCounter = true
 	n.crash().open().expectEvidence(0, replica.Unknown)
 	n.crash().open().expectEvidence(0, replica.Unknown)
 	n.join(0)
@@ -83,34 +83,34 @@ func TestAfterARebootOnlyASyncedMarkCounts(t *testing.T) {
 	n.crash().open().expectEvidence(0, replica.Current)
 	store.Reboot(t)
 	n.swap(old).open().expectEvidence(0, replica.Behind)
-	n.crash().opts.MarkDir = t.TempDir()
+	n.crash().opts.CounterDir = t.TempDir()
 	n.open().expectEvidence(0, replica.Behind) // a lesser doubt does not replace it
 }
 
-// readMark returns the path and the contents of the mark.
-func (n *node) readMark() (string, []byte) {
-	marks, err := filepath.Glob(filepath.Join(n.opts.MarkDir, "*.mark"))
+// readCounter returns the path and the contents of the rollback counter.
+func (n *node) readCounter() (string, []byte) {
+	counters, err := filepath.Glob(filepath.Join(n.opts.CounterDir, "*.mark"))
 	must(n.t, err)
-	mark, err := os.ReadFile(marks[0])
+	counter, err := os.ReadFile(counters[0])
 	must(n.t, err)
-	return marks[0], mark
+	return counters[0], counter
 }
 
-func TestACrashBeforeOpenHasMovedTheMarkRaisesNoDoubt(t *testing.T) {
+func TestACrashBeforeOpenHasMovedTheCounterRaisesNoDoubt(t *testing.T) {
 	n := workingNode(t).crash()
-	path, mark := n.readMark()
+	path, counter := n.readCounter()
 	for range 2 {
 		n.open().expectEvidence(0, replica.Current)
 		n.crash()
-		must(t, os.WriteFile(path, mark, 0o600))
+		must(t, os.WriteFile(path, counter, 0o600))
 	}
 }
 
-func TestASpoiltMarkIsNoEvidence(t *testing.T) {
+func TestASpoiltCounterIsNoEvidence(t *testing.T) {
 	n := workingNode(t).crash()
-	path, mark := n.readMark()
-	mark[16]-- // one flush fewer
-	must(t, os.WriteFile(path, mark, 0o600))
+	path, counter := n.readCounter()
+	counter[16]-- // one flush fewer
+	must(t, os.WriteFile(path, counter, 0o600))
 
 	n.open().expectEvidence(0, replica.Unknown)
 }

@@ -215,7 +215,7 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 		})
 		reboot := func() {
 			var err error
-			n.opts.MarkDir, err = os.MkdirTemp(base, "")
+			n.opts.CounterDir, err = os.MkdirTemp(base, "")
 			must(t, err)
 		}
 		reboot()

@@ -35,10 +35,10 @@ const dataDir = "/var/data"
 
 func newNode(t *testing.T) *node { return newNodeIn(t, t.TempDir()).open() }
 
-func newNodeIn(t failer, markDir string) *node {
+func newNodeIn(t failer, counterDir string) *node {
 	n := &node{t: t, disk: vfs.NewCrashableMem(), opts: store.Options{
 		Dir: dataDir, Cluster: [16]byte{1}, Node: 1, NodeName: "a",
-		MarkDir: markDir, Logger: slog.New(slog.DiscardHandler),
+		CounterDir: counterDir, Logger: slog.New(slog.DiscardHandler),
 	}}
 	t.Cleanup(func() {
 		n.stop()

@@ -16,16 +16,16 @@ type Options struct {
 	Cluster  [16]byte
 	Node     uint32
 	NodeName string
-	// FS holds Dir; nil means the real file system. The mark is always on the
+	// FS holds Dir; nil means the real file system. The rollback counter is always on the
 	// real one, since it has to outlive whatever happens to Dir.
 	FS vfs.FS
-	// MarkDir holds the mark, and must never be backed up or restored. The
+	// CounterDir holds the rollback counter, and must never be backed up or restored. The
 	// default is in memory that lasts until the machine reboots.
-	MarkDir string
-	// SyncMark syncs the mark at each commit, so that it is evidence after a
-	// reboot too. It needs a MarkDir, best on another device.
-	SyncMark bool
-	Logger   *slog.Logger
+	CounterDir string
+	// SyncCounter syncs the rollback counter at each commit, so that it is evidence after a
+	// reboot too. It needs a CounterDir, best on another device.
+	SyncCounter bool
+	Logger      *slog.Logger
 }
 
 // currentBoot is a variable so that tests can reboot.
@@ -45,22 +45,22 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, ExplainFull(err)
 	}
-	marked, err := OpenRollbackCounter(RollbackOptions{
-		Dir: opts.MarkDir, Sync: opts.SyncMark, DataDir: opts.Dir, Boot: currentBoot(),
+	counter, err := OpenRollbackCounter(RollbackOptions{
+		Dir: opts.CounterDir, Sync: opts.SyncCounter, DataDir: opts.Dir, Boot: currentBoot(),
 		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, Format: FormatVersion,
 	})
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
-	s, err := start(dir, marked)
+	s, err := start(dir, counter)
 	if errors.Is(err, ErrDamaged) {
 		if err = dir.setAside(err); err == nil {
-			s, err = start(dir, marked)
+			s, err = start(dir, counter)
 		}
 	}
 	if err != nil {
 		err = fmt.Errorf("open the store in %s: %w", opts.Dir, ExplainFull(err))
-		return nil, errors.Join(err, marked.Close(), lock.Close())
+		return nil, errors.Join(err, counter.Close(), lock.Close())
 	}
 	s.lock = lock
 	s.kept.Release()
@@ -69,7 +69,7 @@ func Open(opts Options) (*Store, error) {
 }
 
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.
-func start(dir *directory, marked *RollbackCounter) (*Store, error) {
+func start(dir *directory, counter *RollbackCounter) (*Store, error) {
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
 		return nil, err
@@ -92,7 +92,7 @@ func start(dir *directory, marked *RollbackCounter) (*Store, error) {
 		s.compactions.resume() // none was cut short
 	}
 	go s.warm()
-	finding, err := s.inspect(marked)
+	finding, err := s.inspect(counter)
 	if err == nil && found.live && finding.standing == replica.Behind {
 		dir.copyLogsAside(found.lastDamaged + 1)
 	}
@@ -100,7 +100,7 @@ func start(dir *directory, marked *RollbackCounter) (*Store, error) {
 		err = s.adopt(!found.live)
 	}
 	if err == nil {
-		err = s.beginLineage(marked, finding)
+		err = s.beginLineage(counter, finding)
 	}
 	if err != nil {
 		return nil, errors.Join(err, s.Close())

@@ -13,8 +13,8 @@ import (
 // position is rewritten by every commit.
 type position struct {
 	Stamp
-	// judged is the mark that Open compared the store with. It is set only in
-	// the first commit after Open, since a crash may come between that commit and its own mark.
+	// judged is the rollback counter that Open compared the store with. It is set only in
+	// the first commit after Open, since a crash may come between that commit and its own rollback counter.
 	judged Stamp
 	doubts doubts
 	// tally is the sum of a random token from each commit. Pebble adds up the

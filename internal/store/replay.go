@@ -66,7 +66,7 @@ func (s *Store) releaseLog() error {
 
 // replay applies the commits that follow the tables' last, and loads the position after them.
 // Each was synced before the next was written, so only the last can be torn, and a gap is
-// damage. Whether that last one had been confirmed is for the mark to say.
+// damage. Whether that last one had been confirmed is for the rollback counter to say.
 func (s *Store) replay() error {
 	if err := s.loadPosition(); err != nil {
 		return err

@@ -51,7 +51,7 @@ func TestAPowerLossAtAnySyncKeepsEveryConfirmedCommitAndNoPartOfAnother(t *testi
 		t.Run(fmt.Sprint("after ", l.confirmed), func(t *testing.T) {
 			t.Parallel()
 			n := newNodeIn(t, t.TempDir()).swap(l.disk).open()
-			n.expectEvidence(0, replica.Unknown) // it has no mark, and is not damaged
+			n.expectEvidence(0, replica.Unknown) // it has no rollback counter, and is not damaged
 			n.expectDecided(0, int(l.confirmed))
 			if got := n.Group(0).Count(); got%slots != 0 {
 				t.Errorf("%d records are left", got)

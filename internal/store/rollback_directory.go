@@ -10,17 +10,17 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// prepareDir returns the directory for the mark, once it exists and can be trusted.
+// prepareDir returns the directory for the rollback counter, once it exists and can be trusted.
 func prepareDir(opts RollbackOptions, dataDir string) (string, error) {
 	if opts.Sync && opts.Dir == "" {
-		return "", errors.New("a synced mark needs a directory: name one, best on another device than the data")
+		return "", errors.New("a synced rollback counter needs a directory: name one, best on another device than the data")
 	}
-	dir := cmp.Or(opts.Dir, defaultMarkDir())
+	dir := cmp.Or(opts.Dir, defaultCounterDir())
 	if err := checkApart(dataDir, dir); err != nil {
 		return "", err
 	}
 	if err := MakeDir(vfs.Default, dir); err != nil {
-		return "", markError(err)
+		return "", counterError(err)
 	}
 	if opts.Dir == "" {
 		return dir, checkPrivate(dir)
@@ -31,7 +31,7 @@ func prepareDir(opts RollbackOptions, dataDir string) (string, error) {
 // sharedMemory is a variable so that tests can stand in for other users.
 var sharedMemory = "/dev/shm"
 
-func defaultMarkDir() string {
+func defaultCounterDir() string {
 	base := sharedMemory
 	if _, err := os.Stat(base); err != nil {
 		base = os.TempDir()
@@ -40,24 +40,24 @@ func defaultMarkDir() string {
 }
 
 // checkPrivate is for the default directory, which any user of the machine could
-// have made first. Whoever can replace a mark can make an old disk pass for current.
+// have made first. Whoever can replace a rollback counter can make an old disk pass for current.
 func checkPrivate(dir string) error {
 	info, err := os.Lstat(dir)
 	if err != nil {
-		return markError(err)
+		return counterError(err)
 	}
 	if owner := ownerOf(info); !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
-		return fmt.Errorf("%s (%v, of user %d) is not a directory that only this user can write, so a mark in it proves nothing: remove it, or name another mark directory", dir, info.Mode(), owner)
+		return fmt.Errorf("%s (%v, of user %d) is not a directory that only this user can write, so a rollback counter in it proves nothing: remove it, or name another rollback counter directory", dir, info.Mode(), owner)
 	}
 	return nil
 }
 
-// checkApart fails if the way to the mark leads through the data directory, under whatever name.
-func checkApart(dataDir, markDir string) error {
+// checkApart fails if the way to the rollback counter leads through the data directory, under whatever name.
+func checkApart(dataDir, counterDir string) error {
 	data, _ := os.Stat(dataDir)
-	for _, dir := range LockHolders([]string{filepath.Join(markDir, "mark")}) {
+	for _, dir := range LockHolders([]string{filepath.Join(counterDir, "counter")}) {
 		if info, _ := os.Stat(dir); dir == dataDir || os.SameFile(info, data) {
-			return fmt.Errorf("the mark directory %s is inside the data directory, and would be restored with it: choose one outside", markDir)
+			return fmt.Errorf("the rollback counter directory %s is inside the data directory, and would be restored with it: choose one outside", counterDir)
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 	defer func(was string) { sharedMemory = was }(sharedMemory)
 	sharedMemory = t.TempDir()
-	dir, opts := defaultMarkDir(), RollbackOptions{DataDir: t.TempDir()}
+	dir, opts := defaultCounterDir(), RollbackOptions{DataDir: t.TempDir()}
 	refused := func(what string) {
 		t.Helper()
 		if _, err := OpenRollbackCounter(opts); err == nil || !strings.Contains(err.Error(), "only this user") {
@@ -36,12 +36,12 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 	must(t, file.Close())
 }
 
-func TestAMarkInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
+func TestACounterInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
 	data, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	must(t, os.Symlink(data, link))
 	for _, opts := range []RollbackOptions{
-		{DataDir: link, Dir: filepath.Join(data, "marks")},
-		{DataDir: data, Dir: filepath.Join(link, "marks")},
+		{DataDir: link, Dir: filepath.Join(data, "counters")},
+		{DataDir: data, Dir: filepath.Join(link, "counters")},
 		{DataDir: data, Dir: link},
 	} {
 		file, err := OpenRollbackCounter(opts)
@@ -49,12 +49,12 @@ func TestAMarkInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
 			must(t, file.Close())
 		}
 		if err == nil || !strings.Contains(err.Error(), "inside the data directory") {
-			t.Errorf("data in %s and the mark in %s: got %v", opts.DataDir, opts.Dir, err)
+			t.Errorf("data in %s and the rollback counter in %s: got %v", opts.DataDir, opts.Dir, err)
 		}
 	}
 }
 
-func TestAMarkCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
+func TestACounterCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
 	last := Stamp{Lineage: 7, Flushes: 42}
 	for name, story := range map[string]struct {
 		synced, counts bool

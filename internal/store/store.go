@@ -6,7 +6,7 @@
 //   - It tells what another replica lacks (changes.go), from a log of each group's
 //     changes (changelog.go, journal.go) and a sketch of its records (summary.go).
 //   - It never takes a clean open for proof that nothing was forgotten (open.go). A tally
-//     shows that no commit is missing from the middle (position.go), a mark outside the
+//     shows that no commit is missing from the middle (position.go), a rollback counter outside the
 //     data directory that none is missing from the end (evidence.go), and checksums cover
 //     the rest (scrub.go). After any failure it stops touching the disk (package files).
 //     Nor does it take what it finds to be on the disk already (adopt.go).
@@ -36,13 +36,13 @@ var (
 
 // Store is a node's durable state. Its methods may be called concurrently.
 type Store struct {
-	dir  *directory
-	path string // of the database
-	db   *pebble.DB
-	fuse *Fuse
-	kept *KeptFiles
-	mark *RollbackCounter // nil while the database is being built or inspected
-	lock io.Closer        // of dir; nil likewise
+	dir     *directory
+	path    string // of the database
+	db      *pebble.DB
+	fuse    *Fuse
+	kept    *KeptFiles
+	counter *RollbackCounter // nil while the database is being built or inspected
+	lock    io.Closer        // of dir; nil likewise
 
 	// inUse is held for reading by each call, because Pebble panics if it is
 	// closed under one.
@@ -92,7 +92,7 @@ func (s *Store) shutDown() error {
 		err = nil
 	}
 	if s.lock != nil {
-		err = errors.Join(err, s.mark.Close(), s.lock.Close())
+		err = errors.Join(err, s.counter.Close(), s.lock.Close())
 	}
 	return err
 }

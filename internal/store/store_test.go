@@ -105,7 +105,7 @@ func TestADirectoryThatIsNotOursIsRefusedAndLeftAlone(t *testing.T) {
 			must(n.t, n.disk.RemoveAll(dataDir))
 			n.writeFile(dataDir+"/thesis.tex", nil)
 		},
-		"inside the data directory": func(n *node) { n.opts.MarkDir = dataDir + "/marks" },
+		"inside the data directory": func(n *node) { n.opts.CounterDir = dataDir + "/counters" },
 	} {
 		t.Run(want, func(t *testing.T) {
 			n := newNode(t)

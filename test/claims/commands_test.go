@@ -75,7 +75,7 @@ func TestARebootWithTwoAwayWaitsForAVouch(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.stop("ade", syscall.SIGKILL)
-	c.remove("mark-a")
+	c.remove("counter-a")
 	c.start("a")
 	c.refusesFor("vouch")
 	c.expect(0, "node", "vouch", "--yes", "--endpoints", c.addresses['a'])

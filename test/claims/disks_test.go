@@ -17,7 +17,7 @@ func needs(t *testing.T, command ...string) {
 	}
 }
 
-// reboot has the nodes that start from now on see another boot of the machine. Their marks stay, as on a disk.
+// reboot has the nodes that start from now on see another boot of the machine. Their rollback counters stay, as on a disk.
 func (c *cluster) reboot() {
 	c.write("boot", "0f0e0d0c-0b0a-4908-8706-050403020100\n")
 	c.wrapper = []string{"unshare", "-rm", "sh", "-c", `mount --bind boot /proc/sys/kernel/random/boot_id && exec "$@"`, "sh"}
@@ -26,7 +26,7 @@ func (c *cluster) reboot() {
 func TestOnlyTwoFlagsSpareTheWaitAfterAReboot(t *testing.T) {
 	needs(t, "unshare", "-rm", "true")
 	t.Parallel()
-	for _, flag := range []string{"--sync-mark", "--trust-disk", "--trust-disk=false"} {
+	for _, flag := range []string{"--sync-rollback-counter", "--trust-disk", "--trust-disk=false"} {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
@@ -50,7 +50,7 @@ func TestOnlyTwoFlagsSpareTheWaitAfterAReboot(t *testing.T) {
 func TestNeitherFlagLetsAnOldDiskVote(t *testing.T) {
 	needs(t, "unshare", "-rm", "true")
 	t.Parallel()
-	for _, flag := range []string{"--sync-mark", "--trust-disk"} {
+	for _, flag := range []string{"--sync-rollback-counter", "--trust-disk"} {
 		t.Run(flag, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
@@ -63,7 +63,7 @@ func TestNeitherFlagLetsAnOldDiskVote(t *testing.T) {
 			c.stop("ade", syscall.SIGKILL)
 			c.remove("a")
 			must(exec.Command("mv", c.path("old"), c.path("a")).Output())
-			if flag == "--sync-mark" { // the other gives up the defence across a reboot
+			if flag == "--sync-rollback-counter" { // the other gives up the defence across a reboot
 				c.reboot()
 			}
 			c.start("abc", flag)

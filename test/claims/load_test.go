@@ -50,7 +50,7 @@ func TestAGroupOfThreeKeepsThePromises(t *testing.T) {
 	r.log("a", func() { r.running['a'].Process.Signal(syscall.SIGCONT) }, "resume")
 	r.restart("c", syscall.SIGKILL, func() { r.remove("c") }, "wipe")
 	r.awaitAllWell()
-	r.restart("abc", syscall.SIGKILL, func() { r.remove("mark-a", "mark-b", "mark-c") }, "reboot")
+	r.restart("abc", syscall.SIGKILL, func() { r.remove("counter-a", "counter-b", "counter-c") }, "reboot")
 	after(3)()
 	r.judge()
 }

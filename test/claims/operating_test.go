@@ -79,7 +79,7 @@ func TestANodeMovesToAnotherAddress(t *testing.T) {
 	c := startCluster(t)
 	c.decideMany('a')
 	c.stop("e", syscall.SIGKILL)
-	c.remove("e", "mark-e")
+	c.remove("e", "counter-e")
 	old := c.addresses['e']
 	c.addresses['e'] = freeAddress()
 	c.write("cluster.yaml", strings.Replace(c.read("cluster.yaml"), old, c.addresses['e'], 1))

@@ -68,7 +68,7 @@ func TestDamagedFilesAreKeptAsideAndTheirRecordsCopied(t *testing.T) {
 	c.tellsAllAlone('e')
 }
 
-// Only a, b and e have the decision. Then a and b are put back to before it, marks and all.
+// Only a, b and e have the decision. Then a and b are put back to before it, rollback counters and all.
 func TestTwoMachinesThatAreRolledBackWholeAreCorrectedByAThird(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
@@ -77,7 +77,7 @@ func TestTwoMachinesThatAreRolledBackWholeAreCorrectedByAThird(t *testing.T) {
 	c.start("ab")
 	c.expect(0, "propose", asApp, "--timeout=30s", "s", "kept")
 	c.stop("abe", syscall.SIGKILL)
-	c.remove("a", "b", "mark-a", "mark-b")
+	c.remove("a", "b", "counter-a", "counter-b")
 	for _, old := range must(filepath.Glob(c.path("old*/*"))) {
 		os.Rename(old, c.path(filepath.Base(old)))
 	}

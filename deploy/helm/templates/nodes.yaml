@@ -18,8 +18,8 @@ spec:
   template:
     metadata:
       labels: {{ include "verdict.labels" . }}
-      # Velero can copy even a volume in memory, and a mark restored with its data would vouch for it.
-      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,mark") .Values.podAnnotations | toJson }}
+      # Velero can copy even a volume in memory, and a rollback counter restored with its data would vouch for it.
+      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,rollback-counter") .Values.podAnnotations | toJson }}
     spec:
       terminationGracePeriodSeconds: {{ int .Values.terminationGracePeriodSeconds }}
       automountServiceAccountToken: false
@@ -55,9 +55,9 @@ spec:
             - --node=$(VERDICT_NODE)
             - --tls=/etc/verdict/$(VERDICT_NODE)
             - --data=/data/store
-            - --mark-dir=/mark
-            {{- if .Values.mark.ownVolume }}
-            - --sync-mark
+            - --rollback-counter-dir=/rollback-counter
+            {{- if .Values.rollbackCounter.ownVolume }}
+            - --sync-rollback-counter
             {{- end }}
             - --log-format=json
             {{- range .Values.extraArgs }}
@@ -93,11 +93,11 @@ spec:
             {{- include "verdict.securityContext" . | nindent 12 }}
           volumeMounts:
             - {name: data, mountPath: /data}
-            - {name: mark, mountPath: /mark}
+            - {name: rollback-counter, mountPath: /rollback-counter}
             - {name: config, mountPath: /etc/verdict, readOnly: true}
       volumes:
-        {{- if not .Values.mark.ownVolume }}
-        - name: mark
+        {{- if not .Values.rollbackCounter.ownVolume }}
+        - name: rollback-counter
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         {{- end }}
         # All pods have one template, so each holds every node's certificate, and uses its own.
@@ -128,12 +128,12 @@ spec:
         {{- with .Values.data.storageClass }}
         storageClassName: {{ quote . }}
         {{- end }}
-    {{- if .Values.mark.ownVolume }}
-    - metadata: {name: mark}
+    {{- if .Values.rollbackCounter.ownVolume }}
+    - metadata: {name: rollback-counter}
       spec:
         accessModes: [ReadWriteOnce]
         resources: {requests: {storage: 1Gi}}
-        {{- with .Values.mark.storageClass }}
+        {{- with .Values.rollbackCounter.storageClass }}
         storageClassName: {{ quote . }}
         {{- end }}
     {{- end }}

@@ -42,7 +42,7 @@ type Ballot struct {
 	// Homes is the assignment that made Seat the slot's home. It is 0 for the others.
 	Homes HomesID
 	Seat  Seat
-	// Era orders the home ballots of a seat's successive lives. It is 0 for the others.
+	// Era orders the home ballots of a seat's successive incarnations. It is 0 for the others.
 	Era uint64
 	// Boot is the random id of the process that made the ballot. A process
 	// that lost its memory, or its disk too, cannot make the same one again.

@@ -2,7 +2,7 @@ package replica
 
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
-// When a replica may begin to vote. It must have claimed a life in this boot, and
+// When a replica may begin to vote. It must have claimed an incarnation in this boot, and
 // then copied to the end from enough seats. Enough is one of these:
 //
 //   - a majority of current disks (progress);
@@ -10,8 +10,8 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //   - every seat, if none has ever joined or changed hands: then the group is formed (found);
 //   - any majority, on an operator's word (Vouch, AcceptLoss).
 //
-// All those copies must end in one epoch. A page of another epoch may come from a
-// life that has since forgotten the claim.
+// All those copies must end in one epoch. A page of another epoch may come from an
+// incarnation that has since forgotten the claim.
 //
 // Settle and AcceptLoss count disks that may have forgotten, so a seat that they leave
 // out may hold the last copy of a decision. They therefore wait for every seat, however
@@ -89,7 +89,7 @@ func (r *Replica) Missing() (missing, gone paxos.Seats) {
 
 // progress takes note of a page whose records have been merged, and ends the catch-up if it can.
 func (r *Replica) progress(m *Message) {
-	if !r.header.Joined && r.holdsSeat() && m.Page.Founders[r.header.Seat] == r.life() {
+	if !r.header.Joined && r.holdsSeat() && m.Page.Founders[r.header.Seat] == r.incarnation() {
 		r.found(m.Page.Founders)
 		return
 	}
@@ -150,7 +150,7 @@ func (r *Replica) Vouch() bool {
 }
 
 // heedVouch lets an operator's word take effect, but only once a majority has flushed
-// the life claimed at the start: see the end of the argument in fence.go.
+// the incarnation claimed at the start: see the end of the argument in fence.go.
 func (r *Replica) heedVouch() {
 	if r.vouched && r.header.Standing == Unknown && r.tally().copied >= paxos.Majority(r.size()) {
 		r.header.Standing, r.vouched = Current, false
@@ -172,7 +172,7 @@ func (r *Replica) AcceptLoss(named paxos.Seats) {
 }
 
 // caughtUp acts on a finished copy. If that was not made behind a claim of this boot,
-// the replica begins a new life, and has to copy once more.
+// the replica begins a new incarnation, and has to copy once more.
 func (r *Replica) caughtUp() {
 	if r.Voting() && !r.claimed() {
 		r.renew()
@@ -192,7 +192,7 @@ func (r *Replica) caughtUp() {
 
 // found joins a group that forms in the given epoch: one in which every seat
 // said that it had never joined, so there is nothing to catch up with. The
-// first to see that records the epoch, and the others find their lives in it.
+// first to see that records the epoch, and the others find their incarnations in it.
 func (r *Replica) found(founders Epoch) {
 	r.header.Joined, r.header.Founders = true, founders
 	if r.claimed() {
@@ -202,7 +202,7 @@ func (r *Replica) found(founders Epoch) {
 	r.sources = [paxos.MaxSeats]source{}
 	r.saveHeader()
 	if r.header.Standing != Current {
-		// The disk may have been put back to before this life's first vote.
+		// The disk may have been put back to before this incarnation's first vote.
 		r.claim()
 	}
 }

@@ -53,20 +53,20 @@ func readHomes(r *wire.Reader) paxos.HomesID {
 }
 
 func (e *Epoch) append(b []byte) []byte {
-	lives := e[:e.Size()]
-	b = wire.AppendUint(b, uint64(len(lives)))
-	for _, life := range lives {
-		b = wire.AppendUint(b, uint64(life.Term))
-		b = wire.AppendUint(b, uint64(life.Holder))
-		b = wire.AppendUint(b, uint64(life.Count))
-		b = wire.AppendWord(b, life.Boot)
+	incarnations := e[:e.Size()]
+	b = wire.AppendUint(b, uint64(len(incarnations)))
+	for _, incarnation := range incarnations {
+		b = wire.AppendUint(b, uint64(incarnation.Term))
+		b = wire.AppendUint(b, uint64(incarnation.Holder))
+		b = wire.AppendUint(b, uint64(incarnation.Count))
+		b = wire.AppendWord(b, incarnation.Boot)
 	}
 	return b
 }
 
 func readEpoch(r *wire.Reader) (e Epoch) {
 	for seat := range r.UpTo(paxos.MaxSeats) {
-		e[seat] = Life{Term: r.Uint32(), Holder: r.Uint32(), Count: r.Uint32(), Boot: r.Word()}
+		e[seat] = Incarnation{Term: r.Uint32(), Holder: r.Uint32(), Count: r.Uint32(), Boot: r.Word()}
 		if e[seat].Holder == 0 {
 			r.Fail()
 		}

@@ -10,10 +10,10 @@ import (
 // NodeID names a machine for ever. Zero is no machine.
 type NodeID = uint32
 
-// Life is one unbroken memory in a seat. Whoever may have forgotten something,
-// and whoever takes a seat over, claims a greater life; that fences the earlier
+// Incarnation is one unbroken memory in a seat. Whoever may have forgotten something,
+// and whoever takes a seat over, claims a greater incarnation; that fences the earlier
 // ones, whose replies stop counting.
-type Life struct {
+type Incarnation struct {
 	// Term is the version of the cluster map that gave the seat to Holder, so
 	// one term has one holder. It is 0 for the founders. It is compared first:
 	// however often a replaced machine restarts, it cannot win its seat back.
@@ -27,7 +27,7 @@ type Life struct {
 }
 
 // Less reports whether other fences l.
-func (l Life) Less(other Life) bool {
+func (l Incarnation) Less(other Incarnation) bool {
 	return cmp.Or(
 		cmp.Compare(l.Term, other.Term),
 		cmp.Compare(l.Count, other.Count),
@@ -35,10 +35,10 @@ func (l Life) Less(other Life) bool {
 	) < 0
 }
 
-// Epoch is the greatest life known in each seat. Every message carries its
-// sender's epoch, and the receiver keeps the greater life of each seat. Epochs
+// Epoch is the greatest incarnation known in each seat. Every message carries its
+// sender's epoch, and the receiver keeps the greater incarnation of each seat. Epochs
 // therefore need no agreement, and a group never pauses to change one.
-type Epoch [paxos.MaxSeats]Life
+type Epoch [paxos.MaxSeats]Incarnation
 
 // Size returns the number of seats in the group.
 func (e *Epoch) Size() int {
@@ -51,10 +51,10 @@ func (e *Epoch) Size() int {
 
 // changedHands reports whether any seat has had more than one holder.
 func (e *Epoch) changedHands() bool {
-	return slices.ContainsFunc(e[:], func(l Life) bool { return l.Term > 0 })
+	return slices.ContainsFunc(e[:], func(l Incarnation) bool { return l.Term > 0 })
 }
 
-// merge keeps the greater life of each seat, and returns the seats that changed.
+// merge keeps the greater incarnation of each seat, and returns the seats that changed.
 func (e *Epoch) merge(other *Epoch) (changed paxos.Seats) {
 	if *e == *other {
 		return 0

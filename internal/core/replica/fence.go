@@ -7,45 +7,47 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// Why a fence is enough. Let a seat claim a new life, and then copy from a
+// Why a fence is enough. Let a seat claim a new incarnation, and then copy from a
 // majority of the group that has flushed the claim. Any quorum that counts a
-// reply of the old life shares another seat with that majority. If that seat
+// reply of the old incarnation shares another seat with that majority. If that seat
 // replied before it saw the claim, its promise or vote is in the copy. If it
-// replied after, its reply carries the claim, and the old life's is struck out.
+// replied after, its reply carries the claim, and the old incarnation's is struck out.
 //
-// That takes a claim greater than every life that has voted. So a replica votes
-// only in a life that a majority has flushed, or in a renewal of such a life.
+// That takes a claim greater than every incarnation that has voted. So a replica votes
+// only in an incarnation that a majority has flushed, or in a renewal of such an incarnation.
 
-// life returns the greatest life known in this replica's seat.
-func (r *Replica) life() Life { return r.header.Epoch[r.header.Seat] }
+// incarnation returns the greatest incarnation known in this replica's seat.
+func (r *Replica) incarnation() Incarnation { return r.header.Epoch[r.header.Seat] }
 
 // holdsSeat is false before this node takes a seat over, and after it has lost it.
-func (r *Replica) holdsSeat() bool { return r.life().Term == r.header.Term }
+func (r *Replica) holdsSeat() bool { return r.incarnation().Term == r.header.Term }
 
-// claimed reports whether this very process began the seat's present life.
-func (r *Replica) claimed() bool { return r.holdsSeat() && (r.life().Boot == r.boot || r.renewed) }
-
-// Retired reports whether the seat has passed on to another holder.
-func (r *Replica) Retired() bool { return r.life().Term > r.header.Term }
-
-// fenced reports whether m's sender was not the present life of its seat.
-func (r *Replica) fenced(m *Message) bool {
-	life := r.header.Epoch[m.Seat]
-	return m.Epoch[m.Seat] != life || m.From != life.Holder
+// claimed reports whether this very process began the seat's present incarnation.
+func (r *Replica) claimed() bool {
+	return r.holdsSeat() && (r.incarnation().Boot == r.boot || r.renewed)
 }
 
-// claim begins a new life in this replica's seat.
+// Retired reports whether the seat has passed on to another holder.
+func (r *Replica) Retired() bool { return r.incarnation().Term > r.header.Term }
+
+// fenced reports whether m's sender was not the present incarnation of its seat.
+func (r *Replica) fenced(m *Message) bool {
+	incarnation := r.header.Epoch[m.Seat]
+	return m.Epoch[m.Seat] != incarnation || m.From != incarnation.Holder
+}
+
+// claim begins a new incarnation in this replica's seat.
 func (r *Replica) claim() {
-	life := Life{Term: r.header.Term, Holder: r.self, Count: 1, Boot: r.boot}
+	incarnation := Incarnation{Term: r.header.Term, Holder: r.self, Count: 1, Boot: r.boot}
 	if r.holdsSeat() {
-		life.Count = r.life().Count + 1
+		incarnation.Count = r.incarnation().Count + 1
 	}
-	r.header.Epoch[r.header.Seat] = life
+	r.header.Epoch[r.header.Seat] = incarnation
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
 }
 
-// renew begins a new life for a replica that has forgotten nothing, and so goes on
-// voting before anyone else knows of that life. It is the least life above the
+// renew begins a new incarnation for a replica that has forgotten nothing, and so goes on
+// voting before anyone else knows of that incarnation. It is the least incarnation above the
 // present one: a claim that fences the one therefore fences the other too.
 func (r *Replica) renew() {
 	r.header.Epoch[r.header.Seat].Boot++
@@ -53,7 +55,7 @@ func (r *Replica) renew() {
 	r.renewed = true
 }
 
-// adopt takes in the lives that another replica knows of.
+// adopt takes in the incarnations that another replica knows of.
 func (r *Replica) adopt(other *Epoch) {
 	changed := r.header.Epoch.merge(other)
 	if changed == 0 {
@@ -63,7 +65,7 @@ func (r *Replica) adopt(other *Epoch) {
 	if !changed.Has(r.header.Seat) {
 		return
 	}
-	// Either the seat is another's, or this node has lived a life that its disk
+	// Either the seat is another's, or this node has had an incarnation that its disk
 	// does not remember: a claim is flushed before anyone hears of it.
 	for _, slot := range slices.Sorted(maps.Keys(r.questions)) {
 		r.close(slot, Refused, paxos.Proposal{})
@@ -74,7 +76,7 @@ func (r *Replica) adopt(other *Epoch) {
 	}
 }
 
-// epochChanged strikes out the replies of the seats whose life has ended.
+// epochChanged strikes out the replies of the seats whose incarnation has ended.
 func (r *Replica) epochChanged(seats paxos.Seats) {
 	for _, q := range r.questions {
 		q.round.Acks &^= seats

@@ -3,10 +3,10 @@ package replica
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
 // One flush instead of two. Round 0 of a slot belongs to its home seat, and each
-// life of that seat has one ballot in it, above those of its earlier lives.
+// incarnation of that seat has one ballot in it, above those of its earlier incarnations.
 //
 // Catching up is phase one of that ballot, for all slots at once. The fence keeps
-// the earlier lives from choosing anything more, and the copy from a majority
+// the earlier incarnations from choosing anything more, and the copy from a majority
 // brings here a vote for whatever they did choose. So where this replica holds
 // nothing, no lower ballot has chosen or will, and any proposal may go out.
 //
@@ -37,10 +37,10 @@ func (r *Replica) isHome(slot string) bool {
 	return r.homes.ID() == r.header.Homes && r.homes.Home(slot, r.size()) == r.header.Seat
 }
 
-// homeBallot is this life's one ballot of round 0 under the present homes.
+// homeBallot is this incarnation's one ballot of round 0 under the present homes.
 func (r *Replica) homeBallot() paxos.Ballot {
-	life := r.life()
-	return paxos.Ballot{Homes: r.homes.ID(), Seat: r.header.Seat, Era: uint64(life.Term)<<32 | uint64(life.Count), Boot: life.Boot}
+	incarnation := r.incarnation()
+	return paxos.Ballot{Homes: r.homes.ID(), Seat: r.header.Seat, Era: uint64(incarnation.Term)<<32 | uint64(incarnation.Count), Boot: incarnation.Boot}
 }
 
 // Rehome tells the replica of a new assignment of homes. It goes on voting, but

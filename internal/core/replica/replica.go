@@ -13,9 +13,9 @@
 // Read them in that order. Beyond those of Paxos, the words are:
 //
 //   - seat: one of the group's three or five acceptors. Machines only hold seats for a time.
-//   - life: one unbroken memory in a seat. Whoever may have forgotten, or takes the seat
-//     over, claims a greater life, and that fences the earlier ones: their replies stop counting.
-//   - epoch: the greatest life known in each seat.
+//   - incarnation: one unbroken memory in a seat. Whoever may have forgotten, or takes the seat
+//     over, claims a greater incarnation, and that fences the earlier ones: their replies stop counting.
+//   - epoch: the greatest incarnation known in each seat.
 //   - standing: whether a disk is current, behind, or not known to be either.
 //   - blank: a disk that has never been part of the group. The blanks that form it are its founders.
 //   - home: the seat that ranks first for a slot.
@@ -55,10 +55,10 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
-	// fresh is set while the present life began in this boot, and has caught up behind
+	// fresh is set while the present incarnation began in this boot, and has caught up behind
 	// the present header.Homes. Only then may the replica use its home ballot.
 	fresh bool
-	// renewed is set while the present life is a renewal made in this boot.
+	// renewed is set while the present incarnation is a renewal made in this boot.
 	renewed bool
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
@@ -111,9 +111,9 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	if *h != saved {
 		r.saveHeader()
 	}
-	// A blank keeps its life, by which the founders will know it.
+	// A blank keeps its incarnation, by which the founders will know it.
 	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
-	if r.holdsSeat() && (doubted || r.life().Count == 0) {
+	if r.holdsSeat() && (doubted || r.incarnation().Count == 0) {
 		r.claim()
 	}
 	return r

@@ -61,7 +61,7 @@ func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {
 		localtest.Apply(t, cluster, "kill", 0, 1, 2)
 		localtest.Apply(t, cluster, "wipe", 0, 1, 2)
 		for _, n := range cluster.Nodes {
-			os.RemoveAll(n.MarkDir)
+			os.RemoveAll(n.CounterDir)
 		}
 		localtest.StartAll(t, cluster)
 	})

@@ -101,8 +101,9 @@ func (c *Cluster) grow(size int) error {
 func (c *Cluster) Add() (*Node, error) {
 	name := "n" + strconv.Itoa(len(c.Nodes))
 	path := filepath.Join(c.cfg.Dir, name)
-	n := &Node{Name: name, Data: path, MarkDir: path + ".mark", Log: path + ".log"}
-	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.MarkDir}
+	n := &Node{Name: name, Data: path, CounterDir: path + ".mark", Log: path + ".log"}
+	// --mark-dir is the name for --rollback-counter-dir that earlier builds know too.
+	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.CounterDir}
 	if c.cfg.Nodes > crowd {
 		// With a thread for every core, a thousand nodes could use up the machine's
 		// process ids. Even a second one costs a fifth more, in waking and spinning.

@@ -129,8 +129,8 @@ func damage(change func(*Node, workload.Fault) error) func(*Node, workload.Fault
 
 // reboot kills the nodes and removes their rollback counters, which last only for one boot.
 func reboot(r *Rig, ctx context.Context, f workload.Fault) error {
-	unmark := onEach(func(n *Node, _ workload.Fault) error { return os.RemoveAll(n.MarkDir) })
-	return errors.Join(r.cluster.Apply("kill", f.Nodes.Numbers...), unmark(r, ctx, f))
+	loseCounter := onEach(func(n *Node, _ workload.Fault) error { return os.RemoveAll(n.CounterDir) })
+	return errors.Join(r.cluster.Apply("kill", f.Nodes.Numbers...), loseCounter(r, ctx, f))
 }
 
 // losePower is a reboot that also loses what was not flushed. The last flushes

@@ -22,12 +22,12 @@ const stopPatience = 15 * time.Second
 // Node is one node of a local cluster, across all its restarts. Its methods are
 // safe for concurrent use, and do nothing if the node is already as asked.
 type Node struct {
-	Name     string
-	Addr     string // where clients reach it
-	PeerAddr string // where other nodes reach it
-	Data     string // its data directory
-	MarkDir  string // where it keeps the rollback counter that shows Data to be current; only a reboot removes it
-	Log      string // the file to which each of its processes appends its output
+	Name       string
+	Addr       string // where clients reach it
+	PeerAddr   string // where other nodes reach it
+	Data       string // its data directory
+	CounterDir string // where it keeps the rollback counter that shows Data to be current; only a reboot removes it
+	Log        string // the file to which each of its processes appends its output
 
 	// Command and Env, which adds to this process's environment, are read at
 	// each Start, and may be changed before it.

@@ -17,8 +17,8 @@ import (
 
 // Each machine has two devices. Nothing real is at these paths, for the few calls that go around vfs.
 const (
-	dataDir = "/simulated-data/verdict"
-	markDir = "/simulated-mark/verdict"
+	dataDir    = "/simulated-data/verdict"
+	counterDir = "/simulated-counter/verdict"
 )
 
 // device is a file system on a disk that can go wrong.
@@ -122,8 +122,8 @@ type disks struct{ world *world }
 func (s disks) enter(kind call, op, name string) (*device, *inode, error) {
 	m := s.world.caller().machine
 	d := m.data
-	if strings.HasPrefix(name, path.Dir(markDir)) {
-		d = m.mark
+	if strings.HasPrefix(name, path.Dir(counterDir)) {
+		d = m.counter
 	}
 	err := d.enter(kind)
 	dir := d.find(path.Dir(name))

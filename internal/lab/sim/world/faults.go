@@ -245,10 +245,10 @@ func (a action) goDown(how string) {
 // What is stored.
 
 // snapshot is a copy of a machine's devices.
-type snapshot struct{ data, mark *inode }
+type snapshot struct{ data, counter *inode }
 
 func (m *machine) snapshot() {
-	m.snapshots = append(m.snapshots, snapshot{m.data.root.copy(true), m.mark.root.copy(true)})
+	m.snapshots = append(m.snapshots, snapshot{m.data.root.copy(true), m.counter.root.copy(true)})
 }
 
 func (a action) wipe() {
@@ -258,7 +258,7 @@ func (a action) wipe() {
 	for _, m := range nodes {
 		m.snapshot()
 		if m.data.root = newDirectory(); a.r.IntN(2) == 0 {
-			m.mark.root = newDirectory() // a new machine
+			m.counter.root = newDirectory() // a new machine
 		}
 	}
 	a.strike("wipe", nodes...)
@@ -266,7 +266,7 @@ func (a action) wipe() {
 }
 
 // goBack puts an earlier copy in place of each data directory: one that is moments old, or of the start of some round.
-func (a action) goBack(nodes []*machine, withMark bool) {
+func (a action) goBack(nodes []*machine, withCounter bool) {
 	recent := a.r.IntN(3) == 0
 	if recent {
 		for _, m := range nodes {
@@ -284,14 +284,14 @@ func (a action) goBack(nodes []*machine, withMark bool) {
 			}
 		}
 		m.snapshot() // a later step may bring this branch of its history back
-		if m.data.root = earlier.data.copy(true); withMark {
-			m.mark.root = earlier.mark.copy(true)
+		if m.data.root = earlier.data.copy(true); withCounter {
+			m.counter.root = earlier.counter.copy(true)
 		}
 	}
 	a.strike("restore", nodes...)
 }
 
-// restore puts data directories back, and leaves the marks.
+// restore puts data directories back, and leaves the rollback counters.
 func (a action) restore() {
 	nodes := a.harming(a.nodes, harm{lossy: true, silently: true})
 	if a.say(nodes, "restore") {
@@ -306,8 +306,8 @@ var wholeMachine = harm{lossy: true, silently: true, rebooted: true}
 func (a action) putBack(nodes []*machine) {
 	a.goBack(nodes, true)
 	for _, m := range nodes {
-		if a.world.reboot(m, false); a.setup.Mark == syncedMark {
-			m.mark.root = newDirectory() // nothing could detect a synced mark that is restored too
+		if a.world.reboot(m, false); a.setup.Counter == syncedCounter {
+			m.counter.root = newDirectory() // nothing could detect a synced rollback counter that is restored too
 		}
 	}
 	a.strike("reboot", nodes...)
@@ -479,12 +479,12 @@ func (a action) fillDisk() {
 func (a action) failCall() {
 	nodes := a.harming(a.nodes, harm{lossy: true, mayExit: true})
 	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
-	after, onMark, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
-	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, "on the mark's device:", onMark, "with:", err)
+	after, onCounter, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
+	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, "on the rollback counter's device:", onCounter, "with:", err)
 	for _, m := range nodes {
 		d := m.data
-		if onMark {
-			d = m.mark
+		if onCounter {
+			d = m.counter
 		}
 		d.trapAfter, d.trapped = after, func(kind call) bool { return slices.Contains(kinds, kind) }
 		d.trap = func() error {

@@ -125,8 +125,8 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 		s.header, s.records = old.header, old.records
 		w.judge(history.Remembers, saved.Joined && (standing != replica.Behind || old.header.Standing == replica.Behind), "",
 			"node %s has lost nothing, and yet starts group %d as %v, with the header %+v", m.name, s.group, standing, saved)
-		for seat, life := range old.header.Epoch {
-			w.judge(history.Remembers, !saved.Epoch[seat].Less(life), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
+		for seat, incarnation := range old.header.Epoch {
+			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
 		}
 	}
 	if m.harm.rotten {

@@ -19,16 +19,16 @@ const clientPort, zones = 7400, 3
 
 // machine is what a node runs on.
 type machine struct {
-	number     int
-	zone       int
-	name       string
-	file       *topology.Map // its cluster file, and nil while it is no part of the cluster
-	lastFile   *topology.Map // that it was started with
-	data, mark *device
-	boots      int
-	off        bool
-	process    *process // nil while the node is down
-	snapshots  []snapshot
+	number        int
+	zone          int
+	name          string
+	file          *topology.Map // its cluster file, and nil while it is no part of the cluster
+	lastFile      *topology.Map // that it was started with
+	data, counter *device
+	boots         int
+	off           bool
+	process       *process // nil while the node is down
+	snapshots     []snapshot
 
 	struck    time.Time // by the latest fault
 	harm      harm
@@ -41,7 +41,7 @@ type machine struct {
 // harm is what a machine has been through since the cluster was last whole.
 type harm struct {
 	lossy    bool // it may have lost data
-	silently bool // and only its mark could show that
+	silently bool // and only its rollback counter could show that
 	rebooted bool
 	rotten   bool // it may not have met the damage yet
 	mayExit  bool // a call to its disk has failed
@@ -116,7 +116,7 @@ func (w *world) start(m *machine, file *topology.Map) {
 	p.stop = stop
 	p.spawn(func() {
 		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
-			Map: file, Name: m.name, Dir: dataDir, MarkDir: markDir, SyncMark: w.setup.Mark == syncedMark,
+			Map: file, Name: m.name, Dir: dataDir, CounterDir: counterDir, SyncCounter: w.setup.Counter == syncedCounter,
 			TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
 		}})
 		w.kernel(func() { w.exit(p, err) })
@@ -152,7 +152,7 @@ func (w *world) kill(m *machine) {
 	}
 	m.process = nil
 	clear(m.data.locks)
-	clear(m.mark.locks)
+	clear(m.counter.locks)
 }
 
 // reboot takes a machine down. With a loss of power its connections go silent, and its disks keep only a part of what was not synced.
@@ -160,13 +160,13 @@ func (w *world) reboot(m *machine, powerLost bool) {
 	m.off = m.off || powerLost
 	w.kill(m)
 	m.boots++
-	for _, d := range []*device{m.data, m.mark} {
+	for _, d := range []*device{m.data, m.counter} {
 		if powerLost {
 			d.root.losePower(w.random)
 		}
 	}
-	if w.setup.Mark == markInMemory {
-		m.mark.root = newDirectory()
+	if w.setup.Counter == counterInMemory {
+		m.counter.root = newDirectory()
 	}
 }
 

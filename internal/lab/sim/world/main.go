@@ -43,18 +43,18 @@ type setup struct {
 	Homes         []topology.HomeRule
 	Window        int           // bytes that a connection holds unread
 	Sync, Read    time.Duration // of a sound disk
-	Mark          string
+	Counter       string
 	TrustDisk     bool
 	Interrupts    int // branches of the product between two forced changes of goroutine, on average
 	Slots         int // new in each round, about
 	ValueBytes    int
 }
 
-// Where the machines keep their marks.
+// Where the machines keep their rollback counters.
 const (
-	markInMemory = "in memory"
-	markOnDisk   = "on a second device"
-	syncedMark   = "synced"
+	counterInMemory = "in memory"
+	counterOnDisk   = "on a second device"
+	syncedCounter   = "synced"
 )
 
 // spares is how many machines stand by to join the cluster.
@@ -71,7 +71,7 @@ func drawSetup() setup {
 		Window:     pick(r, 1<<10, 64<<10, 4<<20),
 		Sync:       pick(r, 100*us, ms, ms, 5*ms, 20*ms),
 		Read:       pick(r, 0, 0, 100*us, ms),
-		Mark:       pick(r, markInMemory, markInMemory, markOnDisk, syncedMark),
+		Counter:    pick(r, counterInMemory, counterInMemory, counterOnDisk, syncedCounter),
 		TrustDisk:  r.IntN(16) == 0,
 		Interrupts: pick(r, 100, 1000, 1000, 10_000, 1_000_000),
 		Slots:      pick(r, 2, 4, 4, 8, 16),
@@ -162,7 +162,7 @@ func newWorld() *world {
 
 	var founders []topology.Node
 	for i := range w.setup.Nodes + spares {
-		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), mark: newDevice(w), replicas: map[uint32]*shadow{},
+		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), counter: newDevice(w), replicas: map[uint32]*shadow{},
 			seated: map[uint32]bool{}, links: make([]soundness, w.setup.Nodes+spares)}
 		inspector := w.newProcess(m)
 		inspector.inspector = true

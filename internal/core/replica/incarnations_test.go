@@ -10,7 +10,7 @@ import (
 
 // The fence rests on this (fence.go). It is tested apart, because a breach takes a
 // few steps, and the wrong answer that can follow takes a long search.
-func TestADiskThatForgotVotesOnlyInALifeAboveAllThatItsSeatHasVotedIn(t *testing.T) {
+func TestADiskThatForgotVotesOnlyInAnIncarnationAboveAllThatItsSeatHasVotedIn(t *testing.T) {
 	histories := uint64(4000)
 	if testing.Short() {
 		histories = 200
@@ -20,10 +20,10 @@ func TestADiskThatForgotVotesOnlyInALifeAboveAllThatItsSeatHasVotedIn(t *testing
 		h := newHistory(t, seed)
 		for range 20 {
 			h.step()
-			if life, voting := h.life(); voting && h.forgotten.Count > 0 {
+			if incarnation, voting := h.incarnation(); voting && h.forgotten.Count > 0 {
 				returns++
-				if !h.forgotten.Less(life) {
-					t.Fatalf("a votes in life %+v, and has forgotten %+v, after: %s", life, h.forgotten, strings.Join(h.told, "; "))
+				if !h.forgotten.Less(incarnation) {
+					t.Fatalf("a votes in incarnation %+v, and has forgotten %+v, after: %s", incarnation, h.forgotten, strings.Join(h.told, "; "))
 				}
 			}
 		}
@@ -43,9 +43,9 @@ type history struct {
 	// unnoticed is set once a rollback has gone unnoticed. Only one may, and
 	// nobody may vouch for the disk after it.
 	unnoticed bool
-	// voted is the greatest life in which a has voted, and forgotten what that was
+	// voted is the greatest incarnation in which a has voted, and forgotten what that was
 	// when it last lost its disk.
-	voted, forgotten replica.Life
+	voted, forgotten replica.Incarnation
 }
 
 func newHistory(t *testing.T, seed uint64) *history {
@@ -59,7 +59,7 @@ func newHistory(t *testing.T, seed uint64) *history {
 			h.copyAmong(string(name), strings.Split(names, ""))
 		}
 	}
-	h.life()
+	h.incarnation()
 	return h
 }
 
@@ -115,11 +115,11 @@ func (h *history) restore() {
 	h.restart("a", "unknown")
 }
 
-// life returns a's present life, and takes note if it votes in it.
-func (h *history) life() (life replica.Life, voting bool) {
+// incarnation returns a's present incarnation, and takes note if it votes in it.
+func (h *history) incarnation() (incarnation replica.Incarnation, voting bool) {
 	a := &h.members[0]
-	if life = a.Header().Epoch[0]; a.Voting() && h.voted.Less(life) {
-		h.voted = life
+	if incarnation = a.Header().Epoch[0]; a.Voting() && h.voted.Less(incarnation) {
+		h.voted = incarnation
 	}
-	return life, a.Voting()
+	return incarnation, a.Voting()
 }

@@ -10,34 +10,36 @@ import (
 // any majority of disks that are looked at after that moment shows at least one.
 // A single disk does not, and none of them may know yet that the slot is decided.
 
-// Witness is a replica's word that its disk holds all that was voted in its seat.
-type Witness struct {
+// Attestation is a replica's word that its disk holds all that was voted in its seat.
+type Attestation struct {
 	Seat  paxos.Seat
 	Epoch Epoch
 }
 
-// Witness gives that word if it is true, given the header now on the disk. A
+// Attest gives that word if it is true, given the header now on the disk. A
 // replica that has just caught up votes while its copy still waits for the flush.
-func (r *Replica) Witness(saved Header) (Witness, bool) {
+func (r *Replica) Attest(saved Header) (Attestation, bool) {
 	flushed := saved.Joined && saved.Standing == Current && saved.Term == r.header.Term
-	return Witness{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
+	return Attestation{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
 }
 
-// Append appends the witness's encoding.
-func (w Witness) Append(b []byte) []byte { return w.Epoch.append(wire.AppendUint(b, uint64(w.Seat))) }
+// Append appends the attestation's encoding.
+func (w Attestation) Append(b []byte) []byte {
+	return w.Epoch.append(wire.AppendUint(b, uint64(w.Seat)))
+}
 
-// ReadWitness decodes what Witness.Append wrote.
-func ReadWitness(r *wire.Reader) Witness { return Witness{paxos.ReadSeat(r), readEpoch(r)} }
+// ReadAttestation decodes what Attestation.Append wrote.
+func ReadAttestation(r *wire.Reader) Attestation { return Attestation{paxos.ReadSeat(r), readEpoch(r)} }
 
-// Conclusive reports whether the witnesses are a majority, not counting any
-// whose life another knows to have ended.
-func Conclusive(witnesses []Witness) bool {
+// Conclusive reports whether the attestations are a majority, not counting any
+// whose incarnation another knows to have ended.
+func Conclusive(attestations []Attestation) bool {
 	var epoch Epoch
-	for i := range witnesses {
-		epoch.merge(&witnesses[i].Epoch)
+	for i := range attestations {
+		epoch.merge(&attestations[i].Epoch)
 	}
 	var seats paxos.Seats
-	for _, w := range witnesses {
+	for _, w := range attestations {
 		if w.Epoch[w.Seat] == epoch[w.Seat] {
 			seats = seats.With(w.Seat)
 		}
