@@ -95,7 +95,7 @@ func (c *conn) Read(b []byte) (int, error) {
 		return 0, errFlooding
 	}
 	n, err := c.Conn.Read(b[:min(len(b), most)])
-	if c.received.Add(int64(n)) > maxHandshakeBytes && c.handshaking {
+	if c.received.Add(int64(n)) > access.MaxHandshakeBytes && c.handshaking {
 		return 0, errHandshakeTooLarge
 	}
 	if err := c.noteArrival(n); err != nil {

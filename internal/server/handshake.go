@@ -13,10 +13,6 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// maxHandshakeBytes has room for a long chain of certificates. crypto/tls would take 256 KiB of
-// them from anyone, and keep forty times as much once they are parsed.
-const maxHandshakeBytes = 32 << 10
-
 var (
 	errHandshakeTooLarge = errors.New("the client's handshake is too large")
 	errClientLeft        = errors.New("the client left before its handshake began")

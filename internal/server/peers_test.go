@@ -1,8 +1,10 @@
 package server_test
 
 import (
+	"crypto/tls"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -96,4 +98,20 @@ func TestANodeStartsOnlyWithItsOwnCertificate(t *testing.T) {
 	c.cfg.Listen = strings.Replace(c.addr, "127.0.0.1", "", 1) // TLS allows every interface
 	c.start()
 	c.get("/readyz").isProblem(503, "not-ready")
+}
+
+// Parsed, a certificate can take forty times its size, and a thousand strangers may shake hands at once.
+func TestAStrangersHandshakeAtThePortForPeersMustBeSmall(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	a, stranger := l.members[0], l.holding("")
+	a.start()
+	stranger.TLS.NextProtos = slices.Repeat([]string{"a"}, 20_000)
+	stranger.TLS.VerifyConnection = func(tls.ConnectionState) error {
+		t.Error("a hello of 40 KB was answered")
+		return nil
+	}
+	if a.knock(stranger) == nil {
+		t.Error("the stranger was not refused")
+	}
 }

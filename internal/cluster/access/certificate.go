@@ -7,6 +7,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,12 +29,20 @@ func (r role) uri(cluster topology.ClusterID, name string) *url.URL {
 	return &url.URL{Scheme: "verdict", Host: cluster.String(), Path: "/" + string(r) + "/" + name}
 }
 
+const (
+	// maxChain is how many of a chain's certificates are looked at.
+	maxChain = 8
+	// refusalLasts is how soon a chain that was refused is checked again, since it may not have been valid yet.
+	refusalLasts = time.Second
+)
+
 // Chain is the certificates of the other end of a connection, whose key the
 // handshake has proved. It is checked at every use, since a connection may
 // outlast a credential; the result is kept until the files change or it expires.
 type Chain struct {
 	certificates []*x509.Certificate
 	holder       atomic.Pointer[holder]
+	checking     sync.Mutex // so that a connection's requests share one check
 }
 
 // NewChain returns nil if there are no certificates.
@@ -41,7 +50,7 @@ func NewChain(certificates []*x509.Certificate) *Chain {
 	if len(certificates) == 0 {
 		return nil
 	}
-	return &Chain{certificates: certificates}
+	return &Chain{certificates: certificates[:min(len(certificates), maxChain)]}
 }
 
 // holder is what one reading of the files makes of a chain.
@@ -50,18 +59,32 @@ type holder struct {
 	role    role
 	name    string
 	expires time.Time
+	refusal error // if set, there is no name
 }
 
 func (c *Chain) holderFor(t *trust, r role) (*holder, error) {
 	if c == nil {
 		return nil, errors.New("no certificate was shown")
 	}
+	h := c.holder.Load()
+	if !h.standsFor(t, r) {
+		h = c.check(t, r)
+	}
+	return h, h.refusal
+}
+
+func (c *Chain) check(t *trust, r role) *holder {
+	c.checking.Lock()
+	defer c.checking.Unlock()
 	if h := c.holder.Load(); h.standsFor(t, r) {
-		return h, nil
+		return h
 	}
 	h, err := t.recall(c.certificates, r)
+	if err != nil {
+		h = &holder{by: t, role: r, expires: time.Now().Add(refusalLasts), refusal: err}
+	}
 	c.holder.Store(h)
-	return h, err
+	return h
 }
 
 func (h *holder) standsFor(t *trust, r role) bool {
@@ -84,12 +107,15 @@ func (t *trust) recall(certificates []*x509.Certificate, r role) (*holder, error
 
 func (t *trust) verify(certificates []*x509.Certificate, r role) (*holder, error) {
 	leaf, intermediates := certificates[0], x509.NewCertPool()
-	for _, c := range certificates[1:] {
-		intermediates.AddCert(c)
+	options := x509.VerifyOptions{Roots: t.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	// The chain is trusted from the top down, so that no signature is checked with a stranger's key.
+	// Going up from the leaf, a dozen certificates that sign each other cost a third of a second.
+	for _, c := range slices.Backward(certificates[1:]) {
+		if _, err := c.Verify(options); err == nil {
+			intermediates.AddCert(c)
+		}
 	}
-	paths, err := leaf.Verify(x509.VerifyOptions{
-		Roots: t.authorities, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	})
+	paths, err := leaf.Verify(options)
 	if err != nil {
 		return nil, fmt.Errorf("the certificate is not trusted: %w", err)
 	}

@@ -18,6 +18,10 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
+// MaxHandshakeBytes is what either port takes of a handshake, and has room for a long chain of certificates.
+// crypto/tls would take 256 KiB of them from anyone, and keep forty times as much once they are parsed.
+const MaxHandshakeBytes = 32 << 10
+
 // reloadPeriod is how often a Guard looks at its files.
 const reloadPeriod = 500 * time.Millisecond
 

@@ -30,8 +30,10 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
 	}
 	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
-	stream := side(c.outlet, config)
+	beneath := &handshakeConn{Conn: c.outlet, room: access.MaxHandshakeBytes}
+	stream := side(beneath, config)
 	err := stream.Handshake()
+	beneath.done = true
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return errMixed
 	} else if _, broken := errors.AsType[net.Error](err); broken || errors.Is(err, io.EOF) {
@@ -42,6 +44,25 @@ func (n *Network) secure(c *conn, dialled bool) error {
 	c.stream, c.frames = stream, newFrameReader(stream)
 	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
 	return nil
+}
+
+// handshakeConn bounds what is read until the handshake is done.
+type handshakeConn struct {
+	net.Conn
+	room int
+	done bool
+}
+
+func (c *handshakeConn) Read(b []byte) (int, error) {
+	if c.done {
+		return c.Conn.Read(b)
+	}
+	if c.room == 0 {
+		return 0, errors.New("the handshake is too large")
+	}
+	n, err := c.Conn.Read(b[:min(len(b), c.room)])
+	c.room -= n
+	return n, err
 }
 
 // checkCertificate says why the other end of c may not speak as the given node.
