@@ -29,6 +29,7 @@ The credential's file is read again for each new connection to a node.`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			process.LimitMemory()
 			defer runtime.KeepAlive(process.Ballast())
 			c, err := cluster.client()
 			if err != nil {
@@ -42,7 +43,8 @@ The credential's file is read again for each new connection to a node.`,
 				return err
 			}
 			cmd.PrintErrf("Serving slots on %s\n", listener.Addr())
-			return proxy.Serve(cmd.Context(), listener, c)
+			proxy.Serve(cmd.Context(), listener, c)
+			return nil
 		},
 	}
 	cmd.Flags().StringVar(&listen, "listen", "127.0.0.1:7399", "a loopback `HOST:PORT`, or unix:PATH")

@@ -40,10 +40,15 @@ func TuneRuntime() (ballast []byte) {
 		runtime.GOMAXPROCS(minThreads)
 	}
 	runToCompletion()
+	LimitMemory()
+	return Ballast()
+}
+
+// LimitMemory applies [MemoryLimit], unless the environment sets another.
+func LimitMemory() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(MemoryLimit)
 	}
-	return Ballast()
 }
 
 // Ballast makes collections rarer for as long as the caller keeps it alive, unless the environment

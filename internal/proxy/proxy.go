@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
@@ -31,8 +32,6 @@ import (
 // These limits bound the proxy's memory.
 const (
 	maxConnections = 10_000 // more wait to be accepted
-	maxHeaderBytes = 16 << 10
-	maxStreams     = 4096 // on one HTTP/2 connection
 
 	// budgetBytes is what all requests together may hold. Beyond it they are told 429.
 	budgetBytes = 256 << 20
@@ -40,8 +39,8 @@ const (
 	bodyCopies  = 4        // as read, as decoded, in the client's call and in its stream
 	pageBytes   = 4 << 20  // for a page of a listing
 
-	readTimeout = 10 * time.Second
-	idleTimeout = 2 * time.Minute
+	// halfCloseGrace is how long a request goes on after its caller's input has ended.
+	halfCloseGrace = 10 * time.Second
 )
 
 // ErrAddress rejects an address that other machines could reach, or that cannot be read.
@@ -75,28 +74,10 @@ func listenUnix(path string) (net.Listener, error) {
 }
 
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
-func Serve(ctx context.Context, listener net.Listener, c *client.Client) error {
+func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
-	server := &http.Server{
-		Handler: p, Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams},
-		MaxHeaderBytes: maxHeaderBytes, ReadTimeout: readTimeout, IdleTimeout: idleTimeout, DisableGeneralOptionsHandler: true,
-	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
-	defer server.Close()
-
 	go p.backend.ping(ctx) // so that the first caller finds the client connected
-	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(netutil.LimitListener(listener, maxConnections)) }()
-	select {
-	case err := <-failed:
-		return err
-	case <-ctx.Done():
-	}
-	grace, cancel := context.WithTimeout(context.Background(), callTimeout)
-	defer cancel()
-	server.Shutdown(grace) // whoever is cut off retries with the same key
-	return nil
+	server.ServeProxy(ctx, netutil.LimitListener(listener, maxConnections), slog.Default(), p)
 }
 
 type proxy struct {
@@ -121,7 +102,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		// The end of input looks the same whether the caller has gone, or has closed only its half and wants the answer.
 		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 		defer cancel()
-		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(readTimeout, cancel) })()
+		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(halfCloseGrace, cancel) })()
 		r = r.WithContext(ctx)
 	}
 	if r.URL.Path == stream.ListPath {

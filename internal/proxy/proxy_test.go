@@ -2,6 +2,7 @@ package proxy_test
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -302,4 +306,50 @@ func TestRequestsBeyondTheBudgetAreRefusedUntilOthersEnd(t *testing.T) {
 		conn.Close()
 	}
 	c.expect(503, "unavailable", "GET", "/v1/slots/a?wait=1ms", "")
+}
+
+// net/http would take each of these for a proposal, of bytes that nobody meant.
+func TestARequestWhoseLengthIsInDoubtDecidesNothing(t *testing.T) {
+	_, sidecar, c := start(t)
+	c.expect(200, "ready", "GET", "/readyz", "")
+	send := func(request string) net.Conn {
+		conn, err := net.Dial("tcp", sidecar.Addr)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { conn.Close() })
+		conn.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(conn, request)
+		return conn
+	}
+	const hidden = "0\r\n\r\nPUT /v1/slots/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n"
+	for _, request := range []string{
+		"PUT /v1/slots/a HTTP/1.0\r\nContent-Length: 3\r\nTransfer-Encoding: chunked\r\n\r\n5\r\nalice\r\n0\r\n\r\n",
+		fmt.Sprintf("PUT /v1/slots/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\nTransfer-Encoding: chunked\r\n\r\n%s", len(hidden), hidden),
+	} {
+		if got, _ := io.ReadAll(send(request)); !bytes.Contains(got, []byte(" 400 ")) || bytes.Count(got, []byte("\r\n\r\n")) != 1 {
+			t.Errorf("%q got %q", request, got)
+		}
+	}
+
+	conn := send(http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	frames.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	var block bytes.Buffer
+	for field := range slices.Chunk([]string{":method", "PUT", ":scheme", "http", ":authority", "localhost", ":path", "/v1/slots/a", "content-length", "5"}, 2) {
+		hpack.NewEncoder(&block).WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	frames.WriteSettings()
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true})
+	for answered := false; !answered; {
+		frame, err := frames.ReadFrame()
+		if err != nil {
+			t.Fatal(err)
+		}
+		var head *http2.MetaHeadersFrame
+		if head, answered = frame.(*http2.MetaHeadersFrame); answered && head.PseudoValue("status") != "400" {
+			t.Errorf("a proposal that lacks its five bytes got %s", head.PseudoValue("status"))
+		}
+	}
+	c.expect(404, "undecided", "GET", "/v1/slots/a", "")
 }

@@ -13,6 +13,8 @@ const (
 	auditPeriod = time.Minute
 	// slotsPerLine keeps a line of the longest names below the 48 KiB at which journald cuts it.
 	slotsPerLine = 40
+	// maxRememberedBytes of actions end a period early. Without TLS anybody is an administrator, and can make them up.
+	maxRememberedBytes = 1 << 20
 )
 
 // auditLog records administrative acts and refusals of rights. It is never given a value, a key or a token.
@@ -22,6 +24,7 @@ type auditLog struct {
 
 	mu      sync.Mutex
 	repeats map[auditEvent]int // since the event was last written
+	bytes   int                // of their actions
 }
 
 // auditEvent is what makes two lines alike. Only administrators may choose any of it, or the log could be flooded.
@@ -49,11 +52,17 @@ func (l *auditLog) recordOrCount(e auditEvent, details ...any) {
 	count, repeated := l.repeats[e]
 	if repeated {
 		count++
+	} else {
+		l.bytes += len(e.action)
 	}
 	l.repeats[e] = count
+	full := l.bytes > maxRememberedBytes
 	l.mu.Unlock()
 	if !repeated {
 		l.record(e, details...)
+	}
+	if full {
+		l.sumUp()
 	}
 }
 
@@ -79,7 +88,7 @@ func (l *auditLog) run(ctx context.Context) {
 func (l *auditLog) sumUp() {
 	l.mu.Lock()
 	repeats := l.repeats
-	l.repeats = map[auditEvent]int{}
+	l.repeats, l.bytes = map[auditEvent]int{}, 0
 	l.mu.Unlock()
 	for e, count := range repeats {
 		if count > 0 {

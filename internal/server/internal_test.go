@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"log/slog"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -70,7 +72,7 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	broken := &Gate{node: new(node.Node)} // a node that was never started panics at its first request
 	clients := newAcceptor(listener, nil, 1, s.Log)
 	go clients.run()
-	go s.newHTTPServer(SlotHandler{Backend: broken}).Serve(clients)
+	go newHTTPServer(true, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)
 	http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
 }
 
@@ -122,6 +124,37 @@ func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
 		set.memoryIsShort = func() bool { return set.count() == open }
 		if light.noteArrival(checkBytes); set.count() != open-1 || slices.Contains(set.all(), next) {
 			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
+		}
+	}
+}
+
+// Without TLS anybody is an administrator, and chooses what an event says.
+func TestTheAuditLogRemembersOnlySoMuchAndLosesNoRepeat(t *testing.T) {
+	var lines strings.Builder
+	l := newAuditLog(slog.New(slog.NewTextHandler(&lines, nil)))
+	for i := range 200 {
+		e := auditEvent{kind: "read", action: strings.Repeat("x", 16<<10+i)}
+		l.recordOrCount(e)
+		l.recordOrCount(e)
+	}
+	if len(l.repeats) > 64 {
+		t.Errorf("%d events of 16 KiB are remembered", len(l.repeats))
+	}
+	l.sumUp()
+	if got := strings.Count(lines.String(), "\n"); got != 400 {
+		t.Errorf("200 events and their repeats took %d lines", got)
+	}
+}
+
+// A node that fails its probes is restarted, and whoever fills one node's memory can fill them all.
+func TestProbesAreAnsweredWhenStrangersHoldAllTheMemoryThatTheyMay(t *testing.T) {
+	c := openConn(t, newConnSet(slog.New(slog.DiscardHandler)))
+	for c.reserveFor(nil).grow(requestBytes) {
+	}
+	for path, want := range map[string]int{"/livez": 200, "/readyz": 200, "/status": 429} {
+		w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(context.WithValue(context.Background(), connKey{}, c), "GET", "http://localhost"+path, nil)
+		if (Server{}).serveRequest(http.HandlerFunc(serveLive), w, r); w.Code != want {
+			t.Errorf("%s got %d, want %d", path, w.Code, want)
 		}
 	}
 }

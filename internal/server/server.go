@@ -72,13 +72,40 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 	gate := &Gate{node: s.Node, guard: s.Guard, metrics: newMetrics(s.Registry), audit: newAuditLog(cmp.Or(s.Audit, s.Log)), stopping: ctx}
 	api := &API{Node: s.Node, Gate: gate, Metrics: s.Registry}
 	clients := newAcceptor(listener, s.Guard, s.MaxConns, s.Log)
-	web := s.newHTTPServer(api.handler())
+	routes := api.handler()
+	web := newHTTPServer(s.Guard == nil, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(routes, w, r) })
 	clients.conns.batchGap = s.Node.BatchGap
 	s.registerGauges(clients.conns)
 
 	var serving sync.WaitGroup
 	serving.Go(func() { admin.Report(ctx, s.Node, gate.Tally) })
 	serving.Go(func() { gate.audit.run(ctx) })
+	serveClients(ctx, web, clients)
+	serving.Wait()
+	gate.audit.sumUp()
+}
+
+// ServeProxy serves the proxy's handler as a node without TLS is served: with the same checks of a request's
+// length, and the same watch on the process's memory. It returns as [Server.Serve] does.
+func ServeProxy(ctx context.Context, listener net.Listener, log *slog.Logger, handler http.Handler) {
+	clients := newAcceptor(listener, nil, math.MaxInt, log)
+	clients.conns.batchGap = func() time.Duration { return 0 }
+	serveClients(ctx, newHTTPServer(true, log, func(w http.ResponseWriter, r *http.Request) {
+		c := connOf(r)
+		defer containPanic(log, c)
+		if p := c.begin(w, r); p != nil {
+			p.ServeHTTP(w, r)
+			return
+		}
+		if r.URL.RawQuery != "" { // perhaps a read that waits
+			(&exchange{writer: w}).allowMoreTime(MaxWait)
+		}
+		handler.ServeHTTP(w, r)
+	}), clients)
+}
+
+func serveClients(ctx context.Context, web *http.Server, clients *acceptor) {
+	var serving sync.WaitGroup
 	serving.Go(clients.run)
 	serving.Go(func() { _ = web.Serve(clients) }) // its error only says that it was shut down
 
@@ -89,16 +116,15 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 	_ = web.Shutdown(grace) // whatever has not ended by then is closed next
 	clients.conns.closeAll()
 	serving.Wait()
-	gate.audit.sumUp()
 }
 
-func (s Server) newHTTPServer(routes http.Handler) *http.Server {
+func newHTTPServer(plain bool, log *slog.Logger, handler http.HandlerFunc) *http.Server {
 	protocols := new(http.Protocols)
 	protocols.SetHTTP1(true)
 	protocols.SetHTTP2(true)
-	protocols.SetUnencryptedHTTP2(s.Guard == nil)
+	protocols.SetUnencryptedHTTP2(plain)
 	return &http.Server{
-		Handler:        http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.serveRequest(routes, w, r) }),
+		Handler:        handler,
 		Protocols:      protocols,
 		ReadTimeout:    requestTimeout,
 		WriteTimeout:   writeTimeout,
@@ -113,7 +139,7 @@ func (s Server) newHTTPServer(routes http.Handler) *http.Server {
 		DisableGeneralOptionsHandler: true,
 		ConnContext:                  withConn,
 		ConnState:                    noteState,
-		ErrorLog:                     slog.NewLogLogger(s.Log.Handler(), slog.LevelDebug), // any stranger can cause these lines
+		ErrorLog:                     slog.NewLogLogger(log.Handler(), slog.LevelDebug), // any stranger can cause these lines
 	}
 }
 
@@ -149,7 +175,9 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 	}
 	x.memory = c.reserveFor(x.identity)
 	defer x.memory.release()
-	if p == nil && !x.memory.grow(requestBytes) {
+	// A probe's answer takes no more than a refusal, which would get the node restarted.
+	probe := r.URL.Path == "/livez" || r.URL.Path == "/readyz"
+	if p == nil && !probe && !x.memory.grow(requestBytes) {
 		p = ErrOverloaded
 	}
 	if p != nil {

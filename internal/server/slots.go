@@ -253,6 +253,12 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Pro
 		}
 		return nil, tooLarge
 	}
+	// In HTTP/2, net/http does not hold a request without any data to its length, nor any to a second length.
+	for _, stated := range r.Header["Content-Length"] {
+		if length, err := strconv.Atoi(stated); err != nil || length != len(body) {
+			return nil, BadRequest.Because("the body does not have the length that Content-Length states; nothing was proposed")
+		}
+	}
 	return body, nil
 }
 

@@ -104,7 +104,7 @@ func (c *clients) startProxy(ctx context.Context, endpoints []string, as access.
 	}
 	go func() {
 		defer backend.Close()
-		_ = proxy.Serve(ctx, listener, backend) // if it fails, so do its requests
+		proxy.Serve(ctx, listener, backend)
 	}()
 	c.proxy = load.NewHTTP(listener.Addr().String())
 	c.proxy.Strict = true
