@@ -29,7 +29,7 @@ func TestTheUnitAndTheContainersGiveServeFlagsThatItHas(t *testing.T) {
 func TestTheImageSetsAVersionThatExists(t *testing.T) {
 	set := regexp.MustCompile(`-X github.com/verdict-project/verdict/(\S+)\.(\w+)=`).FindStringSubmatch(read(t, "Dockerfile"))
 	folder, variable := set[1], set[2]
-	if source := read(t, path.Join("..", folder, path.Base(folder)+".go")); !strings.Contains(source, "\nvar "+variable+" string") {
+	if source := read(t, path.Join("..", folder, "version.go")); !strings.Contains(source, "\nvar "+variable+" string") {
 		t.Errorf("the Dockerfile sets %s, and %s has no such variable", variable, folder)
 	}
 }

@@ -15,7 +15,7 @@ a time and tells the kernel not to read ahead. Neither the scrub nor a compactio
 compaction was to blame [another time](coming-back.md).
 
 The same disk gives over 100 MiB a second in large reads. So a start now reads the newest 512 MiB of tables, a mebibyte
-at a time, beside its other work (`store/warm.go`). After a plain restart they are in the cache already.
+at a time, beside its other work (`store/database.go`). After a plain restart they are in the cache already.
 
 Seconds from the start of the processes, one run each:
 

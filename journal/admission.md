@@ -331,7 +331,7 @@ We expected rival rounds. They were the smallest part. From `perf`, in percent o
   (512) and 14% (1,024). Admission began at 1,024.
 - **A backlog read the disk.** A group keeps its last 128 writes, so that a vote is there when its decision comes. Each
   slot had one place, and with 50 in flight in a group they displaced each other. A slot now has eight places to choose
-  from (`store/cache.go`).
+  from (`store/lookup.go`).
 - **Repair chased what was on its way.** Under load two replicas always differ. Comparing them took 4% at the source,
   and 3% went on the repair loop. A busy node now compares itself with a seat that was level every 10 s, not every 5
   (`node/copying.go`).

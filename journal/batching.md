@@ -25,7 +25,7 @@ one change to the third.
 
 - **Tables.** Writing one took half of the core for a tenth of a second. Pauses for that existed, but only with one
   thread, which a node has not had [for long](runtime-settings.md). They now follow the rate of commits, so that
-  compaction cannot fall behind (`store/paced.go`).
+  compaction cannot fall behind (`store/files.go`).
 - **`SCHED_BATCH`.** Linux lets a thread that wakes preempt the one that woke it, so each hand-off interrupted work that
   was nearly done. Under this policy a thread finishes, and the next finds all that has queued.
 

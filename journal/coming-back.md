@@ -31,7 +31,7 @@ because the tables are [read ahead](a-cold-start.md) beside them.
 
 What is kept (`d8dfcd0`, `cbfe339`):
 
-- **No compaction in the first 10 s** (`store/compactions.go`), unless level 0 is twice as deep as usual or the store is
+- **No compaction in the first 10 s** (`store/database.go`), unless level 0 is twice as deep as usual or the store is
   new.
 - **The port stays closed until the node can be of use** (`node/startup.go`): its store is open, or a read through the
   other nodes has been answered. Failing both, it opens after 4 s.

@@ -26,7 +26,7 @@ func buildRelease(t *testing.T, disk, wire int) string {
 --- internal/process/version.go
 -var commit string
 +var commit = "v9"
---- internal/store/keys.go
+--- internal/store/store.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
 --- internal/transport/peer/hello.go

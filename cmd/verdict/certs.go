@@ -114,8 +114,8 @@ func (c *certsCommand) issueNodes(authority *access.Authority, m *topology.Map, 
 	return nil
 }
 
-// warnOfStrays notices a cluster file from before a node was added. Renewing by it
-// would leave that node's certificate to expire.
+// warnOfStrays warns of certificates for nodes that are not in the cluster file. The file may be from before they
+// were added, and a renewal by it would let their certificates expire.
 func (c *certsCommand) warnOfStrays(m *topology.Map) {
 	files, _ := fs.Glob(os.DirFS(c.dir), "node-*.pem") // only a bad pattern is an error
 	for _, file := range files {

@@ -2,6 +2,10 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime/debug"
 	"slices"
 	"time"
 
@@ -146,4 +150,105 @@ func openScenario(name string) (*check.System, error) {
 		return nil, err
 	}
 	return scenario.System(), nil
+}
+
+// checkOutput prints the progress and the result of a series of searches, and chooses the exit code.
+type checkOutput struct {
+	stdout, stderr io.Writer
+	json, terminal bool
+	// brief leaves out the searches that end well. The standard ladder has some hundreds.
+	brief bool
+	done  int // searches
+}
+
+func newCheckOutput(cmd *cobra.Command, json, brief bool) *checkOutput {
+	return &checkOutput{stdout: cmd.OutOrStdout(), stderr: cmd.ErrOrStderr(), json: json, brief: brief, terminal: isTerminal(cmd.ErrOrStderr())}
+}
+
+// progress keeps one line up to date on a terminal, and otherwise logs now and then.
+func (o *checkOutput) progress(r check.Report) {
+	if o.brief {
+		return
+	}
+	if o.terminal {
+		r.HandlerCalls = 0 // to fit the line
+		fmt.Fprintf(o.stderr, "\r\x1b[K%s", r.Figures())
+	} else if r.Elapsed.Round(time.Second)%(10*time.Second) == 0 {
+		fmt.Fprintf(o.stderr, "%s: so far %s\n", r.System, r.Figures())
+	}
+}
+
+func (o *checkOutput) searched(r check.Report, left int) {
+	o.done++
+	if o.terminal {
+		fmt.Fprint(o.stderr, "\r\x1b[K")
+	}
+	if !o.json && (!o.brief || r.Outcome == check.Violated || r.Outcome == check.Doubtful || r.Outcome == check.Vacuous) {
+		unit := "states"
+		if r.Runs > 0 {
+			unit = "runs"
+		}
+		fmt.Fprintf(o.stdout, "%-11s%s (%d %s, %v)\n", r.Outcome, r.System, max(r.States, r.Runs), unit, r.Elapsed.Round(time.Millisecond))
+	}
+	switch count := fmt.Sprintf("searched %d of %d scenarios", o.done, o.done+left); {
+	case !o.brief || left == 0 || r.Outcome == check.Violated:
+	case o.terminal:
+		fmt.Fprint(o.stderr, count)
+	case o.done%50 == 0:
+		fmt.Fprintln(o.stderr, count)
+	}
+}
+
+func (o *checkOutput) violation(r model.Result, shrunk *trace.Trace, path string) error {
+	text := fmt.Sprintf("%v\nThe trace is in %s, and drawn in %s.html. To run it again: verdict replay %s\n", shrunk, path, path, path)
+	if r.Outcome == check.Doubtful {
+		text += "No run was found that breaks a promise. This one breaks a step of the argument for them, so either the code or that argument is wrong.\n"
+	}
+	return errors.Join(o.print(r, nil, path, text), exit(exitNo, nil))
+}
+
+// conclude reports a check that found no violation.
+func (o *checkOutput) conclude(r model.Result, summary model.Summary) error {
+	status := exit(exitUnknown, nil)
+	switch r.Outcome {
+	case check.Safe:
+		status = nil
+	case check.Vacuous:
+		status = errors.New("nothing broke, but only because too little happened: look at the goals NOT reached")
+	}
+	text := r.String() + "\n"
+	if o.brief && r.Outcome == check.Safe {
+		text = "No promise was broken, however messages were lost, repeated or reordered. --verbose lists each search.\n\n"
+	}
+	return errors.Join(o.print(r, &summary, "", text+summary.String()), status)
+}
+
+func (o *checkOutput) print(r model.Result, summary *model.Summary, tracePath, text string) error {
+	report := struct {
+		model.Result
+		Summary *model.Summary `json:"summary,omitempty"`
+		Trace   string         `json:"trace,omitempty"`
+	}{r, summary, tracePath}
+	return printReport(o.stdout, o.json, report, "\n"+text)
+}
+
+// defaultSearchGiB is three quarters of the machine's memory, up to what the
+// largest search in docs/checker.md needs.
+func defaultSearchGiB() float64 {
+	const most, ifUnknown = 22, 12
+	var totalKiB int
+	meminfo, _ := os.ReadFile("/proc/meminfo") // only Linux has it
+	if _, err := fmt.Sscanf(string(meminfo), "MemTotal: %d", &totalKiB); err != nil {
+		return ifUnknown
+	}
+	return float64(min(max(totalKiB*3/4>>20, 1), most))
+}
+
+// tuneForSearch trades memory for fewer collections, up to the limit, and returns
+// the live heap at which a search should give up.
+func tuneForSearch(memoryGiB float64) uint64 {
+	limit := memoryGiB * (1 << 30)
+	debug.SetGCPercent(150)
+	debug.SetMemoryLimit(int64(limit))
+	return uint64(0.85 * limit)
 }

@@ -146,9 +146,9 @@ func printWelcome(cmd *cobra.Command, cluster *local.Cluster) {
 	fmt.Fprintf(out, "Watch it at http://%s/status. Ctrl-C stops the cluster.\n", first)
 }
 
-// untilGoRunEnds returns a context that also ends if this process was started
-// by "go run" and that has gone, for it passes no signal on. Any other parent may
-// go: a shell that has put dev in the background, for one.
+// untilGoRunEnds returns a context that also ends when the parent process exits, if that is "go run", which passes
+// no signal on to its child. The exit of any other parent is ignored, such as that of a shell which has put dev in
+// the background.
 func untilGoRunEnds(ctx context.Context) context.Context {
 	parent := os.Getppid()
 	if name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", parent)); string(name) != "go\n" {

@@ -73,7 +73,7 @@ func main() {
 	assignExitCodes(root)
 	cmd, err := root.ExecuteContextC(ctx)
 	code, message := explain(cmd, err)
-	if message != "" { // even an empty write would wait behind a line of the log that is blocked
+	if message != "" { // even an empty write would block if a write of the log is blocked
 		fmt.Fprint(os.Stderr, message)
 	}
 	os.Exit(code)

@@ -1,14 +1,19 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"io"
 	"os"
+	"time"
+	"unicode/utf8"
 
+	"github.com/schollz/progressbar/v3"
+	"github.com/spf13/cobra"
 	"golang.org/x/term"
 )
 
-// What several subcommands need to print their results. meter.go shows their progress.
+// What several subcommands need to print their results. output.go shows their progress.
 
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
@@ -32,4 +37,75 @@ func printReport(out io.Writer, asJSON bool, report any, text string) error {
 	encoder := json.NewEncoder(out)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(report)
+}
+
+// answer is what propose and read print with --json. A decided value is in
+// "value" if it is UTF-8, and otherwise in "value_base64".
+type answer struct {
+	Slot    string  `json:"slot"`
+	Outcome string  `json:"outcome"`
+	Text    *string `json:"value,omitempty"`
+	Binary  []byte  `json:"value_base64,omitempty"`
+	Key     string  `json:"key,omitempty"`
+}
+
+// printDecided prints a with its slot's decided value. Only a terminal gets a
+// newline added, so that a file or a pipe receives exactly the value.
+func (a answer) printDecided(w io.Writer, asJSON bool, value []byte) error {
+	if !asJSON {
+		if isTerminal(w) && !bytes.HasSuffix(value, []byte("\n")) {
+			value = append(value, '\n')
+		}
+		_, err := w.Write(value)
+		return err
+	}
+	if utf8.Valid(value) {
+		a.Text = new(string(value))
+	} else {
+		a.Binary = value
+	}
+	return a.print(w, asJSON)
+}
+
+// print prints an answer that has no value, which is nothing but in JSON.
+func (a answer) print(w io.Writer, asJSON bool) error {
+	if !asJSON {
+		return nil
+	}
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(a)
+}
+
+// meter shows progress: as a bar on a terminal, and otherwise as a line now and then.
+type meter struct {
+	cmd     *cobra.Command
+	bar     *progressbar.ProgressBar // nil if not on a terminal
+	printed time.Time
+}
+
+func newMeter(cmd *cobra.Command) *meter {
+	m := &meter{cmd: cmd, printed: time.Now()} // what ends quickly shows no line
+	if out := cmd.ErrOrStderr(); isTerminal(out) {
+		m.bar = progressbar.NewOptions(1, progressbar.OptionSetWriter(out), progressbar.OptionSetWidth(20), progressbar.OptionSetPredictTime(false))
+	}
+	return m
+}
+
+func (m *meter) set(done, total int64, line string) {
+	if m.bar != nil {
+		m.bar.ChangeMax64(total)
+		m.bar.Describe(line)
+		m.bar.Set64(done)
+	} else if time.Since(m.printed) > 5*time.Second {
+		m.cmd.PrintErrln(line)
+		m.printed = time.Now()
+	}
+}
+
+// clear makes room for other output.
+func (m *meter) clear() {
+	if m.bar != nil {
+		m.bar.Clear()
+	}
 }

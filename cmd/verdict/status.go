@@ -39,7 +39,7 @@ Exit codes:
 	cmd.Flags().BoolVar(&o.json, "json", false, "print every node and group, as one line of JSON")
 	cmd.Flags().BoolVar(&o.watch, "watch", false, "keep it up to date, until Ctrl-C")
 	cmd.Flags().StringVar(&o.canStop, "can-stop", "", "say only whether this `NODE` can be stopped safely now")
-	o.timeout = 15 * time.Second // a thousand nodes, a zone of them silent
+	o.timeout = 15 * time.Second // enough for a thousand nodes, of which a whole zone does not answer
 	o.addFlags(cmd)
 	return cmd
 }

@@ -1,11 +1,77 @@
 package admin
 
 import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/process"
 )
+
+// The overview shows the state of each node and group, and which nodes can safely be stopped.
+//
+// Nothing is collected ahead of time. The node that is asked puts one question to
+// every other, so a cluster that nobody is looking at pays nothing for its size.
+
+const (
+	topicReport = "report"
+	// sampleInterval is the time over which rates and waits are measured.
+	sampleInterval = time.Second
+)
+
+// NodeReport is what a node says of itself.
+type NodeReport struct {
+	node.Status
+	Release string  `json:"release"`
+	Uptime  float64 `json:"uptime_seconds"`
+	Rates   Tally   `json:"rates"`
+}
+
+// Report has n answer for itself in surveys, and measures its traffic until ctx ends.
+func Report(ctx context.Context, n *node.Node, tally func() Tally) {
+	started, version := time.Now(), process.Version()
+	var rates atomic.Pointer[Tally]
+	rates.Store(&Tally{})
+	n.Inquiries().Handle(topicReport, func([]byte) ([]byte, error) {
+		return json.Marshal(NodeReport{n.Replicas().Status(), version, time.Since(started).Seconds(), *rates.Load()})
+	})
+	for before, then := tally(), started; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(sampleInterval):
+		}
+		after, now := tally(), time.Now()
+		rates.Store(new(after.since(before, now.Sub(then))))
+		before, then = after, now
+	}
+}
+
+// Survey asks every node for its report. Nothing is cached: an operator who has just stopped one node, and asks
+// whether the next can be stopped, needs the present state.
+func Survey(ctx context.Context, n *node.Node) Overview {
+	layout := n.Map()
+	var ids []uint32
+	for _, other := range layout.Nodes {
+		ids = append(ids, other.ID)
+	}
+	reports := map[uint32]NodeReport{}
+	for id, answer := range n.Inquiries().AskAll(ctx, ids, topicReport) {
+		var report NodeReport
+		if json.Unmarshal(answer, &report) == nil {
+			reports[id] = report
+		}
+	}
+	return Assess(layout, n.Replicas().Status().Node, reports)
+}
 
 // Overview is a cluster at one moment, as one of its nodes found it.
 type Overview struct {
@@ -98,8 +164,8 @@ type Node struct {
 	Uptime   float64   `json:"uptime_seconds"`
 	Replicas int       `json:"replicas"`
 	Voting   int       `json:"voting"`
-	// Records are held here, and Missing are those by which its replicas that are
-	// catching up fall short of the fullest in their groups.
+	// Records counts those that the node holds. Missing estimates how many its replicas that are catching up have
+	// yet to copy, by comparing each with the largest replica of its group.
 	Records uint64  `json:"records"`
 	Missing uint64  `json:"missing_records"`
 	Traffic Traffic `json:"traffic"`
@@ -122,4 +188,243 @@ func (o *Overview) Node(name string) (Node, bool) {
 // Well reports whether every node is up, and every seat votes and is a full copy.
 func (o *Overview) Well() bool {
 	return o.Health == Full && !slices.ContainsFunc(o.Nodes, func(n Node) bool { return n.State != Up })
+}
+
+// nodesPerSecond sets Overview.Refresh. Each overview asks every node, so a larger cluster is refreshed less
+// often, and one watcher causes at most this many questions a second.
+const nodesPerSecond = 200
+
+// Assess makes an overview of the reports of those nodes that answered, by id.
+func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport) Overview {
+	o := Overview{
+		Cluster: layout.Cluster.String(), MapVersion: layout.Version, SeenFrom: seenFrom, Homes: layout.HomeRules,
+		Refresh: 1 + len(layout.Nodes)/nodesPerSecond,
+		Counts:  map[Health]int{Full: 0, Short: 0, Fragile: 0, Stopped: 0},
+		Nodes:   make([]Node, len(layout.Nodes)),
+	}
+	a := assessment{reports: reports, size: len(layout.Groups[0]), nodes: map[uint32]*Node{}}
+	var total Tally
+	for i, n := range layout.Nodes {
+		o.Nodes[i] = a.describe(n)
+		a.nodes[n.ID] = &o.Nodes[i]
+		total.add(reports[n.ID].Rates, 1)
+	}
+	for id, seats := range layout.Groups {
+		g := a.group(uint32(id), seats)
+		o.Groups = append(o.Groups, g)
+		o.Counts[g.Health]++
+		o.Conflicts += g.Conflicts
+	}
+	o.Health = worstFirst[slices.IndexFunc(worstFirst, func(h Health) bool { return o.Counts[h] > 0 })]
+	o.Traffic, o.Summary = total.traffic(), o.summarise()+o.nameTheDown()
+	if o.Conflicts > 0 {
+		conflicts := fmt.Sprintf("CONFLICT: %d slots were decided more than once, and are refused. See 'verdict conflicts'.", o.Conflicts)
+		if o.Health != Full {
+			conflicts += " " + o.Summary
+		}
+		o.Health, o.Summary = Conflicted, conflicts
+	}
+	return o
+}
+
+type assessment struct {
+	reports map[uint32]NodeReport
+	size    int // of a group
+	nodes   map[uint32]*Node
+}
+
+func (a assessment) describe(n topology.Node) Node {
+	report, answered := a.reports[n.ID]
+	described := Node{
+		Name: n.Name, Address: n.Address, Zone: n.Zone, Leaving: n.Leaving, State: Up,
+		Release: report.Release, Uptime: report.Uptime, Traffic: report.Rates.traffic(), CanStop: true,
+	}
+	if !answered {
+		described.State = NodeDown
+	} else if report.DiskFull {
+		described.State = NodeFull
+	}
+	return described
+}
+
+// group assesses one group, and adds its replicas to their nodes' figures.
+func (a assessment) group(id uint32, seats []topology.Seat) Group {
+	var g Group
+	var holders []uint32
+	var voting paxos.Seats
+	var inReach int
+	for i, seat := range seats {
+		for _, holder := range slices.Compact([]topology.Seat{seat.Incumbent(), {Node: seat.Node, Term: seat.Term}}) {
+			status := a.status(id, holder)
+			if status.State == node.Voting {
+				voting, inReach = voting.With(paxos.Seat(i)), max(inReach, status.Voters)
+			}
+			g.Trouble, g.Conflicts = cmp.Or(g.Trouble, status.Trouble), max(g.Conflicts, status.Conflicts)
+			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing})
+			holders = append(holders, holder.Node)
+		}
+	}
+	// Voters that answer a survey may still be cut off from each other.
+	g.Voters = min(voting.Len(), inReach)
+	if g.Health = a.health(g.Voters); g.Health != Stopped {
+		g.Trouble = ""
+	}
+	for i, holder := range holders {
+		a.credit(a.nodes[holder], &g, g.Replicas[i])
+	}
+	return g
+}
+
+// status returns what a seat's holder reports of its replica.
+func (a assessment) status(group uint32, holder topology.Seat) node.ReplicaStatus {
+	report, answered := a.reports[holder.Node]
+	i, found := slices.BinarySearchFunc(report.Replicas, group, func(s node.ReplicaStatus, id uint32) int { return cmp.Compare(s.Group, id) })
+	switch {
+	case !answered:
+		return node.ReplicaStatus{State: Down}
+	case !found || report.Replicas[i].Term != holder.Term:
+		return node.ReplicaStatus{State: Absent}
+	}
+	status := report.Replicas[i]
+	if report.DiskFull {
+		status.State = DiskFull
+	}
+	return status
+}
+
+func (a assessment) health(voters int) Health {
+	switch majority := paxos.Majority(a.size); {
+	case voters < majority:
+		return Stopped
+	case voters == majority:
+		return Fragile
+	case voters < a.size:
+		return Short
+	}
+	return Full
+}
+
+func (a assessment) credit(n *Node, g *Group, r Replica) {
+	if r.State == node.Retired {
+		return
+	}
+	n.Replicas++
+	n.Records += r.Records
+	without := g.Voters
+	if r.State == node.Voting {
+		n.Voting++
+		without--
+	}
+	// In a stopped group no voter can tell whether it is a full copy.
+	copying := r.State != node.Voting || r.Repairing && g.Health != Stopped
+	if copying && (n.State == Up || n.State == CatchingUp) {
+		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
+		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records
+	}
+	switch a.health(without) {
+	case Stopped:
+		n.CanStop = false
+		n.WouldStop++
+	case Fragile:
+		n.WouldBeFragile++
+	}
+}
+
+func (o *Overview) summarise() string {
+	share := fmt.Sprintf("%d of %d groups", o.Counts[o.Health], len(o.Groups))
+	switch {
+	case o.Health == Stopped:
+		return "Stopped: " + share + " cannot decide."
+	case o.Health == Fragile:
+		return "Deciding, but one more failure would stop " + share + "."
+	case o.Health == Short:
+		return "Deciding, with a replica missing in " + share + "."
+	case slices.ContainsFunc(o.Groups, Group.repairing):
+		return "Every seat votes, but some are still copying what they missed."
+	case !o.Well():
+		return "Every seat votes, but not every node is ready."
+	}
+	return "All is well: every replica votes."
+}
+
+// nameTheDown returns a sentence to follow the summary, or nothing if every node answers.
+func (o *Overview) nameTheDown() string {
+	const mostNamed = 5
+	var down []string
+	for _, n := range o.Nodes {
+		if n.State == NodeDown {
+			down = append(down, n.Name)
+		}
+	}
+	if len(down) > mostNamed {
+		down = append(down[:mostNamed-1], fmt.Sprint(len(down)-mostNamed+1, " more"))
+	}
+	switch last := len(down) - 1; last {
+	case -1:
+		return ""
+	case 0:
+		return " Node " + down[0] + " is down."
+	default:
+		return " Nodes " + strings.Join(down[:last], ", ") + " and " + down[last] + " are down."
+	}
+}
+
+// Tally counts clients' requests, either in all or for each second.
+type Tally struct {
+	Decisions float64  `json:"decisions"`
+	Requests  float64  `json:"requests"`
+	Refusals  float64  `json:"refusals"`
+	Waits     []Bucket `json:"waits"` // of proposals; shortest first
+}
+
+// Bucket counts the waits that ended within some seconds.
+type Bucket struct {
+	Within float64 `json:"within"`
+	Count  float64 `json:"count"`
+}
+
+// since returns the rates between an earlier tally and t.
+func (t Tally) since(before Tally, elapsed time.Duration) Tally {
+	var rates Tally
+	rates.add(t, 1/elapsed.Seconds())
+	rates.add(before, -1/elapsed.Seconds())
+	return rates
+}
+
+func (t *Tally) add(other Tally, weight float64) {
+	// The conversions forbid a fused multiply-add, after which equal counts would not cancel.
+	t.Decisions += float64(weight * other.Decisions)
+	t.Requests += float64(weight * other.Requests)
+	t.Refusals += float64(weight * other.Refusals)
+	for i, b := range other.Waits {
+		if i == len(t.Waits) {
+			t.Waits = append(t.Waits, Bucket{Within: b.Within})
+		}
+		t.Waits[i].Count += float64(weight * b.Count)
+	}
+}
+
+// quantile estimates a wait in seconds, as Prometheus would. It is 0 without waits.
+func (t Tally) quantile(q float64) float64 {
+	var below Bucket
+	for _, b := range t.Waits {
+		if rank := q * t.Waits[len(t.Waits)-1].Count; b.Count >= rank && rank > 0 {
+			return below.Within + (b.Within-below.Within)*(rank-below.Count)/(b.Count-below.Count)
+		}
+		below = b
+	}
+	return 0
+}
+
+// Traffic is what clients asked for in the last second, and how long proposals waited.
+type Traffic struct {
+	Decisions float64 `json:"decisions_per_second"`
+	Requests  float64 `json:"requests_per_second"`
+	Refusals  float64 `json:"refusals_per_second"`
+	P50       float64 `json:"p50_seconds"`
+	P99       float64 `json:"p99_seconds"`
+}
+
+func (t Tally) traffic() Traffic {
+	return Traffic{t.Decisions, t.Requests, t.Refusals, t.quantile(0.5), t.quantile(0.99)}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
-// So that an overview fits a screen at any size of cluster.
+// These limits make an overview fit on a screen at any size of cluster.
 const (
 	maxNodeRows   = 15
 	maxGroupsSaid = 8

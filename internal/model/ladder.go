@@ -11,8 +11,8 @@ import (
 	"github.com/verdict-project/verdict/check/search"
 )
 
-// FORMERLY package ladder is the logic of "verdict check": which scenarios are searched and in what
-// order (rungs.go, pairs.go), by which search (search.go), and what their reports add up to (summary.go).
+// The ladder is the logic of "verdict check": which scenarios are searched and in what order (rungs.go, pairs.go),
+// by which search (search.go), and what their reports add up to (summary.go).
 
 // mostPursuits, for each size of group, bounds the time spent on a lemma whose breach may do no harm.
 const mostPursuits = 2

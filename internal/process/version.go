@@ -5,8 +5,6 @@ import (
 	"runtime/debug"
 )
 
-// FORMERLY package release names the build that is running.
-
 // number is that of the latest entry in CHANGELOG.md. It is here, and not in a tag, so that every build knows it.
 const number = "0.1.0"
 

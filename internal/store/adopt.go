@@ -4,44 +4,49 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// A node that votes has promised all that is in its directory, whoever put it there, and cp,
-// rsync and tar flush nothing. So whatever the evidence, Open flushes what it finds.
+// A replica's votes rest on every file in its directory, even on files that were put there by cp, rsync or tar,
+// none of which calls fsync. So Open syncs the files that it finds.
 //
-// But to flush a clean file costs the disk an operation too, and a large store has hundreds. So commits
-// carry an inventory of the files that are known to be flushed, by their [Identity], and Open
-// passes over those. An inventory that is old, or was copied from elsewhere, only spares fewer.
-// journal/flushing-what-was-found.md has the measurements.
+// Syncing a clean file still costs a disk operation, and a large store has hundreds. So commits store an inventory
+// of the files that are known to be synced, by their [fileIdentity], and Open skips those. An inventory that is
+// out of date, or was copied from elsewhere, is safe: fewer files match it. journal/flushing-what-was-found.md has
+// the measurements.
 
 // inventory is the files and directories that the store rests on, all of them flushed.
 type inventory struct {
 	// Guarded by store.writing.
-	tables map[string]Identity // by path
-	others []Identity
+	tables map[string]fileIdentity // by path
+	others []fileIdentity
 
-	outdated atomic.Bool // the stored one is
+	outdated atomic.Bool // the stored inventory must be written again
 }
 
-// flushesAtOnce lets the kernel merge them into a few requests to the device.
+// flushesAtOnce is how many files are synced in parallel, so that the kernel can merge their requests to the
+// device.
 const flushesAtOnce = 64
 
-// seenTo matches what is flushed or replaced in other ways before Open returns. The live tables are
-// listed by Pebble, package wal flushes its logs, and Pebble writes the rest anew.
-var seenTo = regexp.MustCompile(`\.(sst|log)$|^(MANIFEST-|OPTIONS-|marker\.manifest\.|LOCK$)`)
+// flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live
+// tables are listed by Pebble, beginWAL syncs the logs, and Pebble writes the rest anew.
+var flushedElsewhere = regexp.MustCompile(`\.(sst|log)$|^(MANIFEST-|OPTIONS-|marker\.manifest\.|LOCK$)`)
 
-// adopt makes the database durable, and the way to it. If it was just built, only the way is left.
-func (s *Store) adopt(built bool) error {
+// flushFoundFiles syncs the database's files, and the directories on the path to them. A database that Open has
+// just built is synced already, so only those directories are left.
+func (s *Store) flushFoundFiles(built bool) error {
 	var tables, others []string
-	var known map[Identity]bool
+	var known map[fileIdentity]bool
 	err := s.use(func() (err error) {
 		if known, err = s.loadInventory(); err == nil {
 			tables, others, err = s.lastingFiles()
@@ -54,23 +59,23 @@ func (s *Store) adopt(built bool) error {
 
 	var flushes errgroup.Group
 	flushes.SetLimit(flushesAtOnce)
-	take := func(path string, flushed bool, flush func(string) error) Identity {
-		id := Identify(s.dir.fs, path)
-		if !flushed && (id == Unidentified || !known[id]) {
+	take := func(path string, flushed bool, flush func(string) error) fileIdentity {
+		id := identify(s.dir.fs, path)
+		if !flushed && (id == unidentified || !known[id]) {
 			flushes.Go(func() error { return flush(path) })
 		}
 		return id
 	}
 	inv := &s.inventory
-	inv.tables = map[string]Identity{}
+	inv.tables = map[string]fileIdentity{}
 	for _, path := range tables {
 		inv.tables[path] = take(path, built, s.flushFound)
 	}
 	for _, path := range others {
 		inv.others = append(inv.others, take(path, built, s.flushFound))
 	}
-	for _, path := range LockHolders(slices.Concat(tables, others)) {
-		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushHolder)) // Pebble has flushed its own
+	for _, path := range ancestorDirs(slices.Concat(tables, others)) {
+		inv.others = append(inv.others, take(path, path == s.path, s.dir.flushAncestor)) // Pebble has flushed its own
 	}
 	inv.outdated.Store(true)
 	return errors.Join(flushes.Wait(), s.fuse.Err())
@@ -82,15 +87,15 @@ func (s *Store) lastingFiles() (tables, others []string, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, name := range slices.DeleteFunc(names, seenTo.MatchString) {
+	for _, name := range slices.DeleteFunc(names, flushedElsewhere.MatchString) {
 		others = append(others, s.dir.fs.PathJoin(s.path, name))
 	}
 	tables, err = s.tables()
 	return tables, others, err
 }
 
-// flushFound takes a failed flush for damage. The system has then dropped what it could not write but
-// still shows it, and the next start's flush would succeed.
+// flushFound treats a failed sync as damage. After one, the kernel drops the pages that it could not write but
+// still serves them from its cache, so a sync at the next start would succeed and hide the loss.
 func (s *Store) flushFound(path string) error {
 	return s.use(func() error {
 		file, err := s.dir.fs.Open(path)
@@ -105,9 +110,9 @@ func (s *Store) flushFound(path string) error {
 	})
 }
 
-// flushHolder passes over a directory that is not ours to flush, such as a container's root.
-func (d *directory) flushHolder(path string) error {
-	err := SyncDir(d.fs, path)
+// flushAncestor passes over a directory that is not ours to flush, such as a container's root.
+func (d *directory) flushAncestor(path string) error {
+	err := syncDir(d.fs, path)
 	for _, notOurs := range []error{fs.ErrPermission, errors.ErrUnsupported, syscall.EINVAL, syscall.EROFS} {
 		if errors.Is(err, notOurs) {
 			d.log.Info("cannot flush a directory above the data; if that was just moved there, run sync", "dir", path, "cause", err)
@@ -117,30 +122,30 @@ func (d *directory) flushHolder(path string) error {
 	return err
 }
 
-func (s *Store) loadInventory() (map[Identity]bool, error) {
-	known := map[Identity]bool{}
+func (s *Store) loadInventory() (map[fileIdentity]bool, error) {
+	known := map[fileIdentity]bool{}
 	return known, s.get(inventoryKey, func(b []byte) error {
 		r := wire.NewReader(b)
 		for r.Len() > 0 {
-			known[Identity(r.Word())] = true
+			known[fileIdentity(r.Word())] = true
 		}
 		return r.Finish()
 	})
 }
 
-// stageInventory stores the inventory if the tables have changed. One that adopt
-// did not see is Pebble's work, which lists no table before it has flushed it.
+// stageInventory stores the inventory if the tables have changed. A table that Open did not find was written by
+// Pebble since, and is synced: Pebble lists no table before it has synced it.
 func (st *stager) stageInventory() {
 	s, inv := st.store, &st.store.inventory
 	if !inv.outdated.Swap(false) {
 		return
 	}
-	paths, _ := s.tables() // to list fewer is safe
-	tables, b := make(map[string]Identity, len(paths)), st.value[:0]
+	paths, _ := s.tables() // an inventory that lacks tables is safe
+	tables, b := make(map[string]fileIdentity, len(paths)), st.value[:0]
 	for _, path := range paths {
 		id, seen := inv.tables[path]
 		if !seen {
-			id = Identify(s.dir.fs, path)
+			id = identify(s.dir.fs, path)
 		}
 		tables[path], b = id, wire.AppendWord(b, uint64(id))
 	}
@@ -149,4 +154,43 @@ func (st *stager) stageInventory() {
 	}
 	inv.tables = tables
 	set(st.batch, inventoryKey, b)
+}
+
+// fileIdentity tells a file from its copies, and from itself before it was last changed.
+// It is made of the inode's number and time of change, which no tool can set. It is
+// only ever compared for equality, so the clock may be wrong, or jump.
+type fileIdentity uint64
+
+// unidentified is for a file system that cannot tell. It must not be taken to equal itself.
+const unidentified fileIdentity = 0
+
+// identify returns the identity of the file or directory at path.
+func identify(fs vfs.FS, path string) fileIdentity {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return unidentified
+	}
+	return identityOf(info)
+}
+
+// ancestorDirs returns the directories that hold the names by which paths are reached:
+// those above each, and those above the target of each symbolic link on the way.
+func ancestorDirs(paths []string) (dirs []string) {
+	seen := map[string]bool{}
+	for pending := slices.Clone(paths); len(pending) > 0; pending = pending[1:] {
+		path, err := filepath.Abs(pending[0])
+		dir := filepath.Dir(path)
+		if err != nil || seen[path] || dir == path {
+			continue
+		}
+		seen[path], dirs, pending = true, append(dirs, dir), append(pending, dir)
+		if target, err := os.Readlink(path); err == nil {
+			if real, err := filepath.EvalSymlinks(dir); err == nil && !filepath.IsAbs(target) {
+				target = filepath.Join(real, target)
+			}
+			pending = append(pending, target)
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
 }

@@ -2,8 +2,8 @@ package store
 
 import "syscall"
 
-// BootID names this boot of the machine, or is empty if that cannot be known.
-func BootID() string {
+// bootID names this boot of the machine, or is empty if that cannot be known.
+func bootID() string {
 	id, _ := syscall.Sysctl("kern.bootsessionuuid")
 	return id
 }

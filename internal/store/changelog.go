@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -10,9 +11,9 @@ import (
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-// A group's change log has an entry for each write. Pebble's cost goes by keys
-// rather than bytes, so entries are stored in chunks. The tail, which is not
-// yet in a chunk, is in memory, and the journal keeps it through a crash.
+// A group's change log has an entry for each write. Pebble's cost depends on the number of keys more than on their
+// size, so entries are stored in chunks of many. The tail, which is the entries that are not yet in a chunk, is
+// kept in memory and made durable by the journal, at the end of this file.
 
 // point is a moment in a group's history. Its digest says which records the
 // group held; its seq, the number of writes until then, only says where in the
@@ -149,7 +150,8 @@ type limits struct {
 	journalEntries uint32
 	// A page ends once it reaches either of these.
 	pageEntries, pageBytes int
-	// These bound what a page reads without sending it, to a millisecond or two.
+	// searchChanges and siftRecords bound how many log entries and records one page may read without sending them,
+	// so that making a page takes a millisecond or two.
 	searchChanges uint64
 	siftRecords   int
 }
@@ -159,21 +161,92 @@ var defaultLimits = limits{
 	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
 }
 
-// A log's length is tied to its group's size. Whoever has fallen off the log must
-// scan the group, but has then missed so many writes that the scan reads only so
-// many records for each. A long log weighs on every record, so it grows more slowly.
+// A change log's length is proportional to its group's size. A replica whose cursor has been pruned from the log
+// must scan the whole group, but by then it has missed so many writes that the scan reads only recordsPerChange
+// records for each of them. Beyond longLog entries the log grows more slowly, to limit the disk space that it adds
+// to each record.
 const (
 	recordsPerChange     = 4
 	longLog              = 8192
 	recordsPerLongChange = 12
 )
 
-// pruneBefore returns the seq below which to prune a log that was last pruned
-// below pruned, or 0. It waits until that is worth a tombstone.
+// pruneBefore returns the seq below which to prune a log that was last pruned below pruned, or 0 for not yet. Each
+// pruning leaves a range tombstone in Pebble, so it waits until the log is half as long again as it need be.
 func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
 	keep := max(l.logChanges, min(head.count/recordsPerChange, longLog), head.count/recordsPerLongChange)
 	if head.seq-pruned < keep+keep/2 {
 		return 0
 	}
 	return head.seq - keep
+}
+
+// journal makes the tails of all change logs durable with one key for each commit, however many groups the commit
+// touches. Its keys form a ring buffer. Before an entry is overwritten, each tail that began in it is stored as a
+// chunk, so every change is in a chunk or in the ring.
+type journal struct {
+	written uint64              // entries, since Open
+	began   map[uint32][]*Group // by place in the ring
+}
+
+// journalTails writes an entry with what this commit added to the tails of groups.
+func (st *stager) journalTails(updates []Update) {
+	j := &st.store.journal
+	place := uint32(j.written % uint64(st.store.limits.journalEntries))
+	for _, g := range j.began[place] {
+		if g.journaled > 0 && g.tailBegan+uint64(st.store.limits.journalEntries) == j.written {
+			st.chunk(g)
+		}
+	}
+	began, entry := j.began[place][:0], st.value[:0]
+	for _, u := range updates {
+		g := u.Group
+		if added := g.staged.log.tail[g.journaled:]; len(added) > 0 {
+			if g.journaled == 0 {
+				began, g.tailBegan = append(began, g), j.written
+			}
+			entry = append(wire.AppendUint(wire.AppendUint(entry, uint64(g.id)), uint64(len(added))), added...)
+			g.journaled += len(added)
+		}
+	}
+	st.value, j.began[place] = entry, began
+	if len(entry) > 0 {
+		set(st.batch, journalKey(place), entry)
+		j.written++
+	}
+}
+
+// readJournal returns each group's changes in the ring, in order.
+func (s *Store) readJournal() (changes map[uint32][]change, err error) {
+	changes = map[uint32][]change{}
+	err = s.iterate(spaceBounds(journalSpace), func(it *pebble.Iterator) (err error) {
+		for ok := it.First(); ok; ok = it.Next() {
+			r := wire.NewReader(it.Value())
+			for r.Len() > 0 && err == nil {
+				id := r.Uint32()
+				changes[id], err = appendChanges(changes[id], []byte(r.Text()))
+			}
+			if err = cmp.Or(err, r.Finish()); err != nil {
+				break
+			}
+		}
+		return err
+	})
+	for _, group := range changes {
+		slices.SortFunc(group, func(a, b change) int { return cmp.Compare(a.seq, b.seq) })
+	}
+	return changes, err
+}
+
+// recoverTail adds the journal's changes that are not in a chunk.
+func (l *changeLog) recoverTail(journaled []change) error {
+	for _, c := range journaled {
+		if c.seq > l.head.seq+1 {
+			return fmt.Errorf("%w: the journal lacks change %d", ErrDamaged, l.head.seq+1)
+		}
+		if c.seq > l.head.seq {
+			l.add(c)
+		}
+	}
+	return nil
 }

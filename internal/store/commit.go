@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"math/rand/v2"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -50,7 +51,7 @@ func (s *Store) Commit(updates []Update) error {
 func (s *Store) write(fill func(*stager)) error {
 	return s.use(func() error {
 		token := rand.Uint64()
-		s.position.Flushes++
+		s.position.flushes++
 		s.position.tally += token
 
 		st := &s.stager
@@ -65,7 +66,7 @@ func (s *Store) write(fill func(*stager)) error {
 			return err
 		}
 		if s.counter != nil && s.fuse.Err() == nil {
-			s.fuse.Blow(s.counter.Advance(s.position.Stamp))
+			s.fuse.blow(s.counter.advance(s.position.stamp))
 		}
 		return nil
 	})
@@ -84,7 +85,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	}
 	// Only a writer moves the head, so it needs no lock to read it.
 	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
-		st.storeRoll(g, g.sketched, head.seq)
+		st.storeSlotList(g, g.sketched, head.seq)
 		g.mu.Lock()
 		st.storeSketch(g, head, g.sketch.Sketch())
 		g.mu.Unlock()
@@ -103,7 +104,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 }
 
 func (st *stager) stageHeader(g *Group, header replica.Header) {
-	g.staged.saved = &savedHeader{header, st.store.position.Flushes}
+	g.staged.saved = &savedHeader{header, st.store.position.flushes}
 	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 }
 
@@ -112,7 +113,7 @@ func (st *stager) stageRecord(g *Group, w *replica.Write, c change) change {
 	var e iblt.Edit
 	if w.Was == (paxos.Record{}) {
 		c.count++
-		g.enrol(w.Slot)
+		g.noteNewSlot(w.Slot)
 	} else {
 		st.value = w.Was.Append(st.value[:0])
 		e.Was = iblt.Hash(w.Slot, st.value)
@@ -139,4 +140,92 @@ func (st *stager) chunk(g *Group) {
 		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
 		g.pruned = seq
 	}
+}
+
+// Free space that is reserved for Pebble's flushes and compactions. On a small disk both reserves are scaled down,
+// so that reserveBytes is at most a quarter of the disk.
+const (
+	reserveBytes     = 256 << 20 // new logs, flushes and the compactions in progress
+	openReserveBytes = 32 << 20  // the table that the logs become
+)
+
+// checkRoom refuses a write of about size bytes before the disk would.
+func (s *Store) checkRoom(size int) error {
+	if err := s.usable(); err != nil {
+		return err
+	}
+	if s.fuse.isWaiting() {
+		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
+	}
+	return s.dir.checkRoom(reserveBytes, 2*uint64(size)) // a write goes to the log, and later to a table
+}
+
+func (d *directory) checkRoom(reserve, size uint64) error {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if err != nil {
+		return nil // not every file system can tell, and the fuse is still there
+	}
+	if need := min(reserve, usage.TotalBytes/(4*reserveBytes/reserve)) + size; usage.AvailBytes < need {
+		return fmt.Errorf("%w: %s has %d MiB free and needs %d MiB; make room, and writing resumes",
+			ErrFull, d.path, usage.AvailBytes>>20, need>>20+1)
+	}
+	return nil
+}
+
+func sizeOf(updates []Update) (size int) {
+	for _, u := range updates {
+		for i := range u.Batch.Writes {
+			size += sizeOfRecord(u.Batch.Writes[i].Slot, u.Batch.Writes[i].Now)
+		}
+	}
+	return size
+}
+
+// sizeOfRecord is a little more than a record takes with its slot, ballots included.
+func sizeOfRecord(slot string, r paxos.Record) int {
+	return len(slot) + len(r.Proposal.Key) + len(r.Proposal.Value) + len(r.Dispute) + 48
+}
+
+// A slot with conflicting decisions also has a key in an index, written in the same
+// commit as its record, so that such slots are counted and listed without a scan.
+
+// stageConflict keeps the index in step with a write.
+func (st *stager) stageConflict(g *Group, w *replica.Write) {
+	switch was, now := w.Was.Conflicted(), w.Now.Conflicted(); {
+	case now && !was:
+		set(st.batch, conflictKey(g.id, w.Slot), nil)
+		g.staged.conflicts++
+	case was && !now:
+		_ = st.batch.Delete(conflictKey(g.id, w.Slot), nil) // as for set
+		g.staged.conflicts--
+	}
+}
+
+func (s *Store) countConflicts(group uint32) (count int, err error) {
+	err = s.iterate(groupBounds(conflictSpace, group), func(it *pebble.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			count++
+		}
+		return nil
+	})
+	return count, err
+}
+
+// Conflicts returns the number of slots that have conflicting decisions.
+func (g *Group) Conflicts() int { return g.state().conflicts }
+
+// ScanConflicts is Scan for those slots alone.
+func (g *Group) ScanConflicts(after string, visit func(replica.Entry) bool) error {
+	return g.store.use(func() error {
+		return g.store.iterate(groupBounds(conflictSpace, g.id), func(it *pebble.Iterator) error {
+			for ok := it.SeekGE(conflictKey(g.id, after+"\x00")); ok; ok = it.Next() {
+				slot := slotOf(it.Key())
+				record, err := g.lookUp(slot)
+				if err != nil || !visit(replica.Entry{Slot: slot, Record: record}) {
+					return err
+				}
+			}
+			return nil
+		})
+	})
 }

@@ -1,17 +1,22 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -26,7 +31,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
 		path:    path,
-		kept:    &KeptFiles{FS: dir.fs},
+		deletes: &deferredDeletes{FS: dir.fs},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  make(slotFilter, filterWords),
@@ -35,7 +40,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(),
 	}
-	s.fuse = NewFuse(ZeroedLogs{FS: PacedTables{FS: s.kept, Committed: &s.committed}}, path, s.noteDamage)
+	s.fuse = newFuse(zeroedLogs{FS: pacedTables{FS: s.deletes, committed: &s.committed}}, path, s.noteDamage)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
@@ -51,7 +56,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	opts.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.inventory.outdated.Store(true) }
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
-		s.fuse.Blow(classify(err))
+		s.fuse.blow(classify(err))
 		return nil, s.fuse.Err()
 	}
 	s.compactions.begin(s.db)
@@ -66,12 +71,12 @@ func (s *Store) noteDamage(failure error) error {
 	return failure
 }
 
-func pebbleOptions(f *Fuse, log *slog.Logger) *pebble.Options {
+func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 	opts := &pebble.Options{
 		FS: f,
 		// Named, so that a newer Pebble does not change the format unasked.
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true, // see replay.go
+		DisableWAL:         true, // see wal.go
 		Merger:             tallyMerger,
 		CacheSize:          cacheBytes,
 		MemTableSize:       memTableBytes,
@@ -85,16 +90,16 @@ func pebbleOptions(f *Fuse, log *slog.Logger) *pebble.Options {
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				f.Blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+				f.blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
-				f.Blow(classify(err))
+				f.blow(classify(err))
 				time.Sleep(10 * time.Millisecond) // Pebble retries at once, until it is closed
 			},
 		},
 	}
-	// A table costs ten operations of the disk to make and sync, whatever its size, and the
-	// log waits its turn among them. So a memtable becomes one table, written in large pieces.
+	// Creating and syncing a table costs ten disk operations whatever its size, and the log's syncs queue behind
+	// them. So these sizes make each memtable one table, written in large pieces.
 	opts.TargetFileSizes = [...]int64{tableBytes, tableBytes, tableBytes, 2 * tableBytes, 4 * tableBytes, 4 * tableBytes, 4 * tableBytes}
 	opts.FlushSplitBytes = 4 * tableBytes
 	opts.BytesPerSync = 2 << 20
@@ -107,8 +112,8 @@ func pebbleOptions(f *Fuse, log *slog.Logger) *pebble.Options {
 	return opts
 }
 
-// classify tells damage from a fault of the surroundings, such as a lack of
-// descriptors or permission, for which no file should be set aside.
+// classify wraps an error in ErrDamaged, unless its cause lies outside the files, such as a lack of file
+// descriptors or of permission. Files must not be set aside for those.
 func classify(err error) error {
 	var errno syscall.Errno
 	surroundings := errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO && errno != syscall.EBADMSG
@@ -120,7 +125,7 @@ func classify(err error) error {
 
 // pebbleLogger keeps Pebble from ending the process.
 type pebbleLogger struct {
-	fuse *Fuse
+	fuse *fuse
 	log  *slog.Logger
 }
 
@@ -132,11 +137,11 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 	l.log.Warn("pebble", "says", fmt.Sprintf(format, args...))
 }
 
-// Fatalf returns, after which Pebble may report success for what failed. That
-// is safe only because Store.use asks the fuse last. Failed writes never get
-// here, so what is left is a missing file or a broken invariant.
+// Fatalf records the failure and returns, after which Pebble may report success for an operation that failed. That
+// is safe only because Store.use checks the fuse after every operation. The fuse hides failed writes from Pebble,
+// so the cause here is a missing file or a broken invariant.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.fuse.Blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
+	l.fuse.blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
 }
 
 // get calls read with the value of key, if there is one.
@@ -178,3 +183,198 @@ func (s *Store) iterate(bounds *pebble.IterOptions, read func(*pebble.Iterator) 
 
 // set adds to a batch. Only an indexed batch can refuse, and none is used.
 func set(b *pebble.Batch, key, value []byte) { _ = b.Set(key, value, nil) }
+
+// A compaction that was interrupted by a loss of power is due again as soon as Pebble opens. It reads and writes
+// hundreds of megabytes, and on a disk with a limit on operations a second, Open's own reads and syncs would queue
+// behind it. So compactions are paused for a while after a start.
+
+const (
+	// compactionPause leaves the disk and the processors to Open, and then to the callers that have waited for it.
+	compactionPause = 10 * time.Second
+	// deepLevel0 is the number of tables in level 0 that ends the pause early, since so many slow every read. It
+	// is twice the number at which a compaction is due. Only a flood of writes or repeated restarts reach it
+	// during the pause.
+	deepLevel0 = 16
+)
+
+// compactions tells Pebble when to compact: whenever it wants to, once the pause is over.
+// It is a [pebble.CompactionScheduler], and the handle of each compaction that it allows.
+type compactions struct {
+	db      pebble.DBForCompaction
+	level0  atomic.Int32 // its depth, for as long as the pause lasts
+	resumed atomic.Bool
+	running atomic.Int32
+
+	changed, stop chan struct{}
+	stopping      sync.Once
+	granting      sync.WaitGroup
+}
+
+func newCompactions() *compactions {
+	return &compactions{changed: make(chan struct{}, 1), stop: make(chan struct{})}
+}
+
+// begin starts the pause of a database that has opened.
+func (c *compactions) begin(db *pebble.DB) {
+	c.deepen(db.Metrics().Levels[0].Sublevels)
+	c.granting.Go(func() {
+		defer time.AfterFunc(compactionPause, c.resume).Stop()
+		for {
+			select {
+			case <-c.stop:
+				return
+			case <-c.changed:
+				c.grant()
+			}
+		}
+	})
+}
+
+// deepen counts tables that have been added to level 0.
+func (c *compactions) deepen(tables int32) {
+	if c.level0.Add(tables) >= deepLevel0 {
+		c.resume()
+	}
+}
+
+// resume ends the pause.
+func (c *compactions) resume() {
+	c.resumed.Store(true)
+	c.wake()
+}
+
+func (c *compactions) wake() {
+	select {
+	case c.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (c *compactions) grant() {
+	for c.resumed.Load() && int(c.running.Load()) < c.db.GetAllowedWithoutPermission() {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(c) {
+			return
+		}
+		c.running.Add(1)
+	}
+}
+
+// end returns once no more compactions will be started.
+func (c *compactions) end() {
+	c.stopping.Do(func() { close(c.stop) })
+	c.granting.Wait()
+}
+
+// The rest is for Pebble to call, which may hold its lock meanwhile.
+
+func (c *compactions) Register(_ int, db pebble.DBForCompaction) { c.db = db }
+
+func (c *compactions) Unregister() { c.end() }
+
+func (c *compactions) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	c.wake()
+	return false, nil
+}
+
+func (c *compactions) UpdateGetAllowedWithoutPermission() { c.wake() }
+
+func (c *compactions) Done() {
+	c.running.Add(-1)
+	c.wake()
+}
+
+func (*compactions) Started()                                          {}
+func (*compactions) MeasureCPU(pebble.CompactionGoroutineKind)         {}
+func (*compactions) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+
+// Pebble's tables as plain files, for those who flush, warm, scrub or salvage them.
+
+// tables returns the paths of the live tables.
+func (s *Store) tables() (paths []string, err error) {
+	levels, err := s.db.SSTables()
+	for _, level := range levels {
+		for _, table := range level {
+			paths = append(paths, s.pathOf(table))
+		}
+	}
+	return paths, err
+}
+
+func (s *Store) pathOf(table pebble.SSTableInfo) string {
+	return s.dir.fs.PathJoin(s.path, table.BackingSSTNum.String()+".sst")
+}
+
+// readTable opens a table file apart from the database and its cache.
+func (s *Store) readTable(path string, pace func(bytes int) bool, read func(*sstable.Reader) error) error {
+	file, err := s.dir.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(pacedFile{file, pace})
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	table, err := sstable.NewReader(context.Background(), readable, pebbleOptions(s.fuse, s.dir.log).MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(read(table), table.Close())
+}
+
+// pacedFile is read with pauses. At one go, a large table would take a core for a tenth of a second.
+type pacedFile struct {
+	vfs.File
+	pace func(bytes int) bool
+}
+
+func (f pacedFile) ReadAt(b []byte, offset int64) (int, error) {
+	f.pace(len(b)) // once that says to stop, the rest of the table is read without a pause
+	return f.File.ReadAt(b, offset)
+}
+
+const (
+	// warmBytes bounds what is read ahead at a start. It is a few million records.
+	warmBytes = 512 << 20
+	// warmStep is about the most that a disk counts as one operation.
+	warmStep = 1 << 20
+)
+
+// warm reads tables into the kernel's page cache, which is empty after a reboot. Otherwise Pebble would fetch them
+// a block at a time while callers wait, and cloud disks limit operations more tightly than bytes.
+func (s *Store) warm() {
+	s.inUse.RLock()
+	defer s.inUse.RUnlock()
+	if s.usable() != nil {
+		return
+	}
+	buffer, left := make([]byte, warmStep), warmBytes
+	for _, table := range s.tablesByNeed() {
+		file, err := s.dir.fs.Open(s.pathOf(table))
+		if err != nil {
+			continue // here and below, whoever needs the data will meet the failure
+		}
+		for n := 0; err == nil && left > 0 && s.usable() == nil; left -= n {
+			n, err = file.Read(buffer)
+		}
+		if file.Close(); err == nil {
+			return // before the table's end
+		}
+	}
+}
+
+// tablesByNeed returns the tables that Open reads, and then those that hold only records, each with the newest first.
+func (s *Store) tablesByNeed() []pebble.SSTableInfo {
+	levels, _ := s.db.SSTables()
+	var first, later []pebble.SSTableInfo
+	for _, level := range levels {
+		slices.SortFunc(level, func(a, b pebble.SSTableInfo) int { return cmp.Compare(b.LargestSeqNum, a.LargestSeqNum) })
+		for _, table := range level {
+			if table.Smallest.UserKey[0] == recordSpace && table.Largest.UserKey[0] == recordSpace {
+				later = append(later, table)
+			} else {
+				first = append(first, table)
+			}
+		}
+	}
+	return append(first, later...)
+}

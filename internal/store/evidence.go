@@ -2,17 +2,21 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
+	"io"
 	"math/rand/v2"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// Why an old copy never comes out Current. Nothing is confirmed before the rollback counter
-// names its commit, and no Open returns before it has moved the rollback counter
-// to its own lineage. So a store that has the marked commit has all that was
-// confirmed, or else carries the doubt that an earlier Open wrote into it in
-// the same commit as its new lineage.
+// Why an old copy of the data is never judged Current. No commit is confirmed before the rollback counter names
+// it, and Open does not return before it has moved the counter to its own lineage. So a store that has the commit
+// named by the counter either has all that was confirmed, or else records that an earlier Open found it in doubt:
+// that is written in the same commit as the new lineage.
 
 // doubts holds the last flush at which Open found each kind of doubt, or 0.
 // A doubt applies to every group whose header is older.
@@ -36,49 +40,50 @@ type finding struct {
 	reason   string
 }
 
-// judge calls an empty store new only if no rollback counter shows that the node has run before, in
-// whatever directory. New stores found their groups, and would decide every slot again.
-func judge(p position, blank bool, counter *RollbackCounter) finding {
-	found := counter.Found
-	reached := found == nil || p.judged == found.Stamp || p.Lineage == found.Lineage && p.Flushes >= found.Flushes
+// judge compares a store with the rollback counter. It calls an empty store new only if no counter shows that the
+// node has run before, in whatever directory. That matters because new stores form their groups from scratch, and
+// would decide every slot again.
+func judge(p position, blank bool, counter *rollbackCounter) finding {
+	found := counter.found
+	reached := found == nil || p.judged == found.stamp || p.lineage == found.lineage && p.flushes >= found.flushes
 	switch {
-	case p.Lineage == 0 && p.doubts.behindAt > 0:
+	case p.lineage == 0 && p.doubts.behindAt > 0:
 		return finding{replica.Behind, "it replaces damaged files"}
 	case reached && blank:
 		return finding{replica.Current, "it is new"}
-	case reached && (found == nil || counter.Expired):
+	case reached && (found == nil || counter.expired):
 		return finding{replica.Unknown, "there is no rollback counter to compare it with, as after a reboot"}
 	case reached:
 		return finding{replica.Current, "it has reached its rollback counter"}
-	case blank && counter.Elsewhere():
+	case blank && counter.elsewhere():
 		return finding{replica.Behind, "it is empty, and this node last ran in another directory: check --data"}
 	case blank:
 		return finding{replica.Behind, "it is empty, and was not before"}
-	case p.Lineage == found.Lineage:
-		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.Flushes, found.Flushes)}
+	case p.lineage == found.lineage:
+		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.flushes, found.flushes)}
 	}
 	return finding{replica.Behind, "it is not the copy that this node last ran on"}
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
-func (s *Store) inspect(counter *RollbackCounter) (finding, error) {
+func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadGroups))
 	return judge(s.position, len(s.groups) == 0, counter), err
 }
 
 // beginLineage makes the finding durable, and only then moves the rollback counter.
-func (s *Store) beginLineage(counter *RollbackCounter, f finding) error {
+func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	p := &s.position
-	p.Lineage = rand.Uint64()
-	p.judged = Stamp{}
-	if counter.Found != nil {
-		p.judged = counter.Found.Stamp
+	p.lineage = rand.Uint64()
+	p.judged = stamp{}
+	if counter.found != nil {
+		p.judged = counter.found.stamp
 	}
 	switch f.standing {
 	case replica.Unknown:
-		p.doubts.unknownAt = p.Flushes + 1
+		p.doubts.unknownAt = p.flushes + 1
 	case replica.Behind:
-		p.doubts.behindAt = p.Flushes + 1
+		p.doubts.behindAt = p.flushes + 1
 	}
 	err := s.write(func(st *stager) {
 		for _, g := range s.groups {
@@ -91,11 +96,88 @@ func (s *Store) beginLineage(counter *RollbackCounter, f finding) error {
 	if err := s.use(s.beginLog); err != nil {
 		return err
 	}
-	if err := counter.Begin(p.Stamp); err != nil {
+	if err := counter.begin(p.stamp); err != nil {
 		return err
 	}
-	p.judged = Stamp{}
+	p.judged = stamp{}
 	s.counter, s.doubts = counter, p.doubts
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
 	return nil
+}
+
+// position is rewritten by every commit.
+type position struct {
+	stamp
+	// judged is the value of the rollback counter that Open compared the store with. It is set only in the first
+	// commit after Open. After a crash between that commit and the update of the counter, it shows the next Open
+	// that the store is not an old copy.
+	judged stamp
+	doubts doubts
+	// tally is the sum of a random token from each commit. Pebble adds up the
+	// same tokens under tallyKey, from the commits that it really has. A cut
+	// manifest or a lost log drops commits from the middle without an error,
+	// and then the sums differ: one read shows the store whole, however large.
+	tally uint64
+}
+
+func (p *position) words() []*uint64 {
+	return []*uint64{
+		&p.lineage, &p.flushes, &p.judged.lineage, &p.judged.flushes,
+		&p.doubts.unknownAt, &p.doubts.behindAt, &p.tally,
+	}
+}
+
+func (p *position) append(b []byte) []byte {
+	for _, word := range p.words() {
+		b = wire.AppendUint(b, *word)
+	}
+	return b
+}
+
+func (p *position) decode(b []byte) error {
+	r := wire.NewReader(b)
+	for _, word := range p.words() {
+		*word = r.Uint()
+	}
+	return r.Finish()
+}
+
+// loadPosition reads the position, and fails if a commit before it is missing.
+func (s *Store) loadPosition() error {
+	if err := s.get(positionKey, s.position.decode); err != nil {
+		return err
+	}
+	var sum tally
+	if err := s.get(tallyKey, sum.MergeNewer); err != nil {
+		return err
+	}
+	if s.position.flushes == 0 || uint64(sum) != s.position.tally {
+		return fmt.Errorf("%w: commits are missing from its logs or its manifest", ErrDamaged)
+	}
+	return nil
+}
+
+// tally adds up tokens for Pebble.
+type tally uint64
+
+var tallyMerger = &pebble.Merger{
+	Name: "verdict.tally",
+	Merge: func(_, token []byte) (pebble.ValueMerger, error) {
+		sum := new(tally)
+		return sum, sum.MergeNewer(token)
+	},
+}
+
+func (t *tally) MergeNewer(token []byte) error {
+	if len(token) != 8 {
+		return wire.ErrMalformed
+	}
+	*t += tally(binary.LittleEndian.Uint64(token))
+	return nil
+}
+
+func (t *tally) MergeOlder(token []byte) error { return t.MergeNewer(token) }
+
+func (t *tally) Finish(bool) ([]byte, io.Closer, error) {
+	return wire.AppendWord(nil, uint64(*t)), nil, nil
 }

@@ -50,9 +50,9 @@ func (s *Store) BeginFlushingTables() error {
 // SayTablesGrew has the next commit look at the tables, as after a flush that moved little.
 func (s *Store) SayTablesGrew() { s.tablesGrew.Store(true) }
 
-// LoseRoll deletes the i-th of the group's rolls behind the store's back.
-func (g *Group) LoseRoll(i int) error {
-	return g.store.iterate(groupBounds(rollSpace, g.id), func(it *pebble.Iterator) error {
+// LoseSlotList deletes the i-th of the group's slot lists behind the store's back.
+func (g *Group) LoseSlotList(i int) error {
+	return g.store.iterate(groupBounds(slotListSpace, g.id), func(it *pebble.Iterator) error {
 		for it.First(); i > 0; i-- {
 			it.Next()
 		}
@@ -68,3 +68,6 @@ func (s *Store) Level0() int { return int(s.db.Metrics().Levels[0].Sublevels) }
 
 // How long a compaction waits after Open, and at what depth of level 0 it no longer does.
 const CompactionPause, DeepLevel0 = compactionPause, deepLevel0
+
+// MakeDir creates a directory so that it survives a loss of power.
+var MakeDir = makeDir

@@ -61,7 +61,7 @@ func TestAFailedSyncIsReportedAndNeverRetried(t *testing.T) {
 	n.expectDecided(0, 1)
 }
 
-// Each run fails one write of a life that fills several memtables, and then cuts the power.
+// Each run fails one write of a run that fills several memtables, and then cuts the power.
 func TestNoSingleFailedWriteLosesACommitOrEndsTheProcess(t *testing.T) {
 	for _, failure := range []error{syscall.EIO, syscall.ENOSPC} {
 		t.Run(failure.Error(), func(t *testing.T) {

@@ -3,29 +3,36 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// FORMERLY package files is what lies between Pebble and the real file system. Each layer is a
-// [vfs.FS] that wraps the next, and knows nothing of what Pebble's files hold:
+// This file holds the layers between Pebble and the real file system. Each is a [vfs.FS] that wraps the next, and
+// knows nothing of what Pebble's files contain:
+//
+//	fuse              stops all writing at the first failure (fail-stop)
+//	zeroedLogs        fills logs with zeros ahead of their end, which makes their syncs cheap
+//	pacedTables       keeps compactions from hogging a core
+//	deferredDeletes   deletes nothing until the database is known to be whole
 //
 //	Fuse            stops all writing at the first failure
-//	ZeroedLogs      makes the sync of a log cheap
-//	PacedTables     keeps compactions from hogging a core
+//	zeroedLogs      makes the sync of a log cheap
+//	pacedTables     keeps compactions from hogging a core
 //	Kept            deletes nothing until the database is known to be whole
 //
-// It also has what Open needs to make a copied database durable: [Identify] and [Holders].
+// It also has what Open needs to make a copied database durable: [identify] and [Holders].
 
-// errNoRoom marks an error that more room on the disk would cure.
-var errNoRoom = errors.New("the disk is full")
-
-// ExplainFull adds ErrFull to an error that calls for it.
-func ExplainFull(err error) error {
-	if outOfRoom(err) && !errors.Is(err, errNoRoom) {
-		return fmt.Errorf("%w: %w", errNoRoom, err)
+// explainFull adds ErrFull to an error that calls for it.
+func explainFull(err error) error {
+	if outOfRoom(err) && !errors.Is(err, ErrFull) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
 }
@@ -34,32 +41,408 @@ func outOfRoom(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-// IsLog reports whether a file is a write-ahead log.
-func IsLog(name string) bool { return strings.HasSuffix(name, ".log") }
+// isLog reports whether a file is a write-ahead log.
+func isLog(name string) bool { return strings.HasSuffix(name, ".log") }
 
-// IsTable reports whether a file is one of Pebble's tables.
-func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+// isTable reports whether a file is one of Pebble's tables.
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
 
-// MakeDir creates path and its missing parents so that they survive a power loss.
-func MakeDir(fs vfs.FS, path string) error {
+// makeDir creates path and its missing parents so that they survive a power loss.
+func makeDir(fs vfs.FS, path string) error {
 	parent := fs.PathDir(path)
 	if _, err := fs.Stat(path); err == nil || parent == path {
 		return nil
 	}
-	if err := MakeDir(fs, parent); err != nil {
+	if err := makeDir(fs, parent); err != nil {
 		return err
 	}
 	if err := fs.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDir(fs, parent)
+	return syncDir(fs, parent)
 }
 
-// SyncDir makes a directory's entries durable.
-func SyncDir(fs vfs.FS, path string) error {
+// syncDir makes a directory's entries durable.
+func syncDir(fs vfs.FS, path string) error {
 	dir, err := fs.OpenDir(path)
 	if err != nil {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
 }
+
+// fuse is the file system as Pebble sees it, and makes the store fail-stop. The first failure blows it. From then
+// on it drops every write and reports success to Pebble, while the store returns the failure from every call.
+//
+// The failure is hidden from Pebble because Pebble answers a failed write with an exit, an unrecoverable panic or
+// a tight loop of retries, depending on the file. This way the disk stays as a crash would have left it, a failed
+// sync is never retried, and the database can still be closed.
+type fuse struct {
+	vfs.FS
+	path   string // of the database
+	onBlow func(error) error
+
+	once    sync.Once
+	failure atomic.Pointer[error]
+	blown   chan error
+
+	giveUp  atomic.Pointer[chan struct{}] // nil until waitForRoom
+	waiting atomic.Int32                  // writes that are waiting for room
+}
+
+const roomPollInterval = 100 * time.Millisecond
+
+// newFuse returns a fuse for the database at path. When it blows it gives the failure
+// to onBlow, and keeps what that returns.
+func newFuse(fs vfs.FS, path string, onBlow func(error) error) *fuse {
+	return &fuse{FS: fs, path: path, onBlow: onBlow, blown: make(chan error, 1)}
+}
+
+// failed delivers the failure, once.
+func (f *fuse) failed() <-chan error { return f.blown }
+
+// isWaiting reports whether a write is waiting for room.
+func (f *fuse) isWaiting() bool { return f.waiting.Load() > 0 }
+
+// Err returns the failure, or nil if the fuse has not blown.
+func (f *fuse) Err() error {
+	if err := f.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// blow records err, unless it is nil or not the first failure.
+func (f *fuse) blow(err error) {
+	if err == nil {
+		return
+	}
+	f.once.Do(func() {
+		err := f.onBlow(err)
+		f.failure.Store(&err)
+		f.blown <- err
+	})
+}
+
+// waitForRoom lets background writes wait out a full disk until giveUp is closed.
+func (f *fuse) waitForRoom(giveUp chan struct{}) { f.giveUp.Store(&giveUp) }
+
+// do changes the disk, unless the fuse has blown. It reports whether it did.
+func (f *fuse) do(change func() error) bool {
+	if f.Err() != nil {
+		return false
+	}
+	err := change()
+	if outOfRoom(err) {
+		f.blow(explainFull(err))
+	} else if err != nil {
+		f.blow(fmt.Errorf("writing to %s failed; check the disk, then start the node again: %w", f.PathDir(f.path), err))
+	}
+	return err == nil
+}
+
+// patiently repeats a change to the named file for as long as there is no room
+// for it. It is never used for a sync, and does not keep a commit waiting.
+func (f *fuse) patiently(name string, change func() error) error {
+	err := change()
+	giveUp := f.giveUp.Load()
+	if !outOfRoom(err) || giveUp == nil || isLog(name) {
+		return err
+	}
+	f.waiting.Add(1)
+	defer f.waiting.Add(-1)
+	for outOfRoom(err) && f.Err() == nil {
+		select {
+		case <-*giveUp:
+			return err
+		case <-time.After(roomPollInterval):
+			err = change()
+		}
+	}
+	return err
+}
+
+// open returns the file that open does or, once the fuse has blown, a stand-in.
+func (f *fuse) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	opened := f.do(func() error {
+		return f.patiently(name, func() (err error) {
+			file, err = open()
+			return err
+		})
+	})
+	if !opened {
+		file, _ = vfs.NewMem().Create("void", vfs.WriteCategoryUnspecified) // cannot fail
+	}
+	return &fusedFile{File: file, fuse: f, name: name}, nil
+}
+
+func (f *fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names a new manifest in a marker file and syncs the directory only
+	// after both. A power loss could keep the marker alone, which reads as damage.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		f.do(func() error { return syncDir(f.FS, f.path) })
+	}
+	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
+}
+
+// Open makes reads of a table fail once the fuse has blown. On a bad checksum Pebble tries every single-bit flip,
+// which takes seconds for a large block. Each read that was waiting for that block would repeat the search, and
+// Close would wait for them all.
+func (f *fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, opts...)
+	if err != nil || !isTable(name) {
+		return file, err
+	}
+	return fusedTable{file, f}, nil
+}
+
+type fusedTable struct {
+	vfs.File
+	fuse *fuse
+}
+
+func (t fusedTable) ReadAt(p []byte, offset int64) (int, error) {
+	if err := t.fuse.Err(); err != nil {
+		return 0, err
+	}
+	return t.File.ReadAt(p, offset)
+}
+
+func (f *fuse) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &fusedFile{File: dir, fuse: f, name: name}, nil
+}
+
+// MkdirAll and Lock are called only by pebble.Open, which handles errors well, so they return the failure.
+func (f *fuse) MkdirAll(dir string, perm os.FileMode) error {
+	f.do(func() error { return f.FS.MkdirAll(dir, perm) })
+	return f.Err()
+}
+
+func (f *fuse) Lock(name string) (lock io.Closer, err error) {
+	if !f.do(func() error { lock, err = f.FS.Lock(name); return err }) {
+		return nil, f.Err()
+	}
+	return lock, nil
+}
+
+func (f *fuse) Rename(old, name string) error {
+	f.do(func() error { return f.FS.Rename(old, name) })
+	return nil
+}
+
+// Remove does nothing once the fuse has blown, since Pebble may be removing a file whose replacement was never
+// written. Its own failure is harmless, and does not blow the fuse.
+func (f *fuse) Remove(name string) error {
+	if f.Err() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+// GetDiskUsage is only advice to Pebble, whose failure must not pass for damage.
+func (f *fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
+func (f *fuse) Unwrap() vfs.FS { return f.FS }
+
+type fusedFile struct {
+	vfs.File
+	fuse *fuse
+	name string
+}
+
+func (f *fusedFile) Write(p []byte) (int, error) {
+	rest := p
+	f.fuse.do(func() error {
+		return f.fuse.patiently(f.name, func() error {
+			n, err := f.File.Write(rest)
+			rest = rest[n:]
+			return err
+		})
+	})
+	return len(p), nil
+}
+
+func (f *fusedFile) Sync() error {
+	f.fuse.do(f.File.Sync)
+	return nil
+}
+
+func (f *fusedFile) SyncData() error {
+	f.fuse.do(f.File.SyncData)
+	return nil
+}
+
+func (f *fusedFile) SyncTo(length int64) (fullSync bool, _ error) {
+	f.fuse.do(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, nil
+}
+
+func (f *fusedFile) Close() error {
+	err := f.File.Close()
+	f.fuse.do(func() error { return err })
+	return nil
+}
+
+// zeroedLogs writes zeros ahead of the end of each log.
+//
+// A sync that makes a file longer, or first fills a block that was merely
+// allocated, must also write the file system's own records, and wait for its
+// journal. A log is overwritten in the end, but its first pass takes
+// minutes at a modest load.
+type zeroedLogs struct{ vfs.FS }
+
+func (fs zeroedLogs) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, opts...)
+	if err != nil || !isLog(name) {
+		return file, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return &zeroedLog{File: file, size: info.Size()}, nil
+}
+
+func (fs zeroedLogs) Unwrap() vfs.FS { return fs.FS }
+
+type zeroedLog struct {
+	vfs.File
+	written, size int64
+	syncTook      time.Duration
+}
+
+const (
+	// slowSync is the duration of a sync that suggests a disk at its limit of operations a second.
+	slowSync = 50 * time.Millisecond
+	// The most that a log grows by at once, on a quick disk and on a slow one.
+	quickStep = 512 << 10
+	slowStep  = 4 << 20
+)
+
+func (f *zeroedLog) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.written += int64(n)
+	f.size = max(f.size, f.written)
+	if step := f.growth(); err == nil && step > 0 {
+		_, err = f.WriteAt(make([]byte, step), f.size)
+		f.size += step
+	}
+	return n, err
+}
+
+// growth returns how many zeros to append. While syncs are quick, the log is kept half as long again as what was
+// written, so that it seldom needs to grow if the disk turns slow. While they are slow, it grows only when it
+// must, and in large steps.
+func (f *zeroedLog) growth() int64 {
+	switch spare, slow := f.size-f.written, f.syncTook > slowSync; {
+	case slow && spare == 0:
+		return min(16*f.written, slowStep)
+	case !slow && spare < f.written/2:
+		return min(f.written/2, quickStep)
+	}
+	return 0
+}
+
+func (f *zeroedLog) SyncData() error {
+	began := time.Now()
+	err := f.File.SyncData()
+	f.syncTook = time.Since(began)
+	return err
+}
+
+const (
+	// paceBytes is how much of a table is written between pauses of a millisecond.
+	paceBytes = 8 << 10
+	// tableLead is the least ratio of the rate at which tables are written to the rate of commits. It exceeds
+	// Pebble's write amplification, so compactions keep up.
+	tableLead = 8
+)
+
+// pacedTables spreads the writing of Pebble's tables over time. In one piece a table takes half
+// of a core for a tenth of a second, and on a small machine every request of that time queues.
+// There is no pause while nothing is committed, as at a start, or while the commits are fast.
+type pacedTables struct {
+	vfs.FS
+	committed *atomic.Int64 // the bytes of all commits so far
+}
+
+func (fs pacedTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	if err != nil || !isTable(name) {
+		return file, err
+	}
+	return &pacedTable{File: file, committed: fs.committed, seen: fs.committed.Load()}, nil
+}
+
+func (fs pacedTables) Unwrap() vfs.FS { return fs.FS }
+
+type pacedTable struct {
+	vfs.File
+	committed *atomic.Int64
+	seen      int64 // committed, when it was last read
+	credit    int64 // how much may be written before the next pause
+}
+
+func (f *pacedTable) Write(p []byte) (int, error) {
+	if f.credit -= int64(len(p)); f.credit < 0 {
+		committed := f.committed.Load()
+		if committed != f.seen {
+			time.Sleep(time.Millisecond)
+		}
+		f.credit, f.seen = max(paceBytes, tableLead*(committed-f.seen)), committed
+	}
+	return f.File.Write(p)
+}
+
+// deferredDeletes puts off every removal until the database is known to be whole.
+// Pebble's Open would otherwise delete the tables that a damaged manifest no longer names.
+type deferredDeletes struct {
+	vfs.FS
+
+	mu       sync.Mutex
+	released bool
+	doomed   []string
+}
+
+func (fs *deferredDeletes) Remove(name string) error {
+	fs.mu.Lock()
+	released := fs.released
+	if !released {
+		fs.doomed = append(fs.doomed, name)
+	}
+	fs.mu.Unlock()
+	if released {
+		return fs.FS.Remove(name)
+	}
+	return nil
+}
+
+// release carries out the removals so far, and lets later ones through.
+func (fs *deferredDeletes) release() {
+	fs.mu.Lock()
+	defer fs.mu.Unlock()
+	for _, name := range fs.doomed {
+		_ = fs.FS.Remove(name) // the next Open tries again
+	}
+	fs.released, fs.doomed = true, nil
+}
+
+func (fs *deferredDeletes) Unwrap() vfs.FS { return fs.FS }

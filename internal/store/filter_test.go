@@ -17,12 +17,12 @@ func (n *node) knowsNewSlots() bool {
 
 func TestAfterEachCrashTheFilterIsBackWithoutAScrubAndHidesNoRecord(t *testing.T) {
 	n, random, held := newNode(t), rand.New(rand.NewPCG(1, 1)), map[string]paxos.Record{}
-	for life := range 60 {
+	for run := range 60 {
 		n.Shrink()
 		for range random.IntN(30) {
 			e := decision(random.IntN(200))
 			if random.IntN(2) == 0 {
-				e.Record, _ = paxos.Record{}.Prepare(paxos.Ballot{Round: uint64(life + 1)})
+				e.Record, _ = paxos.Record{}.Prepare(paxos.Ballot{Round: uint64(run + 1)})
 			}
 			n.merge(0, e)
 			held[e.Slot] = held[e.Slot].Merge(e.Record)
@@ -31,15 +31,15 @@ func TestAfterEachCrashTheFilterIsBackWithoutAScrubAndHidesNoRecord(t *testing.T
 				clear(held)
 			}
 		}
-		if n.crash().open(); life%3 == 0 {
-			continue // this life never fills its filter, and must store whole rolls all the same
+		if n.crash().open(); run%3 == 0 {
+			continue // this run never fills its filter, and must store whole slot lists all the same
 		}
 		if must(t, n.FillFilter(t.Context())); !n.knowsNewSlots() {
-			t.Fatalf("in life %d a new slot needs the disk", life)
+			t.Fatalf("in run %d a new slot needs the disk", run)
 		}
 		for slot, want := range held {
 			if got := n.record(0, slot); got != want {
-				t.Fatalf("in life %d %s holds %+v, want %+v", life, slot, got, want)
+				t.Fatalf("in run %d %s holds %+v, want %+v", run, slot, got, want)
 			}
 		}
 	}
@@ -52,10 +52,10 @@ func TestRollsWithOneMissingAreNotTrustedAndTheScrubFillsTheFilter(t *testing.T)
 		for from := 0; from < 40; from += 10 {
 			n.decide(from, from+10)
 		}
-		must(t, n.Group(0).LoseRoll(lost))
+		must(t, n.Group(0).LoseSlotList(lost))
 		must(t, n.crash().open().FillFilter(t.Context()))
 		if n.knowsNewSlots() {
-			t.Errorf("the filter is trusted without roll %d", lost)
+			t.Errorf("the filter is trusted without slot list %d", lost)
 		}
 		n.expectDecided(0, 40)
 		if must(t, n.Scrub(t.Context(), 0)); !n.knowsNewSlots() {

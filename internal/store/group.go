@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -20,7 +21,7 @@ type Group struct {
 	id    uint32
 	// filtered is set once the store's filter has all of this group's slots.
 	filtered atomic.Bool
-	opened   rollCall // as of the sketch that Open found
+	opened   slotListTotal // what the slot lists must add up to, as of the sketch that Open found
 	// lastStaged is the seq of the last change that Pebble may show.
 	lastStaged atomic.Uint64
 
@@ -30,7 +31,7 @@ type Group struct {
 	tailBegan uint64      // the journal entry that has the first of them
 	pruned    uint64      // the seq below which the log has been pruned since Open
 	sketched  uint64      // the seq of the stored sketch
-	roll      []byte      // the fingerprints of the slots that are new since then
+	newSlots  []byte      // the fingerprints of the slots that are new since then
 	edits     []iblt.Edit // those staged
 
 	mu      sync.Mutex
@@ -44,7 +45,7 @@ var _ replica.Disk = (*Group)(nil)
 type groupState struct {
 	log       changeLog
 	saved     *savedHeader // never nil, never changed
-	conflicts int          // see conflicts.go
+	conflicts int          // see commit.go
 }
 
 type savedHeader struct {
@@ -143,8 +144,8 @@ func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
 	return s.addGroup(id, state).loadSketch()
 }
 
-// remember caches writes that are synced. All of a commit's must be cached
-// before it is published, or a page could name it and hold an older record.
+// remember caches writes that are synced. All the writes of a commit must be cached before the commit is
+// published. Otherwise a page of Changes could pair the new cursor with an older record from the cache.
 func (g *Group) remember(writes []replica.Write, cacheSize int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -178,9 +179,8 @@ func (g *Group) state() groupState {
 	return g.synced
 }
 
-// Saved returns the last header committed, or the zero Header, and the worst
-// evidence that any Open has found since. Committing a header clears the
-// evidence, so that header must take it into account.
+// Saved returns the last header committed, or the zero Header, and the worst standing that any Open has found for
+// the disk since that commit. Committing a header resets that evidence, so the new header must include it.
 func (g *Group) Saved() (h replica.Header, evidence replica.Standing) {
 	saved := g.state().saved
 	return saved.Header, g.store.doubts.about(saved.flush)
@@ -188,3 +188,64 @@ func (g *Group) Saved() (h replica.Header, evidence replica.Standing) {
 
 // Count returns the number of records held.
 func (g *Group) Count() uint64 { return g.state().log.head.count }
+
+// Discard deletes the records of a group that no replica is using. The header
+// stays, and from then on says that this disk has forgotten.
+//
+// This is the one place where records do not grow, so the change log starts
+// afresh too, and no cursor from before is honoured.
+func (g *Group) Discard() error {
+	s := g.store
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(0); err != nil {
+		return err
+	}
+	empty := iblt.New(iblt.Full)
+	err := s.write(func(st *stager) {
+		for _, space := range []byte{recordSpace, logSpace, slotListSpace, conflictSpace} {
+			bounds := groupBounds(space, g.id)
+			_ = st.batch.DeleteRange(bounds.LowerBound, bounds.UpperBound, nil) // as for set
+		}
+		// The seq is not reset, so that Open ignores the group's older changes that are still in the journal.
+		log := &g.staged.log
+		log.tail = nil
+		log.add(change{point: point{seq: log.head.seq + 1}})
+		st.chunk(g)
+		g.newSlots, g.staged.conflicts = nil, 0
+		st.storeSlotList(g, 0, log.head.seq)
+		st.storeSketch(g, log.head.point, empty)
+		g.lastStaged.Store(log.head.seq)
+
+		header := g.staged.saved.Header
+		st.stageHeader(g, replica.Header{Seat: header.Seat, Term: header.Term, Epoch: header.Epoch, Standing: replica.Behind})
+	})
+	if err != nil {
+		return err
+	}
+	g.mu.Lock()
+	g.synced, g.sketch, g.written = g.staged, iblt.NewLive(empty), nil
+	g.mu.Unlock()
+	go s.compact(groupBounds(recordSpace, g.id))
+	return nil
+}
+
+// compact frees the space of deleted keys, which Pebble would leave until enough
+// else is written. It ends early with Close, and the fuse hears of any real failure.
+func (s *Store) compact(keys *pebble.IterOptions) {
+	s.compactions.resume()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	go func() {
+		select {
+		case <-s.closing:
+			s.compactions.end() // Pebble panics if it is told to start one that it picked before it was cancelled
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	_ = s.use(func() error {
+		_ = s.db.Compact(ctx, keys.LowerBound, keys.UpperBound, false)
+		return nil
+	})
+}

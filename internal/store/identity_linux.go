@@ -8,11 +8,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-func identityOf(info fs.FileInfo) Identity {
+func identityOf(info fs.FileInfo) fileIdentity {
 	stat, ok := info.Sys().(*syscall.Stat_t)
 	if !ok {
-		return Unidentified
+		return unidentified
 	}
 	// The device's number is left out, since a reboot may change it.
-	return Identity(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
+	return fileIdentity(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
 }

@@ -4,4 +4,4 @@ package store
 
 import "io/fs"
 
-func identityOf(fs.FileInfo) Identity { return Unidentified }
+func identityOf(fs.FileInfo) fileIdentity { return unidentified }

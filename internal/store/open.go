@@ -3,7 +3,12 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/url"
+	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +34,7 @@ type Options struct {
 }
 
 // currentBoot is a variable so that tests can reboot.
-var currentBoot = BootID
+var currentBoot = bootID
 
 // Open opens the store in opts.Dir, or creates it. Damage is not an error: the
 // damaged files are set aside, and every group's evidence is Behind.
@@ -43,9 +48,9 @@ func Open(opts Options) (*Store, error) {
 	dir := newDirectory(opts)
 	lock, err := dir.lock()
 	if err != nil {
-		return nil, ExplainFull(err)
+		return nil, explainFull(err)
 	}
-	counter, err := OpenRollbackCounter(RollbackOptions{
+	counter, err := openRollbackCounter(RollbackOptions{
 		Dir: opts.CounterDir, Sync: opts.SyncCounter, DataDir: opts.Dir, Boot: currentBoot(),
 		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, Format: FormatVersion,
 	})
@@ -59,17 +64,17 @@ func Open(opts Options) (*Store, error) {
 		}
 	}
 	if err != nil {
-		err = fmt.Errorf("open the store in %s: %w", opts.Dir, ExplainFull(err))
+		err = fmt.Errorf("open the store in %s: %w", opts.Dir, explainFull(err))
 		return nil, errors.Join(err, counter.Close(), lock.Close())
 	}
 	s.lock = lock
-	s.kept.Release()
-	s.fuse.WaitForRoom(s.closing)
+	s.deletes.release()
+	s.fuse.waitForRoom(s.closing)
 	return s, nil
 }
 
 // start opens the database, judges it, makes it durable, and begins a new lineage in it.
-func start(dir *directory, counter *RollbackCounter) (*Store, error) {
+func start(dir *directory, counter *rollbackCounter) (*Store, error) {
 	// An attempt that runs out of room leaves files behind, and attempts are repeated.
 	if err := dir.checkRoom(openReserveBytes, 0); err != nil {
 		return nil, err
@@ -97,7 +102,7 @@ func start(dir *directory, counter *RollbackCounter) (*Store, error) {
 		dir.copyLogsAside(found.lastDamaged + 1)
 	}
 	if err == nil {
-		err = s.adopt(!found.live)
+		err = s.flushFoundFiles(!found.live)
 	}
 	if err == nil {
 		err = s.beginLineage(counter, finding)
@@ -118,7 +123,7 @@ func build(dir *directory, afterDamage bool) error {
 	if err != nil {
 		return err
 	}
-	s.kept.Release()
+	s.deletes.release()
 	if afterDamage {
 		s.position.doubts.behindAt = 1
 	}
@@ -126,4 +131,152 @@ func build(dir *directory, afterDamage bool) error {
 		return err
 	}
 	return dir.rename(dir.unfinished(), dir.live())
+}
+
+const (
+	lockName = "verdict.lock"
+	// damageNote, inside a database, records damage that was found while running.
+	damageNote = "DAMAGED"
+)
+
+// directory is a node's data directory:
+//
+//	verdict.lock
+//	store-v2-CLUSTER-NODE-NAME/             the live database
+//	new.store-v2-CLUSTER-NODE-NAME/         one that is being built
+//	damaged-N.store-v2-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
+//
+// Format and owner are in the name rather than in a file, where a flipped bit
+// would leave a choice between refusing our own data and taking another's.
+type directory struct {
+	fs   vfs.FS
+	path string
+	name string // of the live database
+	opts Options
+	log  *slog.Logger
+}
+
+var (
+	databaseName = regexp.MustCompile(`^(new\.|damaged-(\d+)\.)?(store-v(\d+)-(.*))$`)
+	ownerName    = regexp.MustCompile(`^([0-9a-f]{32})-(\d+)-(.*)$`)
+)
+
+func newDirectory(opts Options) *directory {
+	name := fmt.Sprintf("store-v%d-%x-%d-%s", FormatVersion, opts.Cluster, opts.Node, url.QueryEscape(opts.NodeName))
+	return &directory{fs: opts.FS, path: opts.Dir, name: name, opts: opts, log: opts.Logger}
+}
+
+func (d *directory) live() string       { return d.fs.PathJoin(d.path, d.name) }
+func (d *directory) unfinished() string { return d.fs.PathJoin(d.path, "new."+d.name) }
+
+func (d *directory) damaged(n int) string {
+	return d.fs.PathJoin(d.path, fmt.Sprintf("damaged-%d.%s", n, d.name))
+}
+
+// lock claims the directory. It leaves one that is not this node's untouched.
+func (d *directory) lock() (io.Closer, error) {
+	if err := makeDir(d.fs, d.path); err != nil {
+		return nil, fmt.Errorf("create the data directory: %w", err)
+	}
+	if _, err := d.survey(); err != nil {
+		return nil, err
+	}
+	lock, err := d.fs.Lock(d.fs.PathJoin(d.path, lockName))
+	if err != nil {
+		return nil, fmt.Errorf("cannot lock %s (%w): if another process is using it, stop that one or choose another directory", d.path, err)
+	}
+	return lock, nil
+}
+
+// contents is what a directory holds of this node's.
+type contents struct {
+	live        bool
+	lastDamaged int // 0 if nothing was ever set aside
+}
+
+// survey lists the directory, and fails if it belongs to someone else.
+func (d *directory) survey() (contents, error) {
+	names, err := d.fs.List(d.path)
+	if err != nil {
+		return contents{}, fmt.Errorf("read the data directory: %w", err)
+	}
+	var found contents
+	var ours bool
+	var stranger string
+	for _, name := range names {
+		switch m := databaseName.FindStringSubmatch(name); {
+		case m != nil && m[3] != d.name:
+			return contents{}, d.refuse(m[4], m[5])
+		case m != nil:
+			n, _ := strconv.Atoi(m[2])
+			ours, found.live, found.lastDamaged = true, found.live || m[1] == "", max(found.lastDamaged, n)
+		case name == lockName:
+			ours = true
+		case name != "lost+found" && !strings.HasPrefix(name, "."):
+			stranger = name
+		}
+	}
+	if stranger != "" && !ours {
+		return contents{}, fmt.Errorf("%s is not a Verdict data directory, and is not empty (it holds %q): choose an empty or new one", d.path, stranger)
+	}
+	return found, nil
+}
+
+// refuse explains why a database of the given version and owner is not ours.
+func (d *directory) refuse(version, owner string) error {
+	m := ownerName.FindStringSubmatch(owner)
+	if version != strconv.Itoa(FormatVersion) || m == nil {
+		return fmt.Errorf("%s holds data in format %s, and this build reads format %d: run the release that wrote it or, if every other node is well, start on an empty directory and catch up", d.path, version, FormatVersion)
+	}
+	if ours := fmt.Sprintf("%x", d.opts.Cluster); m[1] != ours {
+		return fmt.Errorf("%s belongs to cluster %s, not to cluster %s: use that cluster's file, or choose another directory", d.path, m[1], ours)
+	}
+	return fmt.Errorf("%s belongs to node %q (id %s), not to node %q (id %d): start that node on it, or choose another directory", d.path, m[3], m[2], d.opts.NodeName, d.opts.Node)
+}
+
+// setAside moves the live database out of the way.
+func (d *directory) setAside(cause error) error {
+	found, err := d.survey()
+	if err != nil || !found.live {
+		return errors.Join(cause, err)
+	}
+	aside := d.damaged(found.lastDamaged + 1)
+	d.log.Error("setting damaged files aside; remove them once this node has caught up", "to", aside, "cause", cause)
+	return d.rename(d.live(), aside)
+}
+
+// copyLogsAside keeps the logs of a database that ends too early. It may be an
+// old copy, or its last commit may be damaged, and about to be
+// overwritten. Catching up does not need them, so failure is only logged.
+func (d *directory) copyLogsAside(n int) {
+	names, err := d.fs.List(d.live())
+	err = errors.Join(err, makeDir(d.fs, d.damaged(n)))
+	for _, name := range names {
+		if isLog(name) {
+			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
+		}
+	}
+	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
+		"to", d.damaged(n), "error", errors.Join(err, syncDir(d.fs, d.damaged(n))))
+}
+
+// note leaves an empty file in the database at path, for the next Open.
+func (d *directory) note(path, name string) error {
+	note, err := d.fs.Create(d.fs.PathJoin(path, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(note.Sync(), note.Close(), syncDir(d.fs, path))
+}
+
+func (d *directory) damageNoted() bool {
+	_, err := d.fs.Stat(d.fs.PathJoin(d.live(), damageNote))
+	return err == nil
+}
+
+func (d *directory) rename(from, to string) error {
+	if err := d.fs.Rename(from, to); err != nil {
+		return err
+	}
+	return syncDir(d.fs, d.path)
 }

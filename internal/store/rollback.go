@@ -1,12 +1,14 @@
 package store
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,26 +16,26 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// FORMERLY package rollback counter keeps a note of the last commit that a node confirmed. The note is outside
-// the data directory, so that it is not lost or restored along with it, and a store
-// that has not reached it is known to be an old copy (store/evidence.go).
+// The rollback counter is a small file that names the last commit which a node confirmed. It is kept outside the
+// data directory, so that it is not lost or restored along with the data. A store that lacks that commit is
+// therefore known to be an old copy (evidence.go).
 
-// Stamp names one commit in one history of a store.
-type Stamp struct {
-	// Lineage is drawn afresh each time the store is opened. A restored copy therefore
-	// starts a branch of its own, and Flushes are compared only within one.
-	Lineage uint64
-	Flushes uint64
+// stamp names one commit in one history of a store.
+type stamp struct {
+	// lineage is a random id that is drawn each time the store is opened. A restored copy therefore starts a
+	// branch of its own, and counts of flushes are compared only within one lineage.
+	lineage uint64
+	flushes uint64
 }
 
 // counterValue is what the file holds.
 type counterValue struct {
-	Stamp
+	stamp
 	format uint64
 	// boot is the fingerprint of the kernel's boot id, or anyBoot. An unsynced
 	// rollback counter may have slipped back in a reboot, so it expires then.
 	boot    uint64
-	dataDir uint64 // rollbackFingerprint of the path
+	dataDir uint64 // hashOf of the path
 }
 
 const (
@@ -42,7 +44,7 @@ const (
 )
 
 func (m counterValue) append(b []byte) []byte {
-	for _, word := range [...]uint64{m.format, m.Lineage, m.Flushes, m.boot, m.dataDir} {
+	for _, word := range [...]uint64{m.format, m.lineage, m.flushes, m.boot, m.dataDir} {
 		b = wire.AppendWord(b, word)
 	}
 	return wire.AppendWord(b, uint64(crc32.ChecksumIEEE(b)))
@@ -51,7 +53,7 @@ func (m counterValue) append(b []byte) []byte {
 // decodeCounter returns nil unless b is an intact rollback counter.
 func decodeCounter(b []byte) *counterValue {
 	r := wire.NewReader(b)
-	m := counterValue{format: r.Word(), Stamp: Stamp{Lineage: r.Word(), Flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
+	m := counterValue{format: r.Word(), stamp: stamp{lineage: r.Word(), flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
 	if string(m.append(nil)) != string(b) { // which compares the checksum
 		return nil
 	}
@@ -60,10 +62,10 @@ func decodeCounter(b []byte) *counterValue {
 
 // expired reports whether the rollback counter is of another format, or may have slipped back in a reboot.
 func (m *counterValue) expired(opts RollbackOptions) bool {
-	return m.format != opts.Format || m.boot != anyBoot && (opts.Boot == "" || m.boot != rollbackFingerprint(opts.Boot))
+	return m.format != opts.Format || m.boot != anyBoot && (opts.Boot == "" || m.boot != hashOf(opts.Boot))
 }
 
-func rollbackFingerprint(s string) uint64 {
+func hashOf(s string) uint64 {
 	sum := sha256.Sum256([]byte(s))
 	return binary.LittleEndian.Uint64(sum[:])
 }
@@ -74,7 +76,7 @@ type RollbackOptions struct {
 	Dir string
 	// Sync makes each rollback counter durable, so that it counts after a reboot too.
 	Sync bool
-	Boot string // see BootID
+	Boot string // see bootID
 
 	Cluster  [16]byte
 	Node     uint32
@@ -83,14 +85,14 @@ type RollbackOptions struct {
 	Format   uint64 // of the data
 }
 
-// RollbackCounter is a node's rollback counter. It is named by cluster and node, not by data
+// rollbackCounter is a node's rollback counter. It is named by cluster and node, not by data
 // directory, so that a copy started from another path meets the same rollback counter.
-type RollbackCounter struct {
-	// Found is the rollback counter that Open found, or nil if there was no intact one.
-	Found *counterValue
-	// Expired is set if commits may have been confirmed after Found. A store that has not
+type rollbackCounter struct {
+	// found is the rollback counter that Open found, or nil if there was no intact one.
+	found *counterValue
+	// expired is set if commits may have been confirmed after Found. A store that has not
 	// reached such a rollback counter is still known to be old, but one that has is not known to be current.
-	Expired bool
+	expired bool
 
 	path string
 	file vfs.File
@@ -99,19 +101,19 @@ type RollbackCounter struct {
 	buf  [counterSize]byte
 }
 
-// OpenRollbackCounter locks and reads a node's rollback counter. It fails rather than run without one: a rollback counter
-// that was left standing still would vouch for an old copy later.
-func OpenRollbackCounter(opts RollbackOptions) (*RollbackCounter, error) {
+// openRollbackCounter locks and reads a node's rollback counter. It fails rather than let the node run without
+// one: a counter that was not advanced would later make an old copy look current.
+func openRollbackCounter(opts RollbackOptions) (*rollbackCounter, error) {
 	dataDir, err := filepath.Abs(opts.DataDir)
 	if err != nil {
 		return nil, err
 	}
-	dir, err := prepareDir(opts, dataDir)
+	dir, err := prepareCounterDir(opts, dataDir)
 	if err != nil {
 		return nil, err
 	}
 	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
-	m := &RollbackCounter{path: path, own: counterValue{format: opts.Format, boot: rollbackFingerprint(opts.Boot), dataDir: rollbackFingerprint(dataDir)}}
+	m := &rollbackCounter{path: path, own: counterValue{format: opts.Format, boot: hashOf(opts.Boot), dataDir: hashOf(dataDir)}}
 	if opts.Sync {
 		m.own.boot = anyBoot
 	}
@@ -124,39 +126,39 @@ func OpenRollbackCounter(opts RollbackOptions) (*RollbackCounter, error) {
 	return m, nil
 }
 
-// Elsewhere reports whether the rollback counter that was found is that of another data directory.
-func (m *RollbackCounter) Elsewhere() bool { return m.Found.dataDir != m.own.dataDir }
+// elsewhere reports whether the rollback counter that was found is that of another data directory.
+func (m *rollbackCounter) elsewhere() bool { return m.found.dataDir != m.own.dataDir }
 
-func (m *RollbackCounter) load(opts RollbackOptions) (err error) {
+func (m *rollbackCounter) load(opts RollbackOptions) (err error) {
 	if m.file, err = vfs.Default.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	n, err := m.file.ReadAt(m.buf[:], 0)
 	if err == nil || err == io.EOF {
-		// The store notes which rollback counter it was judged against. If a loss of power then brought
-		// back an earlier one, a sound disk would pass for an old copy.
+		// Sync what was found, because the store records the value that it was judged against. If a loss of power
+		// then brought back an earlier value, a sound disk would look like an old copy.
 		err = m.file.Sync()
 	}
 	if err != nil {
 		return errors.Join(err, m.file.Close())
 	}
-	m.Found = decodeCounter(m.buf[:n])
-	m.Expired = m.Found != nil && m.Found.expired(opts)
+	m.found = decodeCounter(m.buf[:n])
+	m.expired = m.found != nil && m.found.expired(opts)
 	return nil
 }
 
-// Begin writes the first rollback counter of a lineage. It syncs even an unsynced rollback counter, or a
-// power loss could bring back a synced one from an earlier lineage.
-func (m *RollbackCounter) Begin(at Stamp) error {
-	if err := m.Advance(at); err != nil {
+// begin records the first commit of a lineage. It syncs the file even without Sync, or a loss of power could bring
+// back a synced value from an earlier lineage.
+func (m *rollbackCounter) begin(at stamp) error {
+	if err := m.advance(at); err != nil {
 		return err
 	}
-	return counterError(errors.Join(m.file.Sync(), SyncDir(vfs.Default, filepath.Dir(m.path))))
+	return counterError(errors.Join(m.file.Sync(), syncDir(vfs.Default, filepath.Dir(m.path))))
 }
 
-// Advance records a commit. It must succeed before anything in that commit is confirmed.
-func (m *RollbackCounter) Advance(at Stamp) error {
-	m.own.Stamp = at
+// advance records a commit. It must succeed before anything in that commit is confirmed.
+func (m *rollbackCounter) advance(at stamp) error {
+	m.own.stamp = at
 	_, err := m.file.WriteAt(m.own.append(m.buf[:0]), 0)
 	if err == nil && m.own.boot == anyBoot {
 		err = m.file.Sync()
@@ -165,11 +167,64 @@ func (m *RollbackCounter) Advance(at Stamp) error {
 }
 
 // Close releases the rollback counter, which stays as it is.
-func (m *RollbackCounter) Close() error { return errors.Join(m.file.Close(), m.lock.Close()) }
+func (m *rollbackCounter) Close() error { return errors.Join(m.file.Close(), m.lock.Close()) }
 
 func counterError(err error) error {
 	if err == nil {
 		return nil
 	}
 	return fmt.Errorf("cannot keep the rollback counter that shows the store to be current (%w): make its directory writable, or name another", err)
+}
+
+// prepareCounterDir returns the directory for the rollback counter, once it exists and can be trusted.
+func prepareCounterDir(opts RollbackOptions, dataDir string) (string, error) {
+	if opts.Sync && opts.Dir == "" {
+		return "", errors.New("a synced rollback counter needs a directory: name one, best on another device than the data")
+	}
+	dir := cmp.Or(opts.Dir, defaultCounterDir())
+	if err := checkApart(dataDir, dir); err != nil {
+		return "", err
+	}
+	if err := makeDir(vfs.Default, dir); err != nil {
+		return "", counterError(err)
+	}
+	if opts.Dir == "" {
+		return dir, checkPrivate(dir)
+	}
+	return dir, nil
+}
+
+// sharedMemory is a variable so that tests can stand in for other users.
+var sharedMemory = "/dev/shm"
+
+func defaultCounterDir() string {
+	base := sharedMemory
+	if _, err := os.Stat(base); err != nil {
+		base = os.TempDir()
+	}
+	return filepath.Join(base, fmt.Sprintf("verdict-%d", os.Getuid()))
+}
+
+// checkPrivate is for the default directory, which any user of the machine could
+// have made first. Whoever can replace a rollback counter can make an old disk pass for current.
+func checkPrivate(dir string) error {
+	info, err := os.Lstat(dir)
+	if err != nil {
+		return counterError(err)
+	}
+	if owner := ownerOf(info); !info.IsDir() || owner != os.Geteuid() || info.Mode().Perm()&0o022 != 0 {
+		return fmt.Errorf("%s (%v, of user %d) is not a directory that only this user can write, so a rollback counter in it proves nothing: remove it, or name another rollback counter directory", dir, info.Mode(), owner)
+	}
+	return nil
+}
+
+// checkApart fails if the way to the rollback counter leads through the data directory, under whatever name.
+func checkApart(dataDir, counterDir string) error {
+	data, _ := os.Stat(dataDir)
+	for _, dir := range ancestorDirs([]string{filepath.Join(counterDir, "counter")}) {
+		if info, _ := os.Stat(dir); dir == dataDir || os.SameFile(info, data) {
+			return fmt.Errorf("the rollback counter directory %s is inside the data directory, and would be restored with it: choose one outside", counterDir)
+		}
+	}
+	return nil
 }

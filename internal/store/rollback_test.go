@@ -14,7 +14,7 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 	dir, opts := defaultCounterDir(), RollbackOptions{DataDir: t.TempDir()}
 	refused := func(what string) {
 		t.Helper()
-		if _, err := OpenRollbackCounter(opts); err == nil || !strings.Contains(err.Error(), "only this user") {
+		if _, err := openRollbackCounter(opts); err == nil || !strings.Contains(err.Error(), "only this user") {
 			t.Fatalf("%s: got %v", what, err)
 		}
 		must(t, os.Remove(dir))
@@ -31,7 +31,7 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 		must(t, os.Chown(dir, 1, 1))
 		refused("another user's")
 	}
-	file, err := OpenRollbackCounter(opts)
+	file, err := openRollbackCounter(opts)
 	must(t, err)
 	must(t, file.Close())
 }
@@ -44,7 +44,7 @@ func TestACounterInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
 		{DataDir: data, Dir: filepath.Join(link, "counters")},
 		{DataDir: data, Dir: link},
 	} {
-		file, err := OpenRollbackCounter(opts)
+		file, err := openRollbackCounter(opts)
 		if err == nil {
 			must(t, file.Close())
 		}
@@ -55,7 +55,7 @@ func TestACounterInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
 }
 
 func TestACounterCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
-	last := Stamp{Lineage: 7, Flushes: 42}
+	last := stamp{lineage: 7, flushes: 42}
 	for name, story := range map[string]struct {
 		synced, counts bool
 		meanwhile      func(*RollbackOptions)
@@ -66,14 +66,14 @@ func TestACounterCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T)
 		"a change of the disk format": {synced: true, meanwhile: func(o *RollbackOptions) { o.Format++ }},
 	} {
 		opts := RollbackOptions{Dir: t.TempDir(), DataDir: t.TempDir(), Boot: "first", Sync: story.synced}
-		file, err := OpenRollbackCounter(opts)
+		file, err := openRollbackCounter(opts)
 		must(t, err)
-		must(t, errors.Join(file.Begin(Stamp{Lineage: 7}), file.Advance(last), file.Close()))
+		must(t, errors.Join(file.begin(stamp{lineage: 7}), file.advance(last), file.Close()))
 
 		story.meanwhile(&opts)
-		file, err = OpenRollbackCounter(opts)
+		file, err = openRollbackCounter(opts)
 		must(t, err)
-		if found := file.Found; (found != nil && !file.Expired) != story.counts || found != nil && found.Stamp != last {
+		if found := file.found; (found != nil && !file.expired) != story.counts || found != nil && found.stamp != last {
 			t.Errorf("after %s, found %+v", name, found)
 		}
 		must(t, file.Close())

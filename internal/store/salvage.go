@@ -52,18 +52,18 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
 	atOnce := func(int) bool { return true }
 	for _, name := range names {
-		if IsTable(name) && sv.err == nil {
+		if isTable(name) && sv.err == nil {
 			if err := s.readTable(s.dir.fs.PathJoin(from, name), atOnce, sv.readTable); err != nil {
 				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
 			}
 		}
 	}
-	commits, err := ReadLog(s.dir.fs, from, sv.lineages...)
+	commits, err := readWAL(s.dir.fs, from, sv.lineages...)
 	if err != nil {
 		s.dir.log.Warn("could not salvage all of the logs", "cause", err)
 	}
 	for _, commit := range commits {
-		sv.readCommit(commit.Batch)
+		sv.readCommit(commit.batch)
 	}
 	sv.handOver()
 	return sv.err
@@ -115,7 +115,7 @@ func (sv *salvager) noteLineage(key, value []byte) {
 		return
 	}
 	if p := new(position); p.decode(value) == nil {
-		sv.lineages = append(sv.lineages, p.Lineage)
+		sv.lineages = append(sv.lineages, p.lineage)
 	}
 }
 

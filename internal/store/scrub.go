@@ -16,9 +16,9 @@ import (
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
-// speedUp is how many times faster two things are scrubbed. One is the tables after a start, when
-// rot is likeliest; that takes little of the processor. The other is a group whose slots
-// the filter lacks: each new slot is then sought in every level, which halves what a node can decide.
+// speedUp multiplies the scrub's pace in two cases. One is the first check of the tables after a start, when
+// corruption is likeliest; that takes little processor time. The other is a group whose slots are not yet in the
+// filter. Until they are, each new slot is looked up in every level of Pebble, which halves the node's throughput.
 const speedUp = 32
 
 // Scrub makes one pass over the store, reading about pace bytes a second, or
@@ -68,7 +68,8 @@ func (s *Store) scrubTables(p *pacer) error {
 	return nil
 }
 
-// scrub holds commits off just long enough to see records and head as of the same one.
+// scrub blocks commits only while it opens an iterator, so that the records and the digest that they are checked
+// against are from the same commit.
 func (g *Group) scrub(p *pacer) error {
 	s := g.store
 	s.writing.Lock()
@@ -83,8 +84,9 @@ func (g *Group) scrub(p *pacer) error {
 	})
 }
 
-// checkRecords also checks the filter, or else completes it. That is trusted only after a
-// scan that is known to have missed nothing.
+// checkRecords compares a group's records with the count and digest in want. It also adds their slots to the
+// filter, which it marks as complete only if that comparison passes. If the filter was complete already, a slot
+// that it lacks is damage.
 func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 	var got change
 	filter, trusted, lacking := g.store.filter, g.filtered.Load(), false
@@ -110,7 +112,7 @@ func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 			g.store.dir.note(g.store.path, fmt.Sprintf(unsoundNote, g.id)))
 	}
 	if trusted && lacking {
-		return fmt.Errorf("%w: group %d holds a slot that is in none of its rolls", ErrDamaged, g.id)
+		return fmt.Errorf("%w: group %d holds a slot that is in none of its slot lists", ErrDamaged, g.id)
 	}
 	g.filtered.Store(true)
 	return nil

@@ -1,18 +1,18 @@
 // Package store keeps all the replicas of one node in one Pebble database, so
-// that they share each flush. It does three things:
+// that they share each fsync. It does three things:
 //
-//   - It holds records. Start with commit.go, the only way to the disk, and replay.go;
-//     lookup.go reads them back, filter.go spares it that for new slots, and keys.go shows the layout.
-//   - It tells what another replica lacks (changes.go), from a log of each group's
-//     changes (changelog.go, journal.go) and a sketch of its records (summary.go).
-//   - It never takes a clean open for proof that nothing was forgotten (open.go). A tally
-//     shows that no commit is missing from the middle (position.go), a rollback counter outside the
-//     data directory that none is missing from the end (evidence.go), and checksums cover
-//     the rest (scrub.go). After any failure it stops touching the disk (package files).
-//     Nor does it take what it finds to be on the disk already (adopt.go).
+//   - It holds records. Start with commit.go, the only path to the disk, and wal.go, the write-ahead log.
+//     lookup.go reads records back, and this file shows the layout of the keys.
+//   - It works out which records another replica lacks (changes.go), from a log of each group's changes
+//     (changelog.go) and a sketch of its records: an invertible Bloom lookup table (package iblt).
+//   - It detects lost writes, even if Pebble opens without an error (open.go, evidence.go). A running sum
+//     shows that no commit is missing from the middle of its history, a rollback counter outside the data
+//     directory that none is missing from the end (rollback.go), and checksums cover the rest (scrub.go).
+//     It syncs the files that it finds at a start (adopt.go), and stops writing after any failure (files.go).
 package store
 
 import (
+	"encoding/binary"
 	"errors"
 	"io"
 	"sync"
@@ -29,7 +29,7 @@ var (
 	// disk. Nothing was lost, and the call may be made again. If the disk filled
 	// in the middle of a write, it comes from Failed too: that is like a crash,
 	// and the store must be closed and opened again.
-	ErrFull = errNoRoom
+	ErrFull = errors.New("the disk is full")
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
@@ -39,9 +39,9 @@ type Store struct {
 	dir     *directory
 	path    string // of the database
 	db      *pebble.DB
-	fuse    *Fuse
-	kept    *KeptFiles
-	counter *RollbackCounter // nil while the database is being built or inspected
+	fuse    *fuse
+	deletes *deferredDeletes
+	counter *rollbackCounter // nil while the database is being built or inspected
 	lock    io.Closer        // of dir; nil likewise
 
 	// inUse is held for reading by each call, because Pebble panics if it is
@@ -51,7 +51,7 @@ type Store struct {
 	close   func() error
 
 	writing  sync.Mutex // guards the four below
-	log      *WAL       // nil until a lineage has begun
+	log      *wal       // nil until a lineage has begun
 	position position
 	journal  journal
 	stager   stager
@@ -74,7 +74,7 @@ type Store struct {
 
 // Failed delivers the first failure, whether a call met it or it was found in
 // the background. From then on every call returns it.
-func (s *Store) Failed() <-chan error { return s.fuse.Blown() }
+func (s *Store) Failed() <-chan error { return s.fuse.failed() }
 
 // Close waits for calls in progress and releases the directory. It reports no
 // failure that Failed has, and may be called more than once.
@@ -106,7 +106,7 @@ func (s *Store) use(f func() error) error {
 		return err
 	}
 	if err := f(); err != nil {
-		s.fuse.Blow(classify(err))
+		s.fuse.blow(classify(err))
 	}
 	return s.fuse.Err()
 }
@@ -118,4 +118,95 @@ func (s *Store) usable() error {
 	default:
 		return s.fuse.Err()
 	}
+}
+
+// FormatVersion covers the log, the keys below and their values. It is part of the
+// database's name, so another version is refused before anything is opened.
+const FormatVersion = 4
+
+// The first byte of a key. Numbers in keys are big-endian, so that they sort.
+const (
+	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
+	flushedSpace  = 'f' //              -> the identities of files that are flushed
+	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
+	journalSpace  = 'j' // place        -> for each group, its id and changes
+	logSpace      = 'l' // group, seq   -> the changes up to seq
+	metaSpace     = 'm' // name         -> value
+	slotListSpace = 'n' // group, seq   -> the slots that are new up to seq
+	positionSpace = 'p' //              -> position
+	recordSpace   = 'r' // group, slot  -> paxos.Record
+	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
+	tallySpace    = 't' //              -> sum of every commit's token
+)
+
+const groupKeyLen = 1 + 4
+
+var (
+	inventoryKey = []byte{flushedSpace}
+	positionKey  = []byte{positionSpace}
+	tallyKey     = []byte{tallySpace}
+)
+
+func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }
+
+func journalKey(place uint32) []byte {
+	return binary.BigEndian.AppendUint32([]byte{journalSpace}, place)
+}
+
+func groupKey(to []byte, space byte, group uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(to, space), group)
+}
+
+func recordKey(to []byte, group uint32, slot string) []byte {
+	return append(groupKey(to, recordSpace, group), slot...)
+}
+
+func conflictKey(group uint32, slot string) []byte {
+	return append(groupKey(nil, conflictSpace, group), slot...)
+}
+
+func logKey(to []byte, group uint32, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(groupKey(to, logSpace, group), seq)
+}
+
+func slotListKey(to []byte, group uint32, seq uint64) []byte {
+	return binary.BigEndian.AppendUint64(groupKey(to, slotListSpace, group), seq)
+}
+
+func groupOf(key []byte) uint32 { return binary.BigEndian.Uint32(key[1:]) }
+func slotOf(key []byte) string  { return string(key[groupKeyLen:]) }
+func seqOf(key []byte) uint64   { return binary.BigEndian.Uint64(key[groupKeyLen:]) }
+
+func spaceBounds(space byte) *pebble.IterOptions {
+	return &pebble.IterOptions{LowerBound: []byte{space}, UpperBound: []byte{space + 1}}
+}
+
+func groupBounds(space byte, group uint32) *pebble.IterOptions {
+	bounds := spaceBounds(space)
+	bounds.LowerBound = groupKey(nil, space, group)
+	if next := group + 1; next != 0 {
+		bounds.UpperBound = groupKey(nil, space, next)
+	}
+	return bounds
+}
+
+// Meta returns what SetMeta stored under key, or nil.
+func (s *Store) Meta(key string) (value []byte, err error) {
+	err = s.use(func() error {
+		return s.get(metaKey(key), func(b []byte) error {
+			value = append([]byte{}, b...)
+			return nil
+		})
+	})
+	return value, err
+}
+
+// SetMeta durably stores a small value that belongs to the node, not to a group.
+func (s *Store) SetMeta(key string, value []byte) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if err := s.checkRoom(len(value)); err != nil {
+		return err
+	}
+	return s.write(func(st *stager) { set(st.batch, metaKey(key), value) })
 }

@@ -46,14 +46,14 @@ func TestWhatWasCommittedSurvivesAPowerLoss(t *testing.T) {
 
 func TestAQuietGroupOutlastsManyCommitsOfABusyOne(t *testing.T) {
 	n := newNode(t)
-	for life := range 3 {
-		n.merge(1, decision(life))
-		for i := range 100 * (life + 1) {
-			n.merge(0, decision(1000*life+i))
+	for run := range 3 {
+		n.merge(1, decision(run))
+		for i := range 100 * (run + 1) {
+			n.merge(0, decision(1000*run+i))
 		}
 		n.crash().open()
-		if got := n.Group(1).Count(); got != uint64(life+1) {
-			t.Fatalf("life %d: the quiet group counts %d records", life, got)
+		if got := n.Group(1).Count(); got != uint64(run+1) {
+			t.Fatalf("run %d: the quiet group counts %d records", run, got)
 		}
 		must(t, n.Scrub(t.Context(), 0))
 	}

@@ -195,3 +195,15 @@ func (a *Authority) write(name string, content []byte, mode fs.FileMode) error {
 	}
 	return RenameDurably(draft.Name(), a.path(name))
 }
+
+// RenameDurably gives a file that has been synced its final name, and syncs that too.
+func RenameDurably(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	dir, err := os.Open(filepath.Dir(to))
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}

@@ -92,7 +92,7 @@ func (g *Guard) adopt(f files) (err error) {
 	return nil
 }
 
-// takeCertificate holds the node's own certificate to what its peers will ask.
+// takeCertificate loads the node's own certificate, and applies the checks that its peers will apply.
 func (t *trust) takeCertificate(node string) (err error) {
 	if t.certificate, err = tls.X509KeyPair([]byte(t.own), []byte(t.own)); err != nil {
 		return err
@@ -122,10 +122,10 @@ func parseAuthorities(file []byte) (*x509.CertPool, error) {
 	return pool, nil
 }
 
-// Watch takes up changes to the files until ctx ends. Files that are not valid
-// leave the last good ones in force. A change counts once it has been read twice
-// alike, for half of an access file might grant more than the whole.
-// It calls enforce before it logs a change, since operators wait for that line.
+// Watch reloads the files when they change, until ctx ends. If they are not valid, the last good ones stay in
+// force. A change counts only once two successive reads agree, because a half-written access file might grant more
+// than the whole. Watch calls enforce before it logs a change, since operators take that line to mean that the
+// change is in force.
 func (g *Guard) Watch(ctx context.Context, log *slog.Logger, enforce func()) {
 	var previous files
 	var complaint string

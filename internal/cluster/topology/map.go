@@ -44,7 +44,7 @@ type Seat struct {
 // Moving reports whether the seat is being handed over.
 func (s Seat) Moving() bool { return s.From != 0 }
 
-// Incumbent returns the latest holder that is known to have sat in the seat.
+// Incumbent returns the previous holder while the seat is being handed over, and otherwise the present one.
 func (s Seat) Incumbent() Seat {
 	if s.Moving() {
 		return Seat{Node: s.From, Term: s.FromTerm}
@@ -117,9 +117,8 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
-// CheckClaim says why the node of the given name cannot be the one with the
-// given id. If the map knows neither, that node may have joined since, and be
-// the one that brings the news.
+// CheckClaim returns an error if the map shows that a peer's name and id belong to different nodes. A peer of
+// which the map knows neither is accepted: it may have joined under a newer map, which it is about to send.
 func (m *Map) CheckClaim(id uint32, name string) error {
 	byID, knownID := m.Node(id)
 	_, knownName := m.NodeNamed(name)

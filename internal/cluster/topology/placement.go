@@ -9,13 +9,15 @@ import (
 
 // place lays out a new cluster's groups.
 //
-// It gives each node a share of all the seats, and lays the shares end to end,
-// zone by zone, along a tape. The tape is wound round the groups once for each
-// seat. A share is at most one turn long, so no node meets itself in a group; a
-// zone is at most zoneLimit turns long, so it has no more seats than that in
-// any group. And a share lies beside at most two others of its length in each
-// other turn, so a node has at most eight neighbours, however large the cluster.
-// A zone that a home rule names is at least one turn long, so it has a seat in every group.
+// Think of the seats as a table, with a column for each group and a row for each seat of a group. Each node gets a
+// share of the cells. The table is filled row by row, with one node's share after another, and with the nodes of a
+// zone next to each other. Therefore:
+//
+//   - a share is at most one row long, so no node has two seats in a group;
+//   - a zone's shares are at most zoneLimit rows long, so it has no more seats than that in any group;
+//   - a share overlaps at most two others of its length in each other row, so a node shares groups
+//     with at most eight others, however large the cluster;
+//   - a zone that a home rule names is at least one row long, so it has a seat in every group.
 func place(nodes []Node, groups, size int, homeZones []string) [][]Seat {
 	zones := byZone(nodes)
 	share := shares(zones, groups, size, func(node uint32) bool { return slices.Contains(homeZones, nodes[node-1].Zone) })

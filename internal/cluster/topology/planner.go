@@ -7,11 +7,10 @@ import (
 
 // planner starts the hand-overs of one version. It edits a map in place.
 //
-// A seat that changes hands has no vote for a moment, so a group moves one seat
-// at a time. Each move empties a leaving node, or else gives a home zone the seat
-// that it lacks, or else breaks up a zone's majority, or else evens out two loads without
-// undoing any of those, alone or in a chain.
-// So versions cannot undo each other, and every change comes to an end.
+// A seat that changes hands cannot vote for a moment, so a group moves one seat at a time. Each move serves one of
+// these goals, in order of priority: to empty a leaving node, to give a home zone a seat in a group, to keep a
+// zone from holding too many seats of a group, and to balance the nodes' loads. No move harms an earlier goal, so
+// versions cannot undo each other, and every change comes to an end.
 type planner struct {
 	m       *Map
 	staying []Node
@@ -144,7 +143,8 @@ func (p *planner) harmless(m move) bool {
 	return p.possible(m) && p.crowd(m) <= p.limit && p.homeZonesSeated(m) == len(p.homes)
 }
 
-// balance feeds the idlest node from the busiest, for as long as that helps.
+// balance moves seats from the nodes with the most to the node with the fewest, for as long as that evens them
+// out.
 func (p *planner) balance() {
 	hungry := slices.Clone(p.staying)
 	for len(hungry) > 0 {
@@ -177,10 +177,11 @@ func (p *planner) feed(node uint32) (best move, found bool) {
 	return best, found
 }
 
-// relay evens out loads that zones keep from any single move: the idle node takes a
-// seat of another, which takes one of a third, and so on up to a busy one.
+// relay evens out loads where the limits on zones forbid every direct move. The lightly loaded node takes a seat
+// from a second node, which takes one from a third, and so on up to a heavily loaded one.
 func (p *planner) relay() {
-	// A node that one search has reached in vain is of no use to a busier one.
+	// The searches share this set. If a node led to no move for a lightly loaded node, it leads to none for a
+	// busier one.
 	reached := map[uint32]bool{}
 	for _, n := range slices.SortedStableFunc(slices.Values(p.staying), func(a, b Node) int { return cmp.Compare(p.load[a.ID], p.load[b.ID]) }) {
 		for _, m := range p.chain(n.ID, reached) {

@@ -57,8 +57,9 @@ func (m *Map) Locate(slot string) Route {
 	return Route{Group: uint32(group), Order: order, Size: size, Zoned: zoned}
 }
 
-// OtherRegion is how much longer than the shortest a round trip must be to count as
-// one to another region. Within a region all callers rank the seats alike, so rivals meet.
+// OtherRegion is the margin by which a seat's round trip must exceed the shortest for the seat to count as being
+// in another region. Smaller differences are ignored, so that all callers in a region try the seats in the same
+// order, and competing proposals meet at one replica.
 const OtherRegion = 10 * time.Millisecond
 
 // Nearest returns the route for a caller with the given round trips to the seats, of

@@ -2,7 +2,8 @@ package paxos
 
 import "github.com/verdict-project/verdict/internal/core/wire"
 
-// withHomes is added to the seat of a ballot that has Homes, so that the others spend nothing on it.
+// withHomes is a flag in the encoded seat, which says that Homes follows. Ballots without Homes then need no extra
+// byte.
 const withHomes = 8
 
 // Append appends the ballot's encoding.

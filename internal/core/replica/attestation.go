@@ -10,14 +10,14 @@ import (
 // any majority of disks that are looked at after that moment shows at least one.
 // A single disk does not, and none of them may know yet that the slot is decided.
 
-// Attestation is a replica's word that its disk holds all that was voted in its seat.
+// Attestation is a replica's statement that its disk holds every vote that was cast in its seat.
 type Attestation struct {
 	Seat  paxos.Seat
 	Epoch Epoch
 }
 
-// Attest gives that word if it is true, given the header now on the disk. A
-// replica that has just caught up votes while its copy still waits for the flush.
+// Attest makes that statement, and reports whether it is true, given the header that is now on the disk. Voting is
+// not enough: a replica that has just caught up votes while its copy still waits for the flush.
 func (r *Replica) Attest(saved Header) (Attestation, bool) {
 	flushed := saved.Joined && saved.Standing == Current && saved.Term == r.header.Term
 	return Attestation{r.header.Seat, r.header.Epoch}, flushed && r.Voting()
@@ -31,8 +31,8 @@ func (w Attestation) Append(b []byte) []byte {
 // ReadAttestation decodes what Attestation.Append wrote.
 func ReadAttestation(r *wire.Reader) Attestation { return Attestation{paxos.ReadSeat(r), readEpoch(r)} }
 
-// Conclusive reports whether the attestations are a majority, not counting any
-// whose incarnation another knows to have ended.
+// Conclusive reports whether the attestations come from a majority of seats. It does not count one whose
+// incarnation is fenced in the epoch of another.
 func Conclusive(attestations []Attestation) bool {
 	var epoch Epoch
 	for i := range attestations {

@@ -28,7 +28,8 @@ type source struct {
 	copied   bool // to its end
 	joined   bool
 	standing Standing
-	// lost is set if it is behind or has never joined, and so can expose no rollback.
+	// lost is set if the source is behind or has never joined. Its disk then holds nothing that could show another
+	// to have been rolled back.
 	lost bool
 	// unreachable holds the seats that it cannot reach.
 	unreachable paxos.Seats
@@ -72,8 +73,9 @@ func (r *Replica) tally() (t tally) {
 // That is a statement about links, never about how soon a holder answers.
 func (r *Replica) SetUnreachable(seats paxos.Seats) { r.unreachable = seats }
 
-// Missing returns the seats that a catch-up has not copied to their end, and those
-// of them that are gone. An heir misses its own seat, whose old holder it would fence.
+// Missing returns the seats that a catch-up has not copied to their end, and those of them that are gone. For a
+// replica that is about to take a seat over, that includes the seat itself: its present holder is a source too,
+// and will be fenced.
 func (r *Replica) Missing() (missing, gone paxos.Seats) {
 	gone = r.unreachable
 	for seat := range paxos.Seat(r.size()) {
@@ -120,9 +122,9 @@ func (r *Replica) progress(m *Message) {
 // Settle ends a catch-up that has no current majority, if the rules allow. It may be
 // called at any time.
 //
-// Disks of unknown standing count too, so that a loss of power to all ends unaided.
-// It takes one more of them than a majority, which outvotes one unnoticed rollback.
-// The last of five outvotes a second, and so is waited for unless it is gone or lost.
+// Disks of unknown standing count too, so that the group recovers by itself when all its machines lose power. One
+// more than a majority of them is needed, so that a majority is left even if one was rolled back unnoticed. In a
+// group of five, the fifth covers a second such rollback, so Settle waits for it unless it is gone or lost.
 func (r *Replica) Settle() {
 	missing, dispensable := r.Missing()
 	for seat, s := range r.sources {
@@ -171,15 +173,15 @@ func (r *Replica) AcceptLoss(named paxos.Seats) {
 	}
 }
 
-// caughtUp acts on a finished copy. If that was not made behind a claim of this boot,
-// the replica begins a new incarnation, and has to copy once more.
+// caughtUp acts on a finished copy. Only a copy that follows a claim by this process counts (fence.go). If there
+// was no such claim, the replica makes one now, and has to copy once more.
 func (r *Replica) caughtUp() {
 	if r.Voting() && !r.claimed() {
 		r.renew()
 		return
 	}
 	if !r.claimed() {
-		// That was the bulk. The copy that counts is the one behind a fence.
+		// This copy brought most of the data. The one that counts comes after the claim, and is short.
 		r.claim()
 		return
 	}
@@ -190,9 +192,9 @@ func (r *Replica) caughtUp() {
 	}
 }
 
-// found joins a group that forms in the given epoch: one in which every seat
-// said that it had never joined, so there is nothing to catch up with. The
-// first to see that records the epoch, and the others find their incarnations in it.
+// found joins a new group, which forms in the given epoch: one in which every seat said that it had never joined,
+// so there is nothing to catch up with. The first replica to see that records the epoch as Founders, and each
+// other joins when a page shows its own incarnation there.
 func (r *Replica) found(founders Epoch) {
 	r.header.Joined, r.header.Founders = true, founders
 	if r.claimed() {

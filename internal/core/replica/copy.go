@@ -46,7 +46,7 @@ func (r *Replica) servePull(m *Message) {
 	}
 	page := r.message(Page, "")
 	page.To, page.Pull = m.From, m.Pull
-	page.Pull.Have = "" // it may be long, and has served
+	page.Pull.Have = "" // it may be long, and the sender does not need it back
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders

@@ -10,9 +10,8 @@ import (
 // NodeID names a machine for ever. Zero is no machine.
 type NodeID = uint32
 
-// Incarnation is one unbroken memory in a seat. Whoever may have forgotten something,
-// and whoever takes a seat over, claims a greater incarnation; that fences the earlier
-// ones, whose replies stop counting.
+// Incarnation is a period in which a seat's holder forgets nothing. A node that may have forgotten something, or
+// that takes a seat over, claims a greater incarnation. That fences the earlier ones, whose replies stop counting.
 type Incarnation struct {
 	// Term is the version of the cluster map that gave the seat to Holder, so
 	// one term has one holder. It is 0 for the founders. It is compared first:

@@ -46,9 +46,9 @@ func (r *Replica) claim() {
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
 }
 
-// renew begins a new incarnation for a replica that has forgotten nothing, and so goes on
-// voting before anyone else knows of that incarnation. It is the least incarnation above the
-// present one: a claim that fences the one therefore fences the other too.
+// renew begins a new incarnation for a replica that has forgotten nothing, and so may go on voting before any
+// other knows of the change. The new incarnation is the least that is greater than the present one, so any later
+// claim that fences the present one also fences the new one.
 func (r *Replica) renew() {
 	r.header.Epoch[r.header.Seat].Boot++
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
@@ -65,8 +65,8 @@ func (r *Replica) adopt(other *Epoch) {
 	if !changed.Has(r.header.Seat) {
 		return
 	}
-	// Either the seat is another's, or this node has had an incarnation that its disk
-	// does not remember: a claim is flushed before anyone hears of it.
+	// Another replica knows of a later incarnation in this seat. Either the seat has passed to another node, or
+	// this node claimed that incarnation and its disk has forgotten: a claim is flushed before anyone hears of it.
 	for _, slot := range slices.Sorted(maps.Keys(r.questions)) {
 		r.close(slot, Refused, paxos.Proposal{})
 	}

@@ -6,10 +6,10 @@ import (
 	"strings"
 )
 
-// Of the messages that wait for a flush, a stage holds only the latest on each topic,
-// sorted by topic. That is safe because any message may be lost. So resends and duels
-// cannot pile up behind a slow disk, and what a replica holds does not depend on the
-// order in which it came, which spares the model checker most of its local states.
+// Of the messages that wait for a flush, a stage holds only the latest on each topic (see compareTopics), sorted
+// by topic. Dropping the others is safe because any message may be lost. So retransmissions and duelling proposers
+// cannot pile up messages behind a slow disk. And what a replica holds does not depend on the order of arrival,
+// which spares the model checker most of its local states.
 
 // compareTopics returns 0 if the later of two messages makes the other pointless.
 // A slot's promises and votes are one topic, whomever they are for: the ballot of
@@ -40,7 +40,7 @@ func (s *stage) hold(m *Message) {
 	if !found {
 		s.held = slices.Insert(s.held, i, &kept)
 	} else if old := s.held[i]; old.Kind != Accepted || m.Kind != Promise || old.Ballot != m.Ballot {
-		s.held[i] = &kept // but a late Prepare does not undo its own ballot's vote
+		s.held[i] = &kept // unless m, a promise for a late Prepare, would replace the same ballot's vote
 	}
 }
 

@@ -10,10 +10,9 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // brings here a vote for whatever they did choose. So where this replica holds
 // nothing, no lower ballot has chosen or will, and any proposal may go out.
 //
-// The ballot is used once for a slot, because using it leaves a record. That need
-// not be flushed, nor the home's vote be part of the quorum: a crash that loses
-// them also ends the right to the ballot. A home whose disk is slow therefore
-// decides as fast as any.
+// The home ballot is used at most once for a slot, because using it leaves a record. That record need not be
+// flushed, nor need the home's own vote be part of the quorum: a crash that loses them also ends the incarnation's
+// right to the ballot. A home whose disk is slow therefore decides as fast as any other.
 //
 // Which seat is a slot's home can change, and replicas hear of that at different
 // times, so two may each believe that they are the home. Three rules keep that safe:
@@ -32,7 +31,8 @@ func (r *Replica) maySkipPrepare(slot string, record paxos.Record) bool {
 	return r.fresh && record == paxos.Record{} && r.isHome(slot)
 }
 
-// isHome is false while the replica has heard of an assignment that it has not been given.
+// isHome reports whether this seat is the slot's home. It is false while the replica has promised a newer
+// assignment of homes than the one that Rehome gave it.
 func (r *Replica) isHome(slot string) bool {
 	return r.homes.ID() == r.header.Homes && r.homes.Home(slot, r.size()) == r.header.Seat
 }

@@ -65,7 +65,8 @@ type PullRequest struct {
 	Blank bool
 }
 
-// PullReply is a page, with what its source is worth.
+// PullReply is a page, with the state of the replica that sent it, which decides whether it counts towards a
+// catch-up.
 type PullReply struct {
 	Changes
 	Standing Standing

@@ -77,8 +77,8 @@ func (r *Replica) promised(q *question, m *Message) {
 	if len(q.proposers) > 0 {
 		own = q.proposers[0].proposal
 	} else if !q.round.Bound() {
-		// Readers have nothing to propose. The vote that they met is on no
-		// majority, so a query can now find one without votes.
+		// Only reads wait, and they have nothing to propose. This majority reported no vote, so the vote that they
+		// met was not chosen, and a new query can now find a majority without votes.
 		q.round, q.voteSeen = paxos.Round{}, false
 		r.queryAgain(m.Slot, q)
 		return

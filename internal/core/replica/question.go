@@ -39,8 +39,8 @@ type Answer struct {
 	Decision paxos.Proposal // for Won, Lost and Chosen
 }
 
-// question is a slot for which requests wait here. They share one round, so
-// rivals who meet at one replica do not duel.
+// question holds the requests that wait at this replica for one slot. They share one round, so competing proposals
+// that reach the same replica do not preempt each other.
 type question struct {
 	proposers []proposer
 	readers   []reader

@@ -10,8 +10,8 @@ import (
 // the read began has votes on a majority, so a majority without votes, asked
 // after the read began, shows the slot undecided.
 //
-// A vote proves neither outcome. Mostly its round is about to end, and the
-// reader hears of that; failing which, Timeout runs a round to finish it.
+// If the read meets a vote, the slot may or may not be decided. Usually the round that cast it is about to end,
+// and the read is answered by its Decided message. Failing that, Timeout runs a round to finish it.
 
 // reader is a read that waits, with the seats that have told it "no vote".
 type reader struct {

@@ -13,8 +13,8 @@
 // Read them in that order. Beyond those of Paxos, the words are:
 //
 //   - seat: one of the group's three or five acceptors. Machines only hold seats for a time.
-//   - incarnation: one unbroken memory in a seat. Whoever may have forgotten, or takes the seat
-//     over, claims a greater incarnation, and that fences the earlier ones: their replies stop counting.
+//   - incarnation: a period in which a seat's holder forgets nothing. A node that may have forgotten, or takes the
+//     seat over, claims a greater incarnation, and that fences the earlier ones: their replies stop counting.
 //   - epoch: the greatest incarnation known in each seat.
 //   - standing: whether a disk is current, behind, or not known to be either.
 //   - blank: a disk that has never been part of the group. The blanks that form it are its founders.
@@ -55,8 +55,8 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
-	// fresh is set while the present incarnation began in this boot, and has caught up behind
-	// the present header.Homes. Only then may the replica use its home ballot.
+	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
+	// header.Homes last changed. Only then may the replica use its home ballot.
 	fresh bool
 	// renewed is set while the present incarnation is a renewal made in this boot.
 	renewed bool
@@ -102,7 +102,7 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
 		if cfg.Term > 0 {
-			h.Standing = Behind // the seat has a past that this disk never saw
+			h.Standing = Behind // earlier holders of the seat cast votes that this disk never saw
 		}
 	}
 	h.Standing = max(h.Standing, evidence)
@@ -111,7 +111,8 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	if *h != saved {
 		r.saveHeader()
 	}
-	// A blank keeps its incarnation, by which the founders will know it.
+	// A disk that may have forgotten votes claims a new incarnation. One that has never joined keeps its own,
+	// since the group may have formed with it, and it must then find itself among the founders.
 	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
 	if r.holdsSeat() && (doubted || r.incarnation().Count == 0) {
 		r.claim()

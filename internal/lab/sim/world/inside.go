@@ -57,7 +57,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 	defer p.uninterrupted()()
 	m, after := p.machine, func() {}
 	switch function {
-	case "OpenRollbackCounter":
+	case "openRollbackCounter":
 		argument[store.RollbackOptions](args).Boot = m.bootID()
 	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
 		after = func() { *argument[bool](args) = false }

@@ -1,3 +1,4 @@
+// Package admintest makes up the reports of clusters too large for a test to start.
 package admintest
 
 import (
@@ -8,8 +9,6 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 )
-
-// FORMERLY package overviewtest makes up the reports of clusters too large for a test to start.
 
 // Records is how many each healthy replica holds.
 const Records = 250_000

@@ -1,14 +1,5 @@
-package iblt
-
-import (
-	"math/bits"
-	"slices"
-
-	"github.com/verdict-project/verdict/internal/core/wire"
-)
-
-// FORMERLY package sketch tells which records one set has and another lacks, from a few
-// kilobytes about each, however large the sets are.
+// Package iblt finds which records one set has and another lacks, from a sketch of each that takes a few kilobytes
+// however large the set is.
 //
 // A sketch is an invertible Bloom lookup table (Goodrich and Mitzenmacher, 2011).
 // Each record's hash is added to one cell in each of four rows. When one sketch is
@@ -16,6 +7,16 @@ import (
 // single hash shows it, and taking that hash out of its other cells bares more.
 //
 // Replicas exchange sketches, so all of this is part of the peer protocol.
+package iblt
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
 
 const rows = 4
 
@@ -118,8 +119,8 @@ type Difference struct {
 	Theirs int             // how many only the other set has
 }
 
-// Against uses s up to compare it with a sketch of the same width. It reports a
-// difference only if that accounts for every cell, and otherwise false.
+// Against subtracts a sketch of the same width from s, which it overwrites, and decodes the difference. It returns
+// false unless the difference accounts for every cell.
 func (s Sketch) Against(theirs Sketch) (Difference, bool) {
 	for i, c := range theirs {
 		s[i] = s[i].plus(c.negated())
@@ -168,3 +169,81 @@ func Read(r *wire.Reader) Sketch {
 	}
 	return s
 }
+
+// Edit replaces one hash of a set by another. A zero Was only adds.
+type Edit struct{ Was, Now Digest }
+
+const (
+	// maxPending is how many edits wait to be made together.
+	maxPending = 64
+	// lookBack is how far an edit looks for the one that it undoes.
+	lookBack = 16
+)
+
+// Live is the full sketch of a set that changes often and is seldom looked at.
+//
+// A node has hundreds, so each cell that an edit touches is a miss in the processor's cache. Edits are therefore
+// buffered. Meanwhile most votes are replaced by their decisions, and need never touch a cell.
+type Live struct {
+	cells   Sketch
+	pending []Edit
+}
+
+// NewLive begins with a sketch, which it keeps.
+func NewLive(s Sketch) *Live { return &Live{cells: s} }
+
+// Apply makes an edit.
+func (l *Live) Apply(e Edit) {
+	for i := len(l.pending) - 1; e.Was != (Digest{}) && i >= max(0, len(l.pending)-lookBack); i-- {
+		if l.pending[i].Now == e.Was {
+			l.pending[i].Now = e.Now
+			return
+		}
+	}
+	if len(l.pending) == maxPending {
+		l.Sketch()
+	}
+	l.pending = append(l.pending, e)
+}
+
+// Sketch returns the sketch of the set. It is valid until the next Apply.
+func (l *Live) Sketch() Sketch {
+	for _, e := range l.pending {
+		if e.Was != (Digest{}) {
+			l.cells.Remove(e.Was)
+		}
+		l.cells.Add(e.Now)
+	}
+	l.pending = l.pending[:0]
+	return l.cells
+}
+
+// Digest is the hash of a record, or the sum of the hashes of a set of them. A sum
+// is kept up without reading the others, and does not depend on the order of writes.
+type Digest [2]uint64
+
+// Hash hashes a slot and its encoded record. It is SHA-256 because clients choose
+// the input, and replicas take records with equal hashes for equal.
+func Hash(slot string, record []byte) Digest {
+	var small [512]byte
+	sum := sha256.Sum256(append(wire.AppendString(small[:0], slot), record...))
+	return Digest{binary.LittleEndian.Uint64(sum[:]), binary.LittleEndian.Uint64(sum[8:])}
+}
+
+// Plus returns d + other.
+func (d Digest) Plus(other Digest) Digest {
+	low, carry := bits.Add64(d[0], other[0], 0)
+	return Digest{low, d[1] + other[1] + carry}
+}
+
+// Minus returns d - other.
+func (d Digest) Minus(other Digest) Digest {
+	low, borrow := bits.Sub64(d[0], other[0], 0)
+	return Digest{low, d[1] - other[1] - borrow}
+}
+
+// Append appends the digest's encoding to b.
+func (d Digest) Append(b []byte) []byte { return wire.AppendWord(wire.AppendWord(b, d[0]), d[1]) }
+
+// ReadDigest decodes what Digest.Append wrote.
+func ReadDigest(r *wire.Reader) Digest { return Digest{r.Word(), r.Word()} }

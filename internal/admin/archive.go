@@ -1,0 +1,370 @@
+package admin
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Export and import move decisions out of one cluster and into another, as lines of JSON. This file holds the
+// format, and the loops that "verdict export" and "verdict import" run. What makes an export complete is in
+// node.RecordReader.List.
+
+// Decision is a slot with the proposal that won it.
+type Decision struct {
+	Slot string
+	paxos.Proposal
+}
+
+// line is a Decision in JSON, whose strings cannot hold what is not UTF-8.
+type line struct {
+	Slot string `json:"slot"`
+	proposal
+}
+
+type proposal struct {
+	Value       *string   `json:"value,omitempty"`
+	ValueBase64 []byte    `json:"value_base64,omitempty"`
+	Key         *string   `json:"key,omitempty"`
+	KeyBase64   []byte    `json:"key_base64,omitempty"`
+	At          time.Time `json:"at,omitzero"`
+}
+
+// Time returns when the winning proposal was first seen, in UTC.
+func (d Decision) Time() time.Time { return time.UnixMilli(int64(d.At)).UTC() }
+
+// MarshalJSON implements json.Marshaler.
+func (d Decision) MarshalJSON() ([]byte, error) {
+	return json.Marshal(line{d.Slot, proposalOf(d.Proposal)})
+}
+
+func proposalOf(from paxos.Proposal) (p proposal) {
+	p.Value, p.ValueBase64 = split(from.Value)
+	p.Key, p.KeyBase64 = split(from.Key)
+	if from.At != 0 {
+		p.At = Decision{Proposal: from}.Time()
+	}
+	return p
+}
+
+func split(s string) (text *string, binary []byte) {
+	if utf8.ValidString(s) {
+		return &s, nil
+	}
+	return nil, []byte(s)
+}
+
+// UnmarshalJSON implements json.Unmarshaler. It guesses nothing, since whatever
+// is imported stays for ever, and its errors quote no value.
+func (d *Decision) UnmarshalJSON(b []byte) error {
+	var l line
+	decoder := json.NewDecoder(bytes.NewReader(b))
+	decoder.DisallowUnknownFields()
+	// encoding/json would replace bad UTF-8 and lone surrogates, and take the last of two equal names.
+	if !jsontext.Value(b).IsValid() || decoder.Decode(&l) != nil {
+		if c := new(Conflict); json.Unmarshal(b, c) == nil && len(c.Choices) > 0 {
+			return fmt.Errorf("slot %q was decided more than once: replace the line with the decision to keep", c.Slot)
+		}
+		return errors.New(`not a decision such as {"slot": "a", "value": "b", "key": "c", "at": "2027-01-31T12:00:00Z"}`)
+	}
+	value, badValue := join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
+	key, badKey := join("key", l.Key, l.KeyBase64, 1, access.MaxOwnedKey)
+	*d = Decision{l.Slot, paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
+	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
+}
+
+func join(field string, text *string, binary []byte, least, most int) (string, error) {
+	if (text == nil) == (binary == nil) {
+		return "", fmt.Errorf("give either %q or %q", field, field+"_base64")
+	}
+	joined := either(text, binary)
+	if size := len(joined); size < least || size > most {
+		return "", fmt.Errorf("the %s has %d bytes, and must have %d to %d", field, size, least, most)
+	}
+	return joined, nil
+}
+
+func either(text *string, binary []byte) string {
+	if text != nil {
+		return *text
+	}
+	return string(binary)
+}
+
+// Conflict is a slot that was decided more than once. In an export it is a line
+// that an import refuses, since only an operator can choose among its decisions.
+type Conflict struct {
+	Slot    string   `json:"slot"`
+	Choices []Choice `json:"conflicting_decisions"`
+}
+
+// Choice is one of a Conflict's decisions.
+type Choice struct {
+	ID string `json:"id"` // see ChoiceID
+	proposal
+}
+
+// Conflicts is a node's answer to a request for a group's conflicts.
+type Conflicts struct {
+	Conflicts []Conflict `json:"conflicts"`
+	Next      string     `json:"next,omitempty"` // empty on the last page
+}
+
+// Settlement asks that a slot keep the decision with an ID.
+type Settlement struct {
+	Slot string `json:"slot"`
+	Keep string `json:"keep"`
+}
+
+// Settled is the answer to a Settlement.
+type Settled struct {
+	// Unconfirmed are the slot's nodes that did not answer. They learn of it from the others.
+	Unconfirmed []string `json:"unconfirmed,omitempty"`
+}
+
+// ConflictOf describes a record that is Conflicted.
+func ConflictOf(slot string, record paxos.Record) Conflict {
+	c := Conflict{Slot: slot}
+	for _, p := range record.Decisions() {
+		c.Choices = append(c.Choices, Choice{ChoiceID(slot, p), proposalOf(p)})
+	}
+	return c
+}
+
+// ChoiceID names one decision of one slot, in a form that is easy to type whatever its bytes.
+func ChoiceID(slot string, p paxos.Proposal) string {
+	sum := sha256.Sum256(wire.AppendString(wire.AppendString(wire.AppendString(nil, slot), p.Key), p.Value))
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+// String returns the conflict for a terminal.
+func (c Conflict) String() string {
+	text := fmt.Sprintf("slot %q\n", c.Slot)
+	for _, choice := range c.Choices {
+		text += fmt.Sprintf("  %s  value %.80q, key %q, proposed %s\n", choice.ID,
+			either(choice.Value, choice.ValueBase64), either(choice.Key, choice.KeyBase64), choice.At.Format("2006-01-02 15:04:05.000 MST"))
+	}
+	return text
+}
+
+// Page is a node's answer to a request for a group's decisions.
+type Page struct {
+	Cluster   string     `json:"cluster"` // the id of the answering node's cluster
+	Decisions []Decision `json:"decisions"`
+	Conflicts []Conflict `json:"conflicts,omitempty"`
+	Next      string     `json:"next,omitempty"` // empty on the last page
+}
+
+// Position is how far an export has come. Decisions are in order of group and
+// then of name, so the last one written is all that it takes to resume.
+type Position struct {
+	Group   uint32
+	After   string
+	Written int
+	// Conflicts counts the lines, besides those Written, of slots that were decided more than once.
+	Conflicts int
+}
+
+// Exporter writes out the decisions of a cluster.
+type Exporter struct {
+	Map    *topology.Map
+	Prefix string // of the slots to export
+	// Fetch returns the page of a group that follows a slot.
+	Fetch    func(ctx context.Context, group uint32, prefix, after string) (Page, error)
+	Progress func(Position)
+}
+
+// Export writes the decisions from a position on, and returns where it stopped.
+// It stops at the first group that fails, for a gap would go unnoticed.
+func (e Exporter) Export(ctx context.Context, at Position, to io.Writer) (Position, error) {
+	out := bufio.NewWriter(to)
+	lines := json.NewEncoder(out)
+	for int(at.Group) < len(e.Map.Groups) {
+		page, err := e.Fetch(ctx, at.Group, e.Prefix, at.After)
+		if err != nil {
+			return at, err
+		}
+		if page.Cluster != e.Map.Cluster.String() {
+			return at, fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one", e.Map.Cluster, page.Cluster)
+		}
+		// Conflicts are written first. Recover stops reading at one, so a resumed export repeats this page, and
+		// its conflicts are still counted.
+		for _, c := range page.Conflicts {
+			if err := lines.Encode(c); err != nil {
+				return at, err
+			}
+			at.Conflicts++
+		}
+		for _, d := range page.Decisions {
+			if err := lines.Encode(d); err != nil {
+				return at, err
+			}
+		}
+		if err := out.Flush(); err != nil {
+			return at, err
+		}
+		at.Written += len(page.Decisions)
+		if at.After = page.Next; page.Next == "" {
+			at.Group++
+		}
+		e.Progress(at)
+	}
+	return at, nil
+}
+
+// Recover reads what an interrupted export wrote. It returns the position after
+// the last good line, and the number of bytes up to there.
+func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
+	for in := bufio.NewReader(from); ; {
+		text, err := in.ReadBytes('\n')
+		if err != nil && err != io.EOF {
+			return at, size, err
+		}
+		var d Decision
+		if err == io.EOF || json.Unmarshal(text, &d) != nil {
+			return at, size, nil
+		}
+		at = Position{Group: e.Map.Locate(d.Slot).Group, After: d.Slot, Written: at.Written + 1}
+		size += int64(len(text))
+	}
+}
+
+// ToFile exports to a file, which appears only once it is complete. Until then it writes
+// beside it, under a name that only an export of the same cluster and prefix would resume.
+func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Position, err error) {
+	partial := fmt.Sprintf("%s.%08x.partial", path, crc32.ChecksumIEEE([]byte(e.Map.Cluster.String()+e.Prefix)))
+	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return at, err
+	}
+	defer file.Close()
+	var kept int64
+	if resume {
+		at, kept, err = e.Recover(file)
+	}
+	if err == nil {
+		err = file.Truncate(kept)
+	}
+	if err == nil {
+		at, err = e.Export(ctx, at, file)
+	}
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return at, err
+	}
+	return at, access.RenameDurably(partial, path)
+}
+
+// The most that one request to import may hold.
+const (
+	MaxBatchDecisions = 1000
+	MaxBatchBytes     = 4 << 20
+)
+
+// maxLine has room for the largest decision with every byte escaped.
+const maxLine = 1 << 20
+
+// Imported is a node's answer to a batch, all of whose slots are now decided.
+type Imported struct {
+	Conflicts []string `json:"conflicts"` // slots that had decided something else
+}
+
+// Keys says whose the imported keys are. With TLS a key is decided as IDENTITY:KEY
+// (access.Identity.Own), so one imported without its identity would never match the
+// winner's retry. The zero Keys requires every key to begin with an identity that exists.
+type Keys struct {
+	Identity string // owns every key, and is put before each
+	Verbatim bool   // the keys are imported unchecked, as for identities that have been removed
+}
+
+// Apply gives the decisions their final keys, or fails if a winner's retry would lose.
+// exists says whether the cluster has an identity, and is nil for a cluster without TLS.
+func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) error {
+	switch {
+	case k.Identity == "" && (exists == nil || k.Verbatim):
+		return nil
+	case k.Verbatim:
+		return errors.New("keys are either verbatim or given an identity")
+	case exists == nil:
+		return errors.New("a cluster without TLS has no identities: leave out --identity")
+	case k.Identity != "" && !exists(k.Identity):
+		return fmt.Errorf("%s has no identity %s: make it with 'verdict certs --client'", access.AccessFile, k.Identity)
+	}
+	for i := range decisions {
+		d := &decisions[i]
+		owner, _, owned := strings.Cut(d.Key, ":")
+		switch {
+		case k.Identity != "" && len(d.Key) > topology.MaxKey:
+			return fmt.Errorf("the key of slot %q is longer than the %d bytes that a client can send", d.Slot, topology.MaxKey)
+		case k.Identity != "":
+			d.Key = (&access.Identity{Name: k.Identity}).Own(d.Key)
+		case !owned || !exists(owner):
+			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry would lose: "+
+				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, access.AccessFile)
+		}
+	}
+	return nil
+}
+
+// Importer proposes the decisions of an export.
+type Importer struct {
+	// Send proposes a JSON array of decisions.
+	Send func(ctx context.Context, batch []byte) (Imported, error)
+	// Progress is told of each batch, with the number of its last line.
+	Progress func(line int, result Imported)
+}
+
+// Import proposes the lines that follow the first skip. It returns how many lines
+// are done with, those included.
+func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done int, err error) {
+	in := bufio.NewScanner(from)
+	in.Buffer(nil, maxLine)
+	var batch [][]byte
+	var size int
+	send := func() error {
+		if len(batch) == 0 {
+			return nil
+		}
+		result, err := im.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
+		if err == nil {
+			done, batch, size = done+len(batch), nil, 0
+			im.Progress(done, result)
+		}
+		return err
+	}
+	for done < skip && in.Scan() {
+		done++
+	}
+	for in.Scan() {
+		if err := json.Unmarshal(in.Bytes(), new(Decision)); err != nil {
+			bad := fmt.Errorf("line %d: %w", done+len(batch)+1, err)
+			err = cmp.Or(send(), bad)
+			return done, err
+		}
+		batch, size = append(batch, bytes.Clone(in.Bytes())), size+len(in.Bytes())+1
+		if len(batch) == MaxBatchDecisions || size >= MaxBatchBytes-maxLine {
+			if err := send(); err != nil {
+				return done, err
+			}
+		}
+	}
+	err = cmp.Or(send(), in.Err())
+	return done, err
+}
