@@ -95,7 +95,7 @@ func (call *call) advance() {
 	l, direct := call.choose(nil)
 	if l == nil || !l.connected() {
 		if denial := call.denial(); denial != nil {
-			call.end(stream.Reply{}, call.unlessSent(denial, denial))
+			call.deny(denial)
 			return
 		}
 	}
@@ -147,9 +147,7 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	case stream.Conflict:
 		call.end(stream.Reply{}, ErrConflict)
 	case stream.Denied:
-		call.withdraw()
-		denial := because(ErrDenied, errors.New(reply.Value))
-		call.end(stream.Reply{}, call.unlessSent(denial, denial))
+		call.deny(because(ErrDenied, errors.New(reply.Value)))
 	default:
 		beaten := call.beatenBy(a, now)
 		call.end(reply, nil)
@@ -171,7 +169,13 @@ func (call *call) giveUp(reason error) {
 	call.end(stream.Reply{}, call.unlessSent(because(ErrUnavailable, reason), reason))
 }
 
-// unlessSent returns err, but for a proposal that may have reached a node.
+// deny ends a call whose credential is refused. An attempt in flight may have been let in before that.
+func (call *call) deny(denial error) {
+	call.withdraw()
+	call.end(stream.Reply{}, call.unlessSent(denial, denial))
+}
+
+// unlessSent returns err, but for a proposal that may have reached a node. The attempts must have been withdrawn.
 func (call *call) unlessSent(err, reason error) error {
 	if call.request.Kind == stream.Propose && call.sent {
 		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}

@@ -1,10 +1,15 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
 // freeze stops the given nodes, by default all, until the channel that it returns is closed.
@@ -58,6 +63,33 @@ func TestAConnectionThatStaysSilentIsReplacedAndClosedEvenAtTheLimitOnConnection
 			if n.conn != old[i] && old[i].open.Err() == nil {
 				t.Errorf("node %d has a new connection, and the silent one is still open", i)
 			}
+		}
+	})
+}
+
+// The credential ends while a frozen home holds the proposal, which may win when the home wakes.
+func TestAProposalInFlightIsNotCalledDeniedBecauseNewConnectionsAre(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := simulate(t, 5)
+		route := s.layout.Locate("slot")
+		home := int(s.layout.Groups[route.Group][route.Order[0]].Node - 1)
+		s.Client.mu.Lock()
+		s.dial = func(context.Context, string) (stream.Caller, string, error) { return nil, "", ErrDenied }
+		s.Client.mu.Unlock()
+		for i := range s.nodes {
+			if i != home {
+				s.set(behaviour{down: true}, i)
+			}
+		}
+		defer close(s.freeze(home))
+		time.Sleep(2 * retryInterval)
+
+		_, err := s.Propose(t.Context(), "slot", nil)
+		if !slices.Contains(s.tallies()[home].served, "slot") {
+			t.Fatalf("the home never had the proposal: %v", err)
+		}
+		if _, unknown := errors.AsType[*UnknownOutcomeError](err); !unknown {
+			t.Errorf("the home has the proposal, and the caller is told that nothing has changed: %v", err)
 		}
 	})
 }

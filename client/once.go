@@ -196,6 +196,9 @@ func (o *once) follow(ctx context.Context, n int, decided []byte) (Result, error
 		case line == o.claim:
 			var err error
 			if decided, err = o.client.Wait(ctx, o.slot(n+1)); err != nil {
+				if o.fence != 0 { // this call has run the action, which ErrUnavailable or ErrDenied would deny
+					err = errors.Join(errors.New(err.Error()), ctx.Err())
+				}
 				return Result{}, &InProgressError{Fence: n + 1, Owner: string(body), Err: err}
 			}
 		case strings.HasPrefix(line, claimLine):

@@ -167,6 +167,23 @@ func TestAnAbandonedOrInterruptedRunRecordsNothingButAFinishedOneOutlivesItsCall
 	}))
 }
 
+// ErrUnavailable says that nothing has run, so a caller may go on to pay some other way.
+func TestASupersededOwnerThatCannotWaitIsNotToldThatNothingRan(t *testing.T) {
+	t.Parallel()
+	c, name := connect(t, endpoints), freshSlot()
+	ctx, leave := context.WithCancel(within(t, patience))
+	defer leave()
+	_, err := c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) {
+		c.TakeOver(ctx, name, request, 1, func(context.Context, int) ([]byte, error) { return nil, client.ErrAbandoned })
+		leave()
+		return []byte("paid"), nil
+	})
+	running, ok := errors.AsType[*client.InProgressError](err)
+	if !ok || running.Fence != 2 || !errors.Is(err, context.Canceled) || errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("got the error %v; want run 2 in progress, the context's error, and no ErrUnavailable", err)
+	}
+}
+
 // The owner wakes while its successor still runs, and is fenced off. Its failure must not become the answer.
 func TestASupersededOwnerGetsItsSuccessorsResult(t *testing.T) {
 	t.Parallel()

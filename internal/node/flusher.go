@@ -33,6 +33,7 @@ type flusher struct {
 	full    atomic.Bool
 	// began is when the flush in progress began, from the host's own beginning, or 0. took is how long the last one took.
 	began, took atomic.Int64
+	ended       atomic.Int64 // flushes so far, empty ones included
 
 	flushing sync.Mutex // held throughout a flush
 
@@ -115,11 +116,20 @@ func (f *flusher) run(ctx context.Context) {
 			f.host.fail(err)
 			return
 		}
+		f.ended.Add(1)
 		select {
 		case <-ctx.Done():
 			return
 		case <-f.wakeUp:
 		}
+	}
+}
+
+// await returns once all that the replicas have staged is durable, or ctx has ended.
+// That takes two flushes, since one may have begun before the call.
+func (f *flusher) await(ctx context.Context) {
+	for enough := f.ended.Load() + 2; f.ended.Load() < enough && sleep(ctx, busyTick); {
+		f.Wake()
 	}
 }
 

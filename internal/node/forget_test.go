@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -170,6 +171,41 @@ func TestAnAcceptedLossDoesWithoutADeadNodeOnlyIfItWasNamed(t *testing.T) {
 		c.members[i].Replicas().AcceptLoss(without)
 	}
 	c.challenge(0, "slot/", 50)
+}
+
+// n4 is copied to its end while it runs on the wrong directory. That copy must not count later.
+func TestAnAcceptedLossCountsNoCopyThatEndedBeforeIt(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(3)
+	c.decide(0, "slot/", 50)
+	c.holds(50, 4)
+	c.stop(0, 1, 2, 4)
+	real := c.members[4].disk
+	for _, i := range []int{0, 1, 2, 4} {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(c.all()...)
+	first := c.members[0].Replicas()
+	c.eventually(func() error {
+		for _, s := range first.Status().Replicas {
+			if !strings.Contains(s.Trouble, "4 have lost their disks") {
+				return errors.New(s.Trouble)
+			}
+		}
+		return nil
+	})
+
+	c.stop(4)
+	for i := range 3 {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.keepsRefusing(3, "slot/1")
+	if without := first.Status().OutOfReach; !slices.Equal(without, []string{"n4"}) {
+		t.Errorf("an operator is told that it would do without %v", without)
+	}
+	c.setDisk(4, real)
+	c.start(4)
+	c.challenge(3, "slot/", 50)
 }
 
 func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {

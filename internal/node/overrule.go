@@ -27,7 +27,7 @@ type acceptedLoss struct {
 
 func (l *acceptedLoss) omits(node string) bool { return !slices.Contains(l.without, node) }
 
-// AcceptLoss lets this node's replicas vote once they have copied every other replica to its end,
+// AcceptLoss lets this node's replicas vote once they have copied every other replica to its end anew,
 // though that may not be all that was decided. They do without only the named nodes, and only while
 // no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
 // that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
@@ -36,7 +36,10 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
 		}
-		g.copying.loss = &acceptedLoss{without}
+		if l := g.copying.loss; l == nil || !slices.Equal(l.without, without) { // a repeated command must not hold the copy back
+			g.copying.loss = &acceptedLoss{without}
+			g.replica.Recopy()
+		}
 		return true
 	})
 	rs.node.Log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)

@@ -32,6 +32,7 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		return ctx.Err()
 	})
 	if records > 0 || err != nil {
+		h.flusher.await(ctx) // the operator waits for this line, and others copy only what is flushed
 		h.node.Log.Warn("salvaged records from damaged files", "records", records, "error", err)
 	}
 	h.salvaged.Store(true)

@@ -18,7 +18,7 @@ type Status struct {
 	Spare    uint64          `json:"spare_records"`
 	DiskFull bool            `json:"disk_full"`
 	Replicas []ReplicaStatus `json:"replicas"`
-	// OutOfReach names the nodes that replicas which cannot vote have yet to copy, and cannot reach.
+	// OutOfReach names the nodes that are out of reach of replicas which cannot vote.
 	OutOfReach []string `json:"out_of_reach,omitempty"`
 }
 
@@ -102,10 +102,13 @@ func (g *group) status() (ReplicaStatus, bool) {
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
 		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
 	}
-	missing := g.missing()
-	s.outOfReach = slices.Concat(missing.cutOff, missing.gone)
+	for seat, life := range header.Epoch[:header.Epoch.Size()] {
+		if s.State != Voting && s.State != Retired && life.Holder != g.node.ID && !g.node.Up(life.Holder) {
+			s.outOfReach = append(s.outOfReach, g.holderName(paxos.Seat(seat)))
+		}
+	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		s.Trouble = g.explain(reach, missing)
+		s.Trouble = g.explain(reach, g.missing())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	}

@@ -160,6 +160,15 @@ func (r *Replica) heedVouch() {
 	}
 }
 
+// Recopy makes a replica that cannot vote count only the pages that are made from now on.
+// It comes before AcceptLoss: a seat that was copied earlier may since have salvaged
+// records, or have been stopped to be given its real disk.
+func (r *Replica) Recopy() {
+	if !r.Voting() && r.claimed() { // without a claim, the copy that counts is still to come
+		r.claim()
+	}
+}
+
 // AcceptLoss takes an operator's word that what a majority of seats hold, of
 // whatever standing, is all that is left. Slots that only the lost disks knew
 // may then be decided again. It may be called at any time, and has no effect until
