@@ -14,7 +14,7 @@ import (
 )
 
 func loadOpenAPI(t *testing.T) *openapi3.T {
-	spec, err := openapi3.NewLoader().LoadFromFile("../../../api/openapi.yaml")
+	spec, err := openapi3.NewLoader().LoadFromFile("../../api/openapi.yaml")
 	must(t, err)
 	must(t, spec.Validate(t.Context()))
 	return spec
