@@ -1,6 +1,6 @@
 # Waiting reads
 
-A node holds up to 65,536 reads that wait for a decision. They must cost it next to nothing, or they take the place of
+A node holds many thousands of reads that wait for a decision. They must cost it next to nothing, or they take the place of
 proposals.
 
 ## The problem, twice
@@ -36,3 +36,12 @@ decision never changes. "Undecided" is never shared.
 
 The price: if the news is lost, or its read is shed, on a busy node with more than 128 slots awaited, the waiter may not
 learn the decision until the node is calmer or its wait ends.
+
+## A third time, through memory
+
+A node used to hold 65,536. On net/http each has a goroutine and buffers, counted as 16 KiB, so that many would break the
+bound of 1 GiB. The memory budget therefore stopped them at 18,370, and the same probe showed what we had missed: with the
+budget spent, the *proposal* that they waited for got `429`, for as long as they waited.
+
+Now a read begins to wait only if its connection and its identity would still have 16 MiB, which is a thousand calls. That
+leaves some 17,400 waits. Several identities that all hoard waits can still take that room from the greediest of them.

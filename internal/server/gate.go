@@ -73,10 +73,18 @@ func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Res
 }
 
 func (g *Gate) wait(ctx context.Context, req node.Request) node.Result {
+	if !exchangeOf(ctx).memory.mayWait() {
+		return node.Result{Outcome: node.Overloaded}
+	}
 	waiting, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.stopping, cancel)()
-	return g.node.Do(waiting, req)
+	result := g.node.Do(waiting, req)
+	if result.Outcome == node.Unavailable && context.Cause(ctx) == errHalfClosed {
+		req.Wait = 0 // the client may still be listening, so the wait ends as if its time were up
+		return g.node.Do(context.WithoutCancel(ctx), req)
+	}
+	return result
 }
 
 // DoAll takes requests to the node in one burst, and waits until all have ended or ctx has.

@@ -29,6 +29,9 @@ const (
 	// A caller may hold callerShare times what is left free. One alone gets three quarters of
 	// the budget, and however many are greedy, there is room for one that holds little.
 	callerShare = 3
+	// A read may begin to wait only while its connection and its caller have this much room
+	// left. Waits can last for hours, and would otherwise keep out the proposals that end them.
+	spareBytes = 16 << 20
 )
 
 // What is reserved.
@@ -84,11 +87,23 @@ func (r *reservation) grow(n int) bool {
 	b := &r.conn.set.budget
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if r.released || r.conn.reserved+n > maxConnBytes || b.callers[r.caller]+n > callerShare*(maxNodeBytes-b.held-n) {
+	if !r.fits(b, n) {
 		return false
 	}
 	r.add(b, n)
 	return true
+}
+
+// mayWait reports whether there is room for one more waiting read.
+func (r *reservation) mayWait() bool {
+	b := &r.conn.set.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return r.fits(b, spareBytes)
+}
+
+func (r *reservation) fits(b *budget, n int) bool {
+	return !r.released && r.conn.reserved+n <= maxConnBytes && b.callers[r.caller]+n <= callerShare*(maxNodeBytes-b.held-n)
 }
 
 // shrink gives back n bytes, or all if it has fewer.

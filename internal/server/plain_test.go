@@ -51,7 +51,7 @@ func TestAWaitEndsWhenItsClientLeaves(t *testing.T) {
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h")).Close()
 	a.dial().send(head("GET", "/v1/slots/owner?wait=1h", "Connection: close")).Close()
 	eventually(t, "both waits have ended", func() bool {
-		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="abandoned"} 2`)
+		return a.get("/metrics").says(`verdict_requests_total{operation="wait",outcome="undecided"} 2`)
 	})
 	a.get("/metrics").has(`verdict_requests_total{operation="wait",outcome="unavailable"} 0`)
 }

@@ -14,6 +14,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -214,21 +215,23 @@ func (s Server) isKnownAs(name string) bool {
 		})
 }
 
+var errHalfClosed = errors.New("the client has closed its half of the connection")
+
 // outlastHalfClose returns a context that ends requestTimeout after an HTTP/1 client's input does. The end of
 // input looks the same whether the client has gone or has only closed its half and wants the answer.
 // A busy node takes the client to have gone, and ends the context at once.
 func outlastHalfClose(input context.Context, n interface{ Busy() bool }) (ctx context.Context, stop func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(input))
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(input))
 	unwatch := context.AfterFunc(input, func() {
 		if n.Busy() {
-			cancel()
+			cancel(nil)
 		} else {
-			time.AfterFunc(requestTimeout, cancel)
+			time.AfterFunc(requestTimeout, func() { cancel(errHalfClosed) })
 		}
 	})
 	return ctx, func() {
 		unwatch()
-		cancel()
+		cancel(nil)
 	}
 }
 

@@ -85,11 +85,11 @@ func TestAFloodOfConnectionsLeavesANodeVoting(t *testing.T) {
 }
 
 func TestANodeHoldsItsWaitingReadsAndNoMore(t *testing.T) {
-	const limit, beyond, perConnection = 65536, 464, 11000
+	const sent, least, most, perConnection = 66000, 17000, 17408, 11000 // docs/security.md
 	app := startCluster(t).as("client-app.pem")
-	answers := make(chan statusCode, limit+beyond)
+	answers := make(chan statusCode, sent)
 	var send way
-	for i := range limit + beyond {
+	for i := range sent {
 		if i%perConnection == 0 {
 			node := connect(app.addresses['a'], app.config)
 			node.Patience, send = 2*time.Minute, node.GRPC
@@ -100,17 +100,20 @@ func TestANodeHoldsItsWaitingReadsAndNoMore(t *testing.T) {
 		}
 		go func(send way) { answers <- send(call{Slot: "s", Wait: time.Hour}).Status }(send)
 	}
-	app.eventually("those beyond the limit are refused", func() bool { return len(answers) >= beyond })
-	if time.Sleep(time.Second); len(answers) != beyond {
-		t.Errorf("%d waiting reads are held, want %d", limit+beyond-len(answers), limit)
+	app.eventually("those beyond the limit are refused", func() bool { return len(answers) >= sent-most })
+	if time.Sleep(time.Second); sent-len(answers) < least {
+		t.Errorf("%d waiting reads are held, want at least %d", sent-len(answers), least)
+	}
+	if got := send(propose("other", "", "v")); got.Status != won {
+		t.Errorf("a proposal on the connection of waiting reads: %v", got)
 	}
 	expectAnswer(t, "a proposal", app.ways('a')["http"], propose("s", "", "v"), won, "v")
 	count := map[statusCode]int{}
-	for range limit + beyond {
+	for range sent {
 		count[<-answers]++
 	}
 	// They all wake at once, and docs/security.md allows an overloaded node to end a wait with 429.
-	if count[decided]+count[overloaded] != limit+beyond || count[decided] == 0 {
+	if count[decided]+count[overloaded] != sent || count[decided] == 0 {
 		t.Errorf("the waiting reads end with %v", count)
 	}
 	t.Log(count)
