@@ -4,18 +4,16 @@ One entry for each design decision: the problem, the options with their numbers,
 you read only three, read [the fence](fences-instead-of-sealed-epochs.md), [one flush](one-flush.md) and
 [the audit](auditing.md).
 
-An entry tells how things stood on its day, and says at the top if a later one has replaced it. [docs/](../docs) has the
-present design and figures. To go from a file to its reasons, use the tables in
-[the architecture](../docs/architecture.md#answering-in-time). Paths are today's, and before `bddecb3` the packages of
-`internal/core` and `internal` lay directly in `internal/`. The entries use the words of
-[docs/concepts.md](../docs/concepts.md), and [a few more](#words).
+An entry also tells the designs that came before, with the figures and file names of their day.
+[docs/](../docs) says what is true now. Every commit that is named is on the main branch, those of the designs that lost too.
+The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some more](#words).
 
 ## The protocol
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [The baseline](baseline.md) | Classic two-phase Paxos, kept to measure against: a p99 of 5 to 8 ms | none recorded |
-| [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may start a new life and vote before the others have stored it. **This could give two winners.** |
+| [Fences instead of sealed epochs](fences-instead-of-sealed-epochs.md) | A replica that lost its disk rejoins without pausing its group, for 55 bytes a message | A restarted replica may begin a new incarnation and vote before the others have stored it. **This could give two winners.** |
 | [Whom a catch-up waits for](whom-a-catch-up-waits-for.md) | A replica is left out only if all the others have lost their links to it, and the core decides that | A seat that has sent no page for a second is gone. **This gave two winners.** |
 | [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until an operator settles it | Decided records are equal everywhere, so a merge may keep its own. |
 | [What can change an answer](what-can-change-an-answer.md) | A survey of every timer, limit and cache outside the core; four holes mended, all in what a node or command is given | The danger lies in the caches. |
@@ -29,13 +27,11 @@ present design and figures. To go from a file to its reasons, use the tables in
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Evidence that a disk is current](evidence-of-a-current-disk.md) | A file of 48 bytes outside the data shows an old disk, and a running sum shows lost commits | An empty directory at another path is a new node. **This gave two winners.** |
-| [Copying what was missed](store-change-log.md) (*partly superseded*) | Each group keeps a hash of its records and a log of changes, for others to copy from | Copying for sixteen groups at once is plenty. |
-| [Catching up by sketches](sketches.md) | Replicas compute which records differ: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping the sketch up to date costs nothing. |
+| [Copying what was missed](copying-what-was-missed.md) | Replicas compute which records differ, by an invertible Bloom lookup table: 33,000 fetched for 30,000 missed, down from 135,000 | Keeping that table up to date costs nothing. |
 | [When the disk fails, rots or fills](store-failures.md) | After a disk error nothing more is written; what is readable in damaged files is recovered in the background | A disk that fills in mid-commit is too rare to matter. |
 | [A disk that hangs](a-disk-that-hangs.md) | Nothing waits for a read of the disk but its own request: hung reads broke promise 4 for 2,566 requests, and now for none | A disk that is only short of operations hangs no reads. |
-| [A cold start on a slow disk](a-cold-start.md) | Reading the newest files ahead cut the wait after a power loss from 13.6 s to 6.8 | The background check of the disk, or a compaction, was to blame. |
 | [Flushing what a start finds](flushing-what-was-found.md) | A copied directory is on the disk before the node votes, and a list of the files already flushed keeps a reboot as fast as it was | Flushes side by side would be cheap enough. |
-| [Making the store cheap](store-speed.md) (*partly superseded*) | From 24 µs a decision to 12 | Fewer keys in the change log will be [the largest gain](store-change-log.md). |
+| [What the store costs, empty and full](store-speed.md) | From 24 µs a decision to 12; with 68 million slots the p99 is 1.07 times an empty store's, not 1.8 | Figures that were taken 40 minutes apart compare. |
 | [The cheapest flush](the-cheapest-flush.md) | Two logs that are overwritten in turn, in place of Pebble's: a flush is three disk operations, not ten | Zeros ahead of Pebble's log had dealt with this. |
 
 ## Speed
@@ -63,10 +59,8 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Admission](admission.md) | One fixed limit and a queue, in place of four designs that measured the overload | A node must tell slow from overloaded, and refuse early. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
-| [Storms of handshakes](handshake-storms.md) | A node that wakes to 13,000 clients serves some in order, and turns the rest away gradually | It is best to turn them all away at once, so that they can ask elsewhere. |
-| [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, and each node gets only as many as it answers in 80 ms | A link can tell by itself whether more calls at once are slower. |
 | [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 they all but stop while a storm meets a saturated processor | A node that uses 80% of its core is nearly full. |
-| [Coming back](coming-back.md) | A start no longer waits for a compaction, and after an outage calls are let in gradually | Copying should give way to calls. |
+| [Coming back from an outage](coming-back.md) | Reading the newest tables ahead cut the wait after a loss of power from 13.6 s to 6.8, and a start no longer waits for a compaction | Copying should give way to calls. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 
 ## Size
@@ -75,18 +69,14 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|---|
 | [Placing groups on nodes](placement.md) | Keeping groups on the same few machines beat spreading them: 334,000 decisions a second against 259,000 | Spread groups recover faster. |
 | [Fifty machines, and a thousand processes](fifty-machines.md) | What broke at size; at first fifty machines sank to 37,000 decisions a second | Five machines cannot bear 20,480 callers. |
-| [What a full store costs](a-full-store.md) (*partly superseded*) | A full store seemed half as fast only because a filter took eight minutes to refill after a restart | Pebble's own filters were missing its cache. |
-| [Timing a full store against an empty one](full-against-empty.md) | In turns on the same machines, a full store's p99 is 1.07 times an empty one's, not 1.8 | That figures taken 40 minutes apart compare. |
 
 ## The checker
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
 | [Choosing the search](choosing-the-search.md) | Store sets of each node's states, since trying schedules one by one would take 700 years; later, one entry point, four more networks and one search fewer | Five replicas and three proposers will need 60 million states. |
-| [Merging states](merging-states.md) | Not exploring what follows a safe decision took one search from 360,486 states to 16,225 | Trying that shortcut for longer can only help. |
 | [The stateless search](stateless-search.md) | A second search by another method: 6,736 runs stand for about 1e27 | Detecting races between messages saves the most. |
 | [A lost disk at five replicas](proof-by-cases.md) | A proof by case analysis, which also finds a real bug of ours in 77 s | Merging states that behave alike will be the large saving. |
-| [Proving retries](proving-retries.md) (*retired*) | Exploring each node alone proved five replicas and three retrying proposers in 45 minutes | A simpler model of flushing saves a factor of ten. |
 | [Comparing Go values](comparing-go-values.md) | Nodes are never copied, and what cannot be compared is refused; small searches take two to three times as long | A verifier that shares nothing with the search makes "safe" certain. **Broken programs were called safe.** |
 | [Finding bugs beyond a complete search](finding-deep-bugs.md) | Random runs that start from rare states found planted bugs 123 times, against 4 | Tuning the sampler's settings will help. |
 | [Checking progress](checking-progress.md) | From every state the faults stop, and a simulated clock shows whether answers come in time | It is enough that every request is answered, even by a refusal. |
@@ -98,20 +88,18 @@ present design and figures. To go from a file to its reasons, use the tables in
 | [Testing the running system with faults](fault-testing.md) | Aimed episodes caught a planted bug in 6 runs of 16, and scattered faults in 3 | The refusals while members change come from admission. |
 | [Simulating whole nodes](simulating-whole-nodes.md) | The shipped nodes run on a seeded scheduler, clock, network and disk, at 0.2 s a seed; 29 of 45 blind bugs were found at first sight | Only the world outside the process has to be simulated. |
 | [Auditing the promises](auditing.md) | Reading found the two winners that 204 seeds had not | The bugs will be in the hand-written HTTP. |
-| [Reading it as a newcomer](reading-it-as-a-newcomer.md) | Following the docs found faults: of 60,000 waiting reads, 44,000 were refused, and now 1,000 | A documented limit need not be tested. |
-| [Making the folders show the architecture](making-it-readable.md) | Packages split by role, at no cost in allocations; 14 of 24 deliberate bugs had passed the tests | Coverage will show what is untested. |
-| [Tests on slow machines](tests-on-slow-machines.md) | Starving the tests found a panic in the store, and a test that held 27 GB | A story that waits for every event cannot depend on speed. |
-| [Tests that fail by chance](tests-that-fail-by-chance.md) | Some 3,300 runs found three flaky causes in tests, and a dial that lost a page | The simulations with thresholds will be the worst. |
+| [Making it readable](making-it-readable.md) | Split by role, and later gathered by concern: from 97 packages to 60. It did not get smaller | Small files and packages are easy to read. |
+| [Tests that can be believed](believable-tests.md) | 14 of 24 deliberate bugs had passed the tests; starving and repeating them found a panic in the store, and a dial that lost a page | Coverage will show what is untested. |
 
 ## Operating it
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Who may decide](who-may-decide.md) | All six ways to propose pass one check of rights; TLS adds 6 to 9% to the p99 | TLS handshakes will slow the first second of a run. |
+| [Who may decide](who-may-decide.md) | Every way to propose passes one check of rights, and a win belongs to an identity | TLS handshakes will slow the first second of a run. |
 | [Sharing a cluster](sharing-a-cluster.md) | A flood over its rate is refused late, and then left unread: another tenant's p99 is 4 to 8 ms, not 70 | A late refusal will do for any flood. |
 | [Clients for other languages](client-packages.md) | Three packages on plain HTTP/2 hide a frozen node in about 30 ms | One free hedge a second is too little to matter. |
 | [Doing something once](doing-something-once.md) | A run's result and its takeover compete for one slot, so a superseded owner can record nothing | none recorded |
-| [A release, and Kubernetes](releasing.md) | The mark lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
+| [A release, and Kubernetes](releasing.md) | The rollback counter lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 
 ## Words
@@ -120,15 +108,33 @@ present design and figures. To go from a file to its reasons, use the tables in
 |---|---|
 | the peak | The planned load: 3,000 new slots a second, with rivals and reads. |
 | flat out, a flood | Callers propose as fast as they are answered. |
+| a scene | A [workload](../workloads/README.md) with faults. |
+| as deployed | With mutual TLS, one core for each node, and stock clients. |
 | in turn | The builds that are compared ran alternately on the same machines, whose speed drifts. |
 | a call | A request, while a node or the Go client works on it. |
 | rivals | Proposals for the same slot. A *rival round* is a second round of Paxos, which undoes the first. In a *duel* that repeats. |
 | to hedge | To send a late call to a second replica as well. |
 | to shed | To refuse a call as overloaded, with `429`. |
-| the door | Admission: the part of a node that admits or sheds calls. A *line* is the calls of one kind that are in flight or queued. |
-| strain | How long a flush spends computing, apart from its sync. It shows that a node's processor is behind. |
 | a crowd | The thousands of requests and connections that pile up during an outage. *Pools* are the clients' pools of connections. |
 | owed | Due an answer under promise 4. A *breach* is such a request that got none in time. |
+| a page | One message of records, as a replica copies from another. A *pull* asks for one. |
+| an heir | The node that is taking a seat over. |
 | the scrub | A node's background check of all that it stores. |
 | an island | Five machines of a large cluster that share all their groups. |
 | steal | Processor time that a virtual machine's host took from it. |
+
+Older entries use some words that the code has [since given up](making-it-readable.md#the-fields-words):
+
+| then | now |
+|---|---|
+| the mark | the rollback counter |
+| a life | an incarnation |
+| a turn, of a goroutine | an output batch |
+| a sketch | an invertible Bloom lookup table |
+| a witness, of an export | an attestation |
+| a seal, in a search | an over-approximation |
+| an outline | an abstract state |
+| the door | admission control. A *line* was the calls of one kind in flight or queued, and *strain* the time that a flush spent computing. |
+| the lobby, the turnstile | the queue of new connections, and the limit on handshakes |
+| an excuse | a rule that suppressed a timeout |
+| the fast path, of HTTP | our own parser of HTTP/1.1, which is gone |

@@ -528,7 +528,7 @@ stances. That was not tried.
 
 ### The first seconds after a start
 
-[Two runs](batching.md#the-filter-is-stored) had a worse p99 in seconds 1 to 5 after a start than `6a7f34e` had. We
+[Two runs](store-speed.md#the-filter-is-stored) had a worse p99 in seconds 1 to 5 after a start than `6a7f34e` had. We
 repeated the scene on one machine: three of five start on 2.5 million records, with TLS, 2.5 s after the audit's load
 has begun.
 

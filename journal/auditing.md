@@ -273,7 +273,7 @@ four times. It is the same but for three more losses of power, on nearly hung di
 | the same, [slowed](#the-round-that-stopped) | 1,671,084 | 0 | **6,980,555** of 12.3M | 501,309 | 8,200 | 59 to 67% |
 
 **These machines had as much to spare as those on which the older code passed too.** So three clean rounds do not show
-by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stands) do, and so does the slack:
+by themselves that anything was cured. The [trials in turn](coming-back.md#where-it-stood) do, and so does the slack:
 in the second and third every majority that returned had stopped refusing after about 2 s, of the 5 allowed.
 
 The programs of the last two were built at `5d353f5`, which differs from `d0cc3f8` in tests and documents alone. So were

@@ -246,36 +246,9 @@ The profile is flat. Three things were not:
   cores. From about 65% the host stalls it, and that sets the p99.
 - **For over 15 s after a start on 2.5 million records, over a third of the node's time went on its filter.** The scrub
   that refilled it took 25%, and look-ups of new slots meanwhile 7 to 16%. The scrub began after 3 s, just as answers
-  fall due.
+  fall due. So [the filter is stored](store-speed.md#the-filter-is-stored).
 - **The ceiling of three nodes is about 7,000 a second, and it is a cliff.** Once waits grow, callers' pools dial over
   1,000 connections a second at each node.
-
-### The filter is stored
-
-We had [decided not to](a-full-store.md), since a kill loses it and it is 8 MiB. But the filter needs only a four-byte
-fingerprint of each name. So with each sketch a group now stores a *roll* of those that are new, and the change log has
-the rest (`0b5c0d7`). A filter that lacked a slot would lose a vote, so rolls are trusted only if they form a chain up
-to the sketch and add up to the group's count. Otherwise the scrub fills the filter as before, and every scrub checks
-it.
-
-The quick first scrub was also what found rot after a start. Now the tables' checksums come first and quickly, which is
-7% of the node for ten seconds, and with pauses (`6e0b71c`). To put the scrub off would have been simpler, and would
-have left the look-ups. It was not built.
-
-Three of five start on 2.5 million records, under load. These are seconds 5 to 11:
-
-| rate | | user time, % of a core | busy + steal | proposal p99, ms |
-|---|---|---|---|---|
-| 4,200 | `6a7f34e` | 59 | 75 + 6 | 323 |
-| | with rolls (`87d3ed6`) | 44 | 69 + 5 | 123 |
-| | and the two changes below, as in `3459e92` | 41 | 65 + 2 | 70 |
-| | | | | |
-| 3,000 | `6a7f34e` | 49, 46 | 69 + 1, 66 + 0 | 30, 20 |
-| | `84ba5b8` | 30, 31 | 55 + 0, 57 + 1 | 18, 30 |
-
-Seconds 1 to 5 include the store's opening, and did not gain at the lower rate: 207 and 333 ms before, 372 and 885
-after. That turned out to be [the moment at which the backlog ends](admission.md#the-first-seconds-after-a-start).
-At the higher they had 2.7 s before and 1.8 after.
 
 ### Writes grow dear as cores run short
 

@@ -79,3 +79,9 @@ its future seat, it would take all the nodes that inherit seats from one removed
 for as long as the copy lasts, although each serves as well as before. Until its claim the seat is still another node's,
 so that replica does not count. From the claim on the seat is empty and this node's to fill, so it does; at first it did
 not count until the whole change had ended. A node that has no other seats is not ready until it votes in all.
+
+## Groups of three do not grow
+
+Two votes of three and three of five need not overlap, so growing needs a step through four seats or a joint quorum, and
+each slot's home depends on the number of seats. That is a new protocol, for a case that founding with five avoids.
+`init` and `node add` now say that the size is for ever, and name the way round: export and import.

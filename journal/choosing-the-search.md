@@ -1,8 +1,10 @@
 # Choosing the search
 
-Written before the search was. What happened when it met the real replica is in
-[merging-states.md](merging-states.md). The last three sections came much later: [one entry point](#one-entry-point),
-[other networks](#other-networks), and [which searches stay](#which-searches-stay).
+**The checker's main search stores sets of each node's states, and a separate verifier has the last word.** This entry has
+[the plan](#the-problem), written before any code, and [what the real replica taught](#merging-states). Then come
+[one entry point](#one-entry-point) for all searches, [which of them stay](#which-searches-stay), and
+[the one that went](#retired-one-node-at-a-time). [The stateless search](stateless-search.md) and
+[the proof by cases](proof-by-cases.md) have entries of their own.
 
 ## The problem
 
@@ -57,11 +59,103 @@ word, never the search's.
 
 Our guess is 60 million stored states at 5 x 3, and one to five million local ones.
 
-## Wrong guesses
+## Merging states
 
-Added afterwards. That figure was wrong both ways: the plan as it stands here was heading for several hundred million
-states, and with seals, which it did not foresee, [the search](merging-states.md) ended at five million, two crashes
-included.
+This is what it took to make the plan finish on the real replica.
+[docs/checker.md](../docs/checker.md#how-the-search-works) defines *view* and *box*, and names the reductions; a "state"
+below is one stored box. "3x2" is 3 replicas and 2 proposers. Times are processor seconds on a heavily shared machine,
+so read them as ratios. The reduction called *seals* here is now *approximation*.
+
+### The plan alone was not enough
+
+With the five planned reductions (fold, sets, dead, twins and noise; 1d73bed), 3x2 had 1,767 states and 5x2 had 92,270.
+But 5x3 stood at 20 million after two minutes and was still doubling with each level, before any crash. Two crashes
+multiplied 5x2 by 25, where a toy Paxos had suggested 6. We estimated several hundred million states for the target.
+
+Printing the commonest views showed why. Nine in ten states at 5x2 with crashes came *after* the decision, when nothing
+could go wrong any more. They differed only in which replica still held which stale reply, waiting for a flush.
+
+### What we tried, in order
+
+| change | states: 5x2, 2 crashes | 3x3 | 5x3 |
+|---|---|---|---|
+| the replica gains the home ballot; local states that have used different budgets share a view | 1,400,841 | 142,744 | |
+| the replica holds one reply for each slot (6f4283a) | 440,301 | 99,962 | |
+| detours | 360,486 | 67,380 | |
+| seals | 16,225 | 12,907 | 1,257,326, over 1,045 s |
+| a seal explores each node only once | 15,695 | 12,665 | 1,236,620, 607 s |
+| no seal is tried where a node might announce two different things; covers | 10,976 | 9,480 | 701,800, 178 s |
+
+**One reply for each slot.** While a flush was under way, the replica kept every reply that waited for it. Keeping only
+the latest for each slot took 3x3 from 156,232 local states to 31,000. It also bounds what piles up behind a slow disk.
+We expected it to help everywhere, but the states *before* the decision rose at 5x2, from 17,291 to 26,426: an acceptor
+could now vote and never send the reply. Detours remove exactly that, since a vote with its reply reaches the same state
+with more sent.
+
+**Seals** were the idea that mattered, and were not in the plan. The search normally remembers which replies each
+acceptor has sent, so that it cannot also send contradictory ones. Without that Paxos looks unsafe, which is why we had
+rejected forgetting it. But it matters only while two values are still possible. A seal is a trial: let every node send
+everything that it might, from here on. If even that breaks no promise, nothing after this box needs exploring.
+Otherwise the trial is thrown away, so it cannot raise a false alarm.
+
+Failed seals are the cost, since they take nodes through states that no real run has: at 3x3, 93,846 local states
+against 31,000. Giving a seal up as soon as a node might announce two different things brought that to 33,802, for 11%
+more boxes.
+
+**Wrong guess:** that a seal should try for longer once something is decided. 3x2 with a reboot fell from 126,000 states
+to 45,000, but with a change of members the trial never ended. The seat's new holder received its own claim before it
+had made it, made a higher one, and so on. With retries the same happened between ballots, until seals were limited to
+what the budgets allow.
+
+**Covers** skip a box that lies within another. Counted afterwards, that was true of 52% to 84% of them. Used during the
+search, it saved a third to a half of the boxes and little time, because most of the work is in computing views, which
+covered boxes need too. We kept it for the memory.
+
+**Not built.** Delivering replies only when they complete a quorum should save a factor of 20 or more. We left it
+because the verifier would have had to repeat the search's reasoning, and would no longer be small.
+
+### Guess, then check
+
+The search sets aside messages that seem not to matter, and the verifier then checks the result with all of them put
+back. So no reduction needs a proof of its own, and the verifier caught each slip in the search within minutes of its
+being written. One slip would have hidden runs, and had passed the tests on random programs: views that behave alike
+share one cached summary, and it carried the muted messages of one view over to another.
+
+The price is that a wrong guess starts the search again. While the epoch does not change, the guesses are nearly always
+right. After a lost disk they are not: a reply that seems useless still brings news of the epoch, and a replica that
+ignored everything begins to listen once it has caught up. Such a search restarts five to ten times, once after 6
+million states. Trying a message in up to 64 states before setting it aside, instead of a handful, did not help. Three
+things did:
+
+- a seal sets aside only what its own exploration has shown to be useless;
+- a view covers another only if both have used the same budgets;
+- summaries that the wrong guess had no part in are kept for the next attempt.
+
+### Disk loss
+
+At 3x2 with a disk loss:
+
+| | states | time |
+|---|---|---|
+| messages are delivered even while a new epoch is being flushed (before covers) | 221,952 found, most unexplored | stopped at 281 s |
+| they wait for that flush | 666,638 | 314 s |
+| and which disk is lost is chosen once, for the whole system | 276,824 | 99 s |
+
+Making messages wait is a real narrowing of the claim, which the report states; the ladder runs without it. It cut 3x2
+with a change of members from 1,037,669 states to 136,131. The last change narrows nothing. Before it, losing a disk was
+a step inside a view, and so was explored in every view of every node, long after the one loss allowed had happened
+elsewhere.
+
+With a crash as well it is 8,002,934 states and 3,160 s. That ran out of 14 GiB at 6 million. Sharing the lists that
+many views have in common saved only a sixth of the memory, so the default limit became 22 GiB.
+
+### What stayed out of reach
+
+3x2 with two retries, a read and a crash had 1.4 million local states and 834,317 unexplored boxes when we stopped it
+after 1,637 s, near its limit of 12 GiB. A seal is not tried while anyone can still time out or read, so little is
+sealed. It completes without the read, or without the crash. Two slots with a crash, and a move with a crash, were
+stopped unfinished too; the [proof by cases](proof-by-cases.md) later did both. Retries at 5x3 took
+[another search](#retired-one-node-at-a-time).
 
 ## One entry point
 
@@ -105,7 +199,7 @@ false "not a pass", never a false "safe". The search now looks again at views th
 | stateless | 1,020 | a second opinion that shares no reduction | stays |
 | sampling | 870 | finds the bugs beyond every complete search | stays |
 | exhaustive | 330 | progress, and real queues | stays |
-| [one node at a time](proving-retries.md) | 1,760 | five replicas, three rivals and retries | **retired**; `7eed0d1` has it |
+| [one node at a time](#retired-one-node-at-a-time) | 1,760 | five replicas, three rivals and retries | **retired**; `7eed0d1` has it |
 
 The last could show no violation, and prove nothing about reads or lost disks. Its verifier, which had to be trusted, was
 ten times its search and had once had a real hole. Its best argument was speed, 65 s against 22 minutes at 5 x 3. But
@@ -120,3 +214,123 @@ present one. Merging still proves 5 x 2 with a retry and a crash, in 558,780 box
 The rest became one package, `check/search`. With the networks and the monitor added, `check/` went from 13,200 lines
 in 22 packages to 11,600 in 9. Retiring the proof by cases too would have made that 10,200, and left a lost disk at the
 deployed size unproved.
+
+## Retired: one node at a time
+
+The aim was 5 replicas and 3 proposers with a retry each, on the real handlers, within an hour and with a certificate.
+The result was a search that stores no state of the system at all. It explores each node alone, against a *contract*:
+which messages may exist at each *stage*, that is, once certain prepares and accepts have been sent. A local state's
+*label* is the stages in which it can occur. A *fact* is an event with the replies that it rests on, and its *case* is
+the runs in which it happens. "5x3" is 5 replicas and 3 proposers. Times are processor time; "busy"
+ones are from a machine at a load of 60 to 140, where a handler call takes about 1.6 times as long.
+
+### What retries cost
+
+With [merged states](#merging-states), 3x2 with two retries had 7,957 states and 5x2 with one had 47,865. But 3x3 with
+just one had 258,328, against 9,480 with none, and with three we stopped it at 1.0 million *local* states with nine
+boxes in ten unexplored. Five replicas had cost 74 times as much as three. So two things were too large:
+
+- **The combinations of nodes.** Each ballot multiplies the stored states by its choice of quorums, and the merging
+  search's best reduction, the seal, is off while anyone can retry.
+- **The states of one node.** Its record is in up to three places (waiting, being flushed, on disk), each with a promise
+  and a vote out of some fifteen ballots, and a proposer has a round beside that. We guessed 30 to 150 million states.
+  Whatever treats handlers as a black box has to run them in every one.
+
+The second rules out anything that walks a node's states again for each stored state, stage or case. It has to be a few
+dozen passes in all.
+
+### Options for retries
+
+All but the last were given up on paper.
+
+1. **Deliver a quorum as one step.** It leaves ten quorums for each of six ballots, times 68,000 choices of ballots and
+   values.
+2. **Decision diagrams** over the nodes, or over the fields of one. The first has the same quorums at its middle level.
+   The second needs to know which fields a step reads. Page faults could tell, but that is much unsafe code to trust.
+3. **Symmetry.** The two replicas that do not propose are worth a factor of two, and checking it means running both.
+4. **Pairs of messages that exclude each other**, and nothing else. Pairs cannot count, so nothing bounds the rounds.
+5. **Explore each node alone, against what the others might send** at each stage. Stages bound the rounds, and one pass
+   over a node serves all of them. That cannot prove agreement, since it lets an acceptor both vote and deny it. So a
+   second part takes some hundreds of cases, and in each supposes that just one quorum did vote, as the proof on paper
+   does.
+
+### What it took
+
+| change | effect |
+|---|---|
+| the first part alone, 5x3 with one retry | 1,835 stages, but 2.6 million local states and 810 s (busy) |
+| undo a step in place, hash whole words with AES, decode no header for each message | 640 s (busy); we had hoped for a third |
+| cases as sorted lists, each stored once | 1.8 million lists for a million states; plain bitmaps replaced them |
+| stages as sorted lists (663e5ff) | a pass over one node took about 35 s of 8 cores at 20 million states, and the last dozen add next to nothing |
+| stages as sparse bitmaps, ordered by the node's own leading messages (1894d2d) | with `--prompt`, a retry each went from over 400 s, unfinished, to 153 s (busy) |
+
+The order matters more than the bitmap: a node's state fixes what it has itself sent, so in that order its stages lie
+close together. Handlers are now most of the cost, at about 120 calls for each state, and most of those are replies that
+do nothing.
+
+`--early` was the fallback, in case the full claim did not fit: a batch is on the disk from when its flush begins, so
+that a record is in two places and not three. We expected it to save a factor of ten. It saved 2.5 with one retry and
+4.4 with one each. The full claim did fit, so the option is gone; `6a7f34e` still has it.
+
+### Results
+
+| 5x3 | stages | local states | handler calls | search | `verify` |
+|---|--:|--:|--:|---|---|
+| two crashes, no retry | 1,117 | 475,245 | 26 million | 65 s, where merged states take 1,316 s | 47 s |
+| **a retry each** | 68,810 | 89,846,343 | 10.9 billion | 542 min (busy); 45 min on the clock | 330 min; 43 min on 8 cores |
+| the same, `--early`, with lists | 68,810 | 20,413,694 | 2.5 billion | 141 min | |
+| one retry and a crash | 17,256 | 19,406,237 | 1.4 billion | 60 min; with lists, 84 | 47 min |
+| a retry each and a crash, `--prompt` | 1,154,966 | 1,943,431 | 310 million | 70 min | 17 min |
+
+The first attempt at a retry each used lists. We stopped it after 19 minutes, once the smaller run had shown what its
+last passes would cost. The second had 12 of 32 cores on average, and filled the 60 GiB that it was allowed.
+
+That time for `verify` is for the contract of the `--early` search, given the name of the full scenario: we started it
+on another machine in case the full search did not end. It holds, with the very same 89,846,343 local states. So a
+contract could be found on the cheaper model and only checked on the full one, which we have not built.
+
+We did not try a retry each and a crash with flushes in two steps. A crash made the `--prompt` search nine times larger
+in local states, which would mean some 800 million. The next saving has to come from inside a node: its record and its
+round hardly touch, yet every pair of them is a state.
+
+### Where the proof failed on correct code
+
+Each time the cause was a case that knew too little, and each cure is general.
+
+- **The last vote.** A node's table had one entry for all the messages that have the same result, so a decision did not
+  record whose vote had completed it. We first kept such entries apart only if the step also sent something. That fitted
+  Verdict and failed on the toy Paxos of the tests, whose decision sends nothing. Now each of those messages makes a
+  fact of its own.
+- **A case held each node to only one of its replies.** After a crash a decision can need both a promise and a vote from
+  one acceptor, and supposing the promise alone is no use.
+- **Only facts that can come first had a case.** With two retries and a crash, a proposer can learn the decision, forget
+  it, and propose a value that exists in no run before the first decision. Nothing could rule out its announcing that
+  value until that fact had a case (713f2bf).
+
+We tried it on a lost disk too, where it does not end. [The proof by cases](proof-by-cases.md) does, but it explores
+each node again for each set of leading messages, which retries make too many. Neither can do the other's work, and only
+the merging search always has an answer, so all three stayed for a time.
+
+### Testing it
+
+It can only go wrong by proving too much, so the cross-check gives it random programs that can each announce two values,
+and compares its answer with brute force. **The first run found a real hole**: a step that left its node as it was, yet
+sent a new leading message, did not move the stage on. Verdict has no such step, so no result on the real handlers would
+have shown it.
+
+Since that was mended it has agreed on 15,000 programs, and proved by itself 1,127 of the 1,563 that are safe.
+
+Then we planted twelve mistakes in the verifier, that one among them. Of 600 programs, between 2 and 428 caught each of
+ten. Two got past all of them, both about a step for which either of two replies will do; a program written for the
+purpose now catches both.
+
+With its samples turned off, it was also given the 33 planted bugs of safety that need no new life. It proved none safe.
+For 32 it handed over and the merging search found a trace that replays; on the one with two slots it had not ended
+after a minute.
+
+## Wrong guesses
+
+- *Five replicas and three proposers will need 60 million states.* That was wrong both ways. The plan was heading for several
+  hundred million, and with seals, which it did not foresee, the search ended at five million, two crashes included.
+- *A simpler model of flushing will save a factor of ten.* It saved 2.5 to 4.4.
+- *Undoing steps in place, with cheaper hashing, will cut the time to a third.* It went from 810 s to 640.

@@ -49,7 +49,8 @@ Once the nodes were faster, the client mattered more. Against the same nodes (51
 
 Other languages get `Batch`, over gRPC and as JSON, which enters the node as the same burst. The JSON is the standard
 form of the protobuf messages, so there is one implementation. With 1,000 proposals in flight, spread evenly over five
-nodes without regard to their homes, on the same 12 cores (six runs of 3 s, with nodes between the two above in speed):
+nodes without regard to their homes, on the same 12 cores (six runs of 3 s, with nodes between the two above in speed).
+That was [the old server](serving-http.md), and the batch that is now `/v1/batch`:
 
 | | thousand decisions a second |
 |---|---|

@@ -1,6 +1,49 @@
-# Coming back
+# Coming back from an outage
 
-## The problem
+**A start reads its newest tables ahead, and puts compactions off for 10 s.** Those two remain. The rules for
+[the crowd](#the-crowd) that meets a returning node, the port that stayed closed among them, went with the old server and
+admission (`b6b06d7`, `880aa56`); [storms of handshakes](handshake-storms.md) has what took their place. Figures from
+[the crowd](#the-crowd) on are of those rules, and say nothing of the present ones.
+
+## A cold start on a slow disk
+
+After all five machines lost power, with disks capped at 200 operations a second,
+[callers waited about 10 s](fault-testing.md), even when the nodes voted at once. The promise is seven. We suspected
+cold reads, the scrub that starts after 3 s, compaction, and repair.
+
+Five machines of two cores under that cap ran `verdict chaos --endpoints ... --rate 3000`, and lost power together. A
+probe made ten proposals a second, and asked again until each was answered. On the nodes we sampled `/proc/diskstats`
+and the goroutines each second.
+
+**It was cold reads.** For six seconds after the store had opened, the disk did exactly 200 reads a second, of about 8
+KiB. The goroutines that waited for them were looking up slots, for a vote or for a page of a copy, with their group
+locked and their peer's other messages behind them. A reboot empties the system's cache, and Pebble fetches one block at
+a time and tells the kernel not to read ahead. Neither the scrub nor a compaction was in the samples that we read. A
+compaction was to blame [another time](#the-slow-start).
+
+The same disk gives over 100 MiB a second in large reads. So a start now reads the newest 512 MiB of tables, a mebibyte
+at a time, beside its other work (`store/database.go`). After a plain restart they are in the cache already.
+
+Seconds from the start of the processes, one run each:
+
+| build | slots | marks | enough stores are open | all that waited is answered |
+|---|---|---|---|---|
+| b3207e3 | 1.1 million | kept | 2.8 (one node's) | 9.2 |
+| with [sketches](copying-what-was-missed.md) | 1.2 million | kept | 7.3 (one node's) | 8.1 |
+| and reading ahead; only four nodes came back | 1.6 million | kept | 4.0 | 5.7 |
+| 44c24b6 | 5.2 million | lost | 5.0 | 13.6 |
+| ca61579: sketches and reading ahead | 5.3 million | lost | 4.8 | 6.8 |
+
+In the last run the disk was done after 7 s, and then read next to nothing. Before, it was still at 20 to 60 reads a
+second half a minute later. None of that run's 592,888 decisions was lost.
+
+The second row is a cost of sketches that we had feared: loading them takes about a thousand small reads. Reading ahead
+hides it.
+
+**Not measured:** a store well beyond 512 MiB, whose oldest tables stay cold, and a disk that is short of bytes rather
+than of operations. Reads of old slots there cost what the disk charges.
+
+## Two audits that missed the time
 
 Two [audits](auditing.md#the-round-on-12a4785) missed promise 4 when nodes started or a majority returned. Once a store
 took 6.6 s to open after a loss of power, which cost 91,812 answers. Once a node shed load until 7 s after its start.
@@ -27,7 +70,7 @@ the system's cache, at 200 operations a second:
 opening. Each of its own syncs, and then each of our reads, waited among some 400 of the compaction's operations. After
 2 s the node took its disk for hung and opened its port. It held each call for 1.5 s, so thousands connected, and the
 opening lost the processor too. A start writes about 25 times and reads 250 to 350 times; the logs are slow to read only
-because the tables are [read ahead](a-cold-start.md) beside them.
+because the tables are [read ahead](#a-cold-start-on-a-slow-disk) beside them.
 
 What is kept (`d8dfcd0`, `cbfe339`):
 
@@ -100,7 +143,7 @@ That first version had a flaw, found by reading. On six or more nodes some of a 
 while others keep it. Each futile call then narrowed the door again, for the healthy groups too: 13,162 decisions of a
 possible 31,000. The door is now left alone while any group decides (`780c474`).
 
-## Where it stands
+## Where it stood
 
 `6a7f34e` against `780c474`, in turn, each with its own Go client. The later commit also has a
 [cheaper start](batching.md#earlier-room-to-spare), new admission and a new client, so the gain is not this entry's alone. Seconds from
@@ -138,6 +181,8 @@ outage, so that the first stall finds some spare.
 
 ## Wrong guesses
 
+- *The scrub, a compaction or repair is to blame for a cold start.* Those were three of our four suspects.
+  The samples showed the fourth.
 - *The flush of the replayed log is what makes a start slow.* It took 0.3 s at most, with up to 10 s of writes to
   replay.
 - *Copying should give way to calls.* It was a third of a returning node's work, so we held voters to 3,000 records a

@@ -2,6 +2,7 @@
 
 A replica may vote at once only if its disk holds all that it ever confirmed. Pebble cannot say: it opens a cut log, a
 cut manifest or last week's backup without an error. Commits can go missing in three places, and each has its own check.
+What this entry calls the *mark* is now the *rollback counter*.
 
 | missing from | check | when | cost |
 |---|---|---|---|

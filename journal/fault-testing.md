@@ -100,7 +100,7 @@ had its own five machines of two cores, and the same losses.
 Those are thin margins: the planted bug's window is only one flush wide, and the flush has grown cheaper. A next run
 should slow the disks further. These runs judge no deadline, but the first one's timeline shows waits of about 10 s for
 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at once. The cause was
-[cold reads against the cap](a-cold-start.md).
+[cold reads against the cap](coming-back.md#a-cold-start-on-a-slow-disk).
 
 ## What it found
 
@@ -118,7 +118,7 @@ No wrong answer, in any run of a build without a planted bug. Everything it foun
 | A node wiped at 5.6 million records took 61 s, with links of 18 ms each way | 16 fetches of 256 records a round trip: 105,000 a second. | 48 fetches (4afe1ac). A million records then took 8 s, not 15, in one run each. |
 | `429` within 2 ms under a settled majority, during a change of members | A node that was handing a seat over let the Go client's calls time out, until they filled its admission. See below. | c364069 |
 | `429` for as long as links were slow, and a backlog that the Go client cleared late | [Distance was taken for a queue](admission.md#distance-is-not-a-queue). No seed draws links that slow; `far-outage` was written to test a suspicion. | 4253347 |
-| A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](sketches.md), and over 300 short seeds passed it. | 90ee995 |
+| A replica never caught up: 33 groups of one node, and one group in a removal | An earlier holder of the replica's own seat answered a probe, having started from an old cluster file or being late. The new choice of sources then fetched from that seat, to which no pull goes, so nothing ever timed out. It came in with the [sketches](copying-what-was-missed.md), and over 300 short seeds passed it. | 90ee995 |
 | A node restarted on a slow disk refused connections for 5.6 s | It listened only once its store was open, which was the first fix in this table. On a hung disk that is never. | It waits 2 s, and then passes requests on (83f35c7). `hung-at-start` broke 269 requests before, and none after. |
 | A node whose table had been corrupted took over 2 s to refuse, and for 6 s kept missing its peers' heartbeats, until it reported the damage | On a bad checksum Pebble tries every single-bit flip of the block before it returns, and a look-up held its group's lock. `bad-blocks` shows the same in 20 s. | [Reads are made aside](a-disk-that-hangs.md) (a8a19a6). |
 | A new node exited, as its cluster file did not name it | `verdict node map`, straight after `verdict node add`, had asked a node that had not heard of the change yet. | A node looks for a newer map before it gives one out (66e2ac1). |

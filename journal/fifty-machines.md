@@ -111,7 +111,7 @@ names happened to put the missing records at the start of the scan.)
 
 It is still a scan of everything to find a thousandth. And a node that restarts with such cursors scans at full speed:
 in that rolling restart one copied 7 million records, and the worst p99 after a restart was 34 ms, against 15 in the
-next round. We thought that digests of ranges would end both; [sketches](sketches.md) did.
+next round. We thought that digests of ranges would end both; [sketches](copying-what-was-missed.md) did.
 
 ## Judging deadlines on machines that the judge does not run
 
@@ -145,7 +145,7 @@ order of zones: with the zones mixed, the longest wait in a trial was 1.02 s, an
   fits, and is no proof. The judge excuses a stall of its own machine and none of the network, and we left it so.
 
 **Found late:** the full store decided 272,000 a second flat out, against 640,000 when empty.
-[The cause](a-full-store.md) was the restart before it.
+[The cause](store-speed.md#a-full-store) was the restart before it.
 
 ## The second visit
 
@@ -187,7 +187,7 @@ machines that were slowing down. We did not run it again. A minute of each, back
 ## The third visit
 
 The client and admission had been rewritten, so everything was run again, once, on `3629457` and `d0cc3f8`. Nothing
-broke. [Taken in turns](full-against-empty.md), a full store's p99 was 1.07 times an empty one's.
+broke. [Taken in turns](store-speed.md#timing-a-full-store-against-an-empty-one), a full store's p99 was 1.07 times an empty one's.
 
 | | second visit | third |
 |---|---|---|

@@ -104,7 +104,7 @@ and restart two. Each was run once.
 So the collapse is gone, but the trials flattered: [some of it remains](../docs/promises.md#not-always-kept).
 
 The first step is not these changes' alone. Between the first two rows, catching up came to cost
-[what was missed](store-change-log.md), which ended the minute of copying after a loss of power. And the recorder
+[what was missed](copying-what-was-missed.md#the-first-design-a-log-of-changes), which ended the minute of copying after a loss of power. And the recorder
 stopped closing its idle connections when a request timed out, which had added handshakes of its own.
 
 ### What it kept
@@ -266,7 +266,7 @@ systems than Linux do not tell how long a hello has waited, so there every pause
 ### An overload that outlasts its cause
 
 A majority frozen for 6 s kept promise 4 and one frozen for 8 s [did not](the-go-clients-backlog.md#what-was-left), in
-trials whose recorders ran out of sockets. And [two collapses](coming-back.md#where-it-stands) of over a minute had
+trials whose recorders ran out of sockets. And [two collapses](coming-back.md#where-it-stood) of over a minute had
 never been traced. **Three causes are mended here, and the promise is still not kept after a long freeze at the peak.**
 
 The trials use the audit's recorder and judge at the peak, with TLS, against five machines of two cores. Eight recorders

@@ -47,6 +47,20 @@ that advances is a sign of life. A one-way cut is then down at both ends, and tr
 At four beats a second, eight idle neighbours cost 0.5% of a core (`-bench Idle`), which rules out a faster beat. It
 takes 1 to 1.25 s to call a frozen node down; callers do not wait for that, as they ask another replica much sooner.
 
+## Lost packets: measured, and left
+
+The Go client and a forwarding node ask another replica within milliseconds, and a link between nodes is dialled anew
+after a second. Only the reply to a plain HTTP request must wait for TCP, whose retransmissions come after 0.2, 0.4,
+0.8, 1.7 and 3.3 s. We tried `TCP_THIN_LINEAR_TIMEOUTS` on a socket whose peer dropped everything for a while:
+
+| all is lost for, s | 0.5 | 0.9 | 1.3 | 1.7 |
+|---|---|---|---|---|
+| the reply takes | 0.84 | 1.67 | 1.67 | 3.33 |
+| with the option, under CUBIC | 0.62 | 1.05 | 1.47 | 2.11 |
+
+Under BBR, which our machines use, it changed nothing. In none of these cases does it bring a reply within the promised
+2 s that was not already, so we left it out.
+
 ## What went wrong
 
 A dead stranger is forgotten after 30 s and is then presumed up again. The node greeted everyone who came up, which

@@ -1,6 +1,58 @@
-# Making the folders show the architecture
+# Making it readable
 
-## The problem
+**Each package is one concern that an outsider would name, in the field's words.** We came to that the long way: first the
+service was [split by role](#earlier-splitting-by-role), which went too far, and then it was gathered again. The docs were
+[read by newcomers](#reading-the-docs-as-a-newcomer) twice on the way.
+
+## Gathering the splinters
+
+At `9d2984a` there were 52,475 lines of Go, tests apart, in 501 files and 97 packages. The median file had 94 lines, one
+package had 15, and one forwarded proposal crossed about 21 packages. No file was hard to read, and the whole was.
+We aimed at about 50 packages, and at no more lines than that, whatever was added meanwhile.
+
+- **Mechanisms went first,** since no layout makes a needless rule readable: [our own HTTP parser](serving-http.md),
+  [most rules of timing and overload](admission.md), [one of the checker's searches](choosing-the-search.md#which-searches-stay),
+  and [a second recorder and judge](auditing.md#one-recorder-and-one-judge).
+- **Packages were then merged by a script** (`371f262`), in one commit that changes no behaviour. `node`, `store`, `server` and
+  `admin` became one package each, and the folder `internal/service` went. Only `store/iblt` and a fixture for tests stayed apart.
+  `check/` (`e323cc7`) and the lab (`300eca2`) were gathered in commits of their own.
+- **Small files were joined by hand,** into files of one idea each.
+
+| Go without tests | `9d2984a`: lines | packages | `bf63643`: lines | packages | change | mainly |
+|---|--:|--:|--:|--:|--:|---|
+| the simulator | 0 | 0 | 4,327 | 5 | +4,327 | new |
+| the server and the proxy | 3,217 | 9 | 4,110 | 2 | +893 | rate limits, the audit log, listings, bounds on memory; less our own parser |
+| the commands | 2,322 | 1 | 2,931 | 1 | +609 | homes, conflicts, listings, the proxy, judging records |
+| the model | 2,511 | 2 | 3,106 | 1 | +595 | first starts, shared rounds, changes of home, pairs of features |
+| the map, credentials and `admin` | 3,008 | 7 | 3,572 | 4 | +564 | home rules, rights, conflicts |
+| examples, `api`, `bench`, the release | 3,391 | 16 | 3,938 | 18 | +547 | two more protocols for the checker |
+| links and streams | 2,167 | 3 | 2,680 | 3 | +513 | the failure detector, listings, a way past proxies |
+| the core | 2,003 | 3 | 2,412 | 3 | +409 | changes of home, slots decided twice |
+| the store | 4,295 | 5 | 4,150 | 2 | -145 |  |
+| the Go client | 1,963 | 1 | 1,804 | 1 | -159 | fewer rules; plus `Once` and listings |
+| the lab and the audit | 9,603 | 21 | 9,232 | 10 | -371 | one judge; plus regions and stock clients |
+| `check/` | 12,020 | 22 | 11,614 | 9 | -406 | one search fewer; plus four networks |
+| the node | 5,975 | 7 | 5,231 | 1 | -744 | fewer rules; plus conflicts |
+| **all** | **52,475** | **97** | **59,107** | **60** | **+6,632** | |
+
+**Both aims were missed.** There are 60 packages, of which 9 are examples, and 6,632 more lines. The simulator is
+4,327 of those. The commits that brought the largest other features added about 900 for teams that share a cluster (`5e4cc96`), 750
+for slots decided twice (`b4b620c`), 500 for home rules (`108686e`) and 400 for the proxy (`5d78824`).
+There are 371 files, and the median has 134 lines. Some of the fall in the store and the node is only the headers of joined files.
+The count is `git ls-files '*.go' | grep -v _test.go | xargs cat | wc -l`; it leaves out the client packages in other languages.
+
+**What it costs.** Within `node` the compiler no longer keeps the router out of the replicas' state, which was the point of the
+first split. The test of imports holds only between packages.
+
+### The field's words
+
+The code had words of its own, each defined somewhere, and a reader who knew the field still needed a glossary. Most went
+with their mechanisms. The rest were renamed (`dc60d0a`, `e323cc7`); [the index](README.md#words) has both forms. Slot, ballot,
+promise, vote, group, replica, home and seat stayed. Two flags were renamed too, and their old names still work.
+
+## Earlier: splitting by role
+
+### The first problem
 
 The service had been written quickly, in parallel. Its files were short and its functions too, yet following one
 proposal from the socket to the disk and back showed what no count of lines does:
@@ -13,15 +65,15 @@ proposal from the socket to the disk and back showed what no count of lines does
   `Server`.
 - The rule that the core is pure was kept by habit. No test enforced it.
 
-## What was done
+### What was done
 
 | commit | | largest package after, in files |
 |---|---|--:|
 | `bddecb3` | `internal/` is `core`, `service`, `model` and `lab` | |
-| `42ec8cf` | `node` routes; `node` runs the replicas, and sees of its node only what `host.Node` lists; `turn`, `pace`, `inquiry` and `records` stand alone | 13 |
+| `42ec8cf` | `node` routes; `node/host` runs the replicas, and sees of its node only what `host.Node` lists; `turn`, `pace`, `inquiry` and `records` stand alone | 13 |
 | `33dec23` | `server` is a `port`, three fronts, and the one `gate` behind them | 8 |
 | `4d53bed` | the operator's HTTP client left `cmd/verdict` for `admin`, with a method for each route | |
-| `da590f6` | `store`, and the file systems under Pebble in `store` | 18 |
+| `da590f6` | `store/mark`, and the file systems under Pebble in `store/files` | 18 |
 
 Two seams were not obvious. The router and the host both add to a *turn*, so that had to be a third package beneath
 both. And each message is now read in the file that sends it, so `inbox.go` only dispatches.
@@ -30,7 +82,7 @@ both. And each message is now read in the file that sends it, so `inbox.go` only
 package boundary there would export nearly everything. A change of members stays in `node`, because it is a client of
 the router. `cmd/verdict` stays flat: a file for each subcommand is what one expects there.
 
-## What it cost
+### What it cost
 
 Calls between the router and the host now go through function values, and a flusher through an interface. The risk was
 that arguments would start to escape to the heap. Builds of `b3207e3` and of the restructured code ran in turn, on a
@@ -45,56 +97,14 @@ machine at a load of 55 to 125, so believe the allocations and not the times.
 
 We have no explanation for the third row's times, and claim nothing from them.
 
-## A diagram that cannot go stale
+### A diagram that cannot go stale
 
 A table of allowed imports in a test would have been a second description, free to drift from the picture. So the test
 reads the picture in [docs/architecture.md](../docs/architecture.md): an import without a path of arrows fails, and so
 does an arrow without an import. For the core, a list of *forbidden* imports cannot be made transitive, since `fmt`
 imports `os` and `time`. It has a list of nine allowed ones instead, and of `fmt` only `Sprintf`.
 
-## Which tests could not fail
-
-Reading the service's tests found none without an assertion. So we broke the service in 24 ways, one at a time, and ran
-the tests of the packages nearest to each. **Fourteen passed.** The worst was a node that numbers its forwarded requests
-from zero at each start: a late reply to the earlier process would then answer a request for *another slot*. The code
-was right, and nothing kept it so.
-
-Nine of the fourteen now fail a test (`66d9fe3`), most of them through a stand-in that speaks the peer protocol. These
-five still pass:
-
-| break | what it would cost |
-|---|---|
-| a wake-up from another node is ignored | a waiting read ends up to a second late |
-| a silent node is waited for as long as a slow one | time; `verdict bench peak-pause` is where it should show |
-| the cache of recent writes is never filled | time |
-| the host ignores a replica's read error | nothing, as the store reports the same failure itself |
-| a replica is stopped during a flush, not between two | **perhaps an answer**, if its seat comes straight back; it has [since got a test](a-disk-that-hangs.md#two-things-found-on-the-way) |
-
-## A test that failed once
-
-`TestAMinorityRefusesAndAMajorityDecides` failed once on an overloaded machine, and its output was not kept. It stops
-two nodes as soon as all are ready, and later needs one of them back. A replica counts as ready before its joining has
-been flushed, so we suspected that it came back as if it had never joined. We delayed just that flush by 700 ms. The
-node was then indeed stopped first in some runs, but it rejoined by itself, since the others had recorded it as a
-founder: 500 runs passed. The cause is still unknown.
-
-## What made the checks slow
-
-`.ci/run` took 24 to 27 minutes on 32 cores, and left most of them idle for much of that.
-
-| where | cause | now |
-|---|---|---|
-| the cross-check of the searches | Each tiny search allocates tables fit for a large one, 49 GB for 100 programs, and almost none stays live. So the collector ran all the time. | It collects less often: 24 s of processor for those programs, down from 63. |
-| the same | Those allocations also queue for one lock, so one process kept under four of eight cores busy. | Ten processes share the programs: 245 s on eight shared cores, down from 370 and 447. |
-| fuzzing | Constant collection again, and eleven targets took turns. | They run side by side. |
-| the large searches | One alone leaves cores idle. | Three run at once. |
-| the long fault tests | Packages took turns, though each keeps only one to three cores busy. | Four run at once, after the searches have ended. |
-| the race detector | Under it Pebble records a stack for each look-up, and Go does that for one goroutine at a time. | The test with the most look-ups has a process of its own. |
-
-No count, seed or limit changed. Smaller tables would save the cross-check another 30%; we left them, since the large
-proofs' use of memory was measured with these.
-
-## A second walk
+### A second walk
 
 Later, at `241a7a3`, someone else followed a proposal again. `deadcode` found nothing that tests or users do not call,
 and nor did a list of the names that no product code uses. The imports showed more (`a45b9dc`):
@@ -113,13 +123,62 @@ The walk in [docs/architecture.md](../docs/architecture.md) now names its functi
 back; [it saves work](batching.md#earlier-two-cores-at-the-peak). A batch over HTTP goes through the gRPC service, so that there is one
 implementation.
 
+## Reading the docs as a newcomer
+
+Someone who had written none of it followed the README and each page of `docs/` from a fresh clone, and ran what had
+never been run. The commands mostly worked. What stumbled was the words, and some edges:
+[waiting reads](waiting-reads.md), [a stray CRLF](serving-http.md#a-crlf-after-a-body), [HTTP/2](serving-http.md#http2-without-grpc)
+and [groups of three](changing-members.md#groups-of-three-do-not-grow).
+
+### The words
+
+The pages used seat, home, life, mark and fence long before the one page that explained them, and that page was for
+maintainers. [concepts.md](../docs/concepts.md) now explains them in etcd's terms, and the pages link to it where a word
+first comes. `go test ./docs` fails if a page names a link, file, test, command or flag that does not exist. It leaves
+the journal's names alone, since those are of their day.
+
+### Found by running it
+
+- `certs --renew` with the founding cluster file silently left out a node that had been added since. Its certificate
+  would have expired. It now warns.
+- `node add` logged ten lines a second while it waited, none of which said what the change was.
+- The status page met a new visitor with a red "this node gives no overview", and went on asking, and being counted as
+  denied, every second.
+- [deploy.md](../docs/deploy.md) built one binary for Linux and then ran it on the reader's own machine. Mended, it was
+  run word for word against five emulated Debian 12 machines. So were the rolling upgrade, a reboot, and a reset of all
+  five without a sync, after which they returned unaided. It was run again on `cc1e9b4`, on five virtual machines with
+  Debian 12. The files were copied there by other means than `ssh`, and systemd ran in a namespace. It brought all five
+  back after a `kill -9`.
+
+### A second reading
+
+After many changes, someone else did the same from a fresh clone of `a45b9dc`, with the five machines of
+[deploy.md](../docs/deploy.md) as five loopback addresses, TLS on, and no systemd. These stumbled:
+
+- **A new cluster advised giving up data.** Asked just after the first start, `/readyz` said that three replicas had
+  lost their disks, and named `accept-loss`. The first replica to form a group still knows the others as empty, and took
+  that for lost. It now says that they are joining (`2c78fa6`). Every test had waited until the cluster was ready before
+  it read a refusal.
+- **`verdict chaos --endpoints` blamed the cluster for its own credential.** An administrator may not propose, so every
+  answer was a `403`, and the report called a promise broken. It now proposes once first (`136c33f`).
+- CONTRIBUTING.md said to write a planted bug as a diff, and the output of `git diff` was answered with "the source has
+  moved". The page now shows the form, and the error names it.
+- The command for a profile did not work against a node with TLS.
+- An example in [migrating.md](../docs/migrating.md) decided the very slot that the retry-or-void example uses, which
+  then printed something else than its page showed.
+- The search of etcd's Raft that finds nothing ran for six minutes, with no warning of that.
+- One row of the checker's table had gone stale: 390 outlines, where the page said 2,502.
+
+The prose had again run ahead of its reader. Each fix had added a clause to a reference page, so one paragraph of
+[failures.md](../docs/failures.md) was a list of trials, and one cell of [security.md](../docs/security.md) held all the
+rules for handshakes. Those pages now say what a user can count on, and the trials are here.
+
 ## Wrong guesses
 
+- *Small files and packages are easy to read.* Each was, but following one request meant holding twenty in mind.
 - *The pairs that look like duplicates will show repeated logic.* Of 57, nearly all were imports, generated code and
   command boilerplate. The dead code was elsewhere, and `deadcode` did not report it: every frame between nodes carried
   eight bytes to measure a round trip that only tests ever read (`c58a457`). Listing the names that no product code uses
   found it.
 - *Moving code cannot break a test that still compiles.* Twice it did, and both reached the main branch before they were
   mended: a test that named a folder by a relative path, and a planted bug whose line had moved.
-- *Coverage will show what is untested.* Of the functions behind the fourteen, it flagged none as under half covered.
-  They ran, but no test depended on the line that we broke.

@@ -6,7 +6,7 @@ machine that was heavily shared, so read them as ratios. "5x2" is 5 replicas and
 
 ## The problem
 
-[Merging states](merging-states.md) took 238,544 states for 3x2 with a disk loss, and 8 million with a crash as well.
+[Merging states](choosing-the-search.md#merging-states) took 238,544 states for 3x2 with a disk loss, and 8 million with a crash as well.
 With one proposer, going from three replicas to five multiplied the states by 33 (723 to 23,778); a second proposer
 multiplied them by 330. 5x2 was never finished.
 

@@ -127,6 +127,28 @@ request; later it [came back](batching.md#earlier-two-cores-at-the-peak).
 Whoever learns the result writes the answer. That too measured no better than waiting. It is kept because the
 connection's goroutine is then free to notice a hang-up.
 
+### A CRLF after a body
+
+Some clients send a stray CRLF after a body, and RFC 9112 advises a server to skip it. The fast path did; net/http does
+only after a `POST`. We first left it so, believing that net/http's read-ahead hides where a body ends. It need not:
+`httpapi/lines.go` hands net/http a request's head one line at a time, so none of the body has been read when the
+handler learns its length. A second parser of headers was rejected, since one that disagreed with net/http could drop
+bytes from a value. A stray line straight after a chunked body may still be refused.
+
+The audit then smuggled a request inside one that had both `Content-Length` and `Transfer-Encoding`. net/http goes by
+the chunks and deletes the other header, so no handler can tell. Closing every connection after a chunked request would
+have cost honest clients a handshake each time. The same reader now notes the two names as they pass, and such a request
+gets `400` and ends its connection.
+
+That reader's assumption [let a body be run as a request](#why-the-fast-path-went), and a stray line is refused again.
+
+### HTTP/2 without gRPC
+
+curl and browsers offer both protocols over TLS, and get HTTP/1.1. A client that offered only HTTP/2 reached gRPC's
+transport, which answered a bare `415`. Serving it would mean holding back gRPC's settings until the first request, or
+running gRPC through net/http's slower adapter. So `grpcapi/screen.go` only reads along up to the first request, and
+refuses it with a problem document if it is not gRPC.
+
 ### Wrong guesses then
 
 - We expected HTTP to be a large part of the wait. Replacing net/http saves 6-8% of a node's time; the rest is packets

@@ -128,7 +128,7 @@ run each, and the worse of its two recorders. None broke a promise.
 
 Little of that was the client's any more. Those nodes held it to some 16 calls each for 2.5 s after an outage, and the
 backlog then went in about a second. Against nodes without that rule, six returns at 3,600 to 4,000 a second took 2.1 to
-3.0 s. The rule has since been [replaced](coming-back.md).
+3.0 s. The rule has since been [replaced](coming-back.md#the-crowd).
 
 **At twice capacity the nodes' own changes left it little to gain.** On an 8-core virtual machine, with the nodes on two
 of them and [their new admission](admission.md#the-third-shedding-by-processor-delay), in thousands a second:

@@ -3,7 +3,8 @@
 Each step has an entry of its own; this one puts them in a row, and records the attempts on throughput that belong to no
 other. Five nodes and the generator on 12 cores of a quiet virtual machine, `verdict bench peak` and `flat-out`, 5 to 12
 s a run. Every run is shown. Only the rows of one block ran in turn on one machine, and machines differ by a third, so
-compare within a block.
+compare within a block. These runs are without TLS, and end before [HTTP/2](serving-http.md) and the present flow control;
+[the entry on batching](batching.md#a-core-for-each-node) goes on from there.
 
 | commit | what it added | peak p99, HTTP (ms) | peak p99, Go client | flat out, HTTP (thousands a second) | flat out, Go client |
 |---|---|---|---|---|---|
@@ -23,7 +24,7 @@ compare within a block.
 | `c7f4046` | all of it; etcd had 15.6, 14.5, 16.7 and 24, 26, 24 | 3.1, 2.9, 2.8 | 2.7, 2.4, 2.6 | 45, 50, 49 | 79, 77, 73 |
 | | | | | | |
 | `b3207e3` | | 3.1, 2.6, 2.6 | 2.4, 3.5, 2.5 | 55, 55, 60 | 88, 83, 96 |
-| `903dbb3` | restructured, and [sketches](sketches.md), which cost a little | 3.1, 2.9, 3.1 | 2.5, 2.3, 3.2 | 61, 57, 52 | 83, 87, 75 |
+| `903dbb3` | restructured, and [sketches](copying-what-was-missed.md), which cost a little | 3.1, 2.9, 3.1 | 2.5, 2.3, 3.2 | 61, 57, 52 | 83, 87, 75 |
 | | | | | | |
 | `1b129bd` | | 8.1, 8.3, 7.2 | | 18, 20, 22 | |
 | `b02c7ef` | etcd had 11.7, 9.2, 7.8 and 26, 27, 28 | 2.7, 2.6, 2.5 | 2.6, 2.2, 2.3 | 44, 49, 65 | 73, 72, 99 |
@@ -91,7 +92,7 @@ Tried, after the store had been halved:
   and staging was most of its garbage. Both are kept, but the first showed no gain beyond the noise, and the second was
   not timed by itself.
 - **Never storing a vote that is soon overwritten.** A mock-up bounded the gain at 6 to 13% of the store's share
-  ([store-speed.md](store-speed.md)).
+  ([the store's options](store-speed.md#pebbles-options)).
 - **Staging one batch while the last one syncs** was not built. The guess had been that the one flusher was the limit;
   the idle time says it is not.
 

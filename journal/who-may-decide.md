@@ -3,6 +3,9 @@
 A slot cannot be corrected, so a write from the wrong caller is permanent. The budget for locking the service was 15%
 on the p99 at peak, and no change for a cluster without TLS.
 
+The gate, the keys and the tokens are as told here. The server beneath them has [since been replaced](serving-http.md): it now prefers
+HTTP/2, has no path that bypasses net/http, and was not timed again with and without TLS.
+
 ## One gate
 
 There are six ways to propose: the plain HTTP path, net/http, gRPC, two batches and the Go client's stream. The first

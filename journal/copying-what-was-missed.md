@@ -1,6 +1,11 @@
-# Catching up by sketches
+# Copying what was missed
 
-After an outage, catching up should cost what was missed. In [the first design](store-change-log.md), each replica kept
+**Replicas compute which records differ, from an invertible Bloom lookup table of each group.** This entry calls that table
+a *sketch*. It came on top of a [log of changes](#the-first-design-a-log-of-changes), which remains for larger differences.
+
+## The problem
+
+After an outage, catching up should cost what was missed. In [the first design](#the-first-design-a-log-of-changes), each replica kept
 a log of the slots that it had changed, and a *digest*: one hash of all its records. A replica that copies (the
 *caller*) followed the log of another (the *source*) from a saved position, its *cursor*, and could skip to the log's
 end, or *head*, only if the two digests were equal. So it copied all that had been written since the two last held
@@ -134,9 +139,88 @@ in the totals. The rest is compaction of the larger log, which went from 14 to 1
 3% that wasted repair used to take. Storing a change's two hashes in place of its hash and digest would save 16 bytes
 for each vote. It was not tried.
 
+## One voter lagged, and all five copied
+
+This was found on five machines with [a full store](store-speed.md#a-full-store).
+
+A flood outruns the slowest node, which loses some messages, and then differs from the others by more than a
+sketch tells. It has to scan them. But they differ from it just as much, so each of them scanned it too,
+found nothing, and took from it the time that it needed. A page now says if its source holds far fewer records than the
+caller, and a voter then leaves that source alone until it has caught up (`4bd3315`). Whoever holds less never waits, so
+two cannot wait for each other. A replica that is catching up copies as before; the hint only sets a pace.
+
+| | the slow node lacked | it copied | each of the others copied | five copies after |
+|---|---|---|---|---|
+| before | 287,000 of 6.2 million | 9.2 million | 8.6 to 9.6 million | over 130 s from the last flood |
+| after, with the lag made by four freezes | 286,000 of 5 million | 5.6 million | 0.08 to 0.15 million | 50 s |
+
+The first row had two more floods of 12 s in between, so its time is the weaker figure. Three times the budget for scans
+changed nothing (50 s): the burst already covers four million records.
+
+It is still a scan of everything to find a twentieth, and on five machines at the full peak it shows: the p99 was 18 ms
+meanwhile, against 7. Sketches of ranges, made as the scan goes, would send only what is missing. They would need the
+caller to read its disk for a summary, which it now makes from memory, and were not built.
+
 ## What it does not do
 
 A replica that differs by more than 350 records in a group *and* has no cursor in the source's log is sent the whole
 group. Short of an empty disk, that takes an outage in which an eighth of the group was written, or a long flood with
 more than 350 records of one group in flight, as a cluster of very few groups can have. A blackout in the *middle* of a
 wipe's copy makes the others read what that node has so far.
+
+## The first design: a log of changes
+
+Its log and cursors remain. Sketches have replaced the jump between equal digests.
+
+A replica that was away for ten seconds must not read all that its peers store, and one that missed nothing should read
+nothing.
+
+Each group keeps a digest, the sum of its records' SHA-256 hashes, and a log of which slot each write touched and the
+digest after it. A cursor is a place in that log together with the digest there. It is honoured only where the log
+agrees, so it needs no tie to a disk or a boot, and a rollback invalidates just the cursors that it must. Any other
+cursor starts a scan. A caller whose own digest is one of the last 128 jumps there, which makes repair free between
+equal replicas, and a wiped node's second source nearly so.
+
+A fast hash would do against accidents, but clients choose the input, and a record that hashed to zero would never be
+copied. Hashing is 6% of the store's time.
+
+The log keeps a quarter as many changes as the group has records ([later](store-speed.md#bytes) fewer, in a large one),
+and at least 1,024. Whoever falls off it has missed so much that the scan reads at most four records for each missed
+write. A fixed length would be either too short for a large group or larger than a small one.
+
+### A key for each write, or chunks
+
+The first log had a key for each write (up to 1657df8). Pebble's cost goes by keys, and these were half of them. A key
+for each group and commit would save little, since even flat out a group has only one or two writes in a commit. One log
+for all groups would make each reader skip 199 parts in 200.
+
+Now a log's tail stays in memory until it has 32 changes, and becomes one key. To survive a crash, what a commit adds to
+all tails goes in one key of a ring of 128; a tail becomes a chunk early if the ring is about to overwrite its
+beginning. With the look-ups that changed at the same time, this took a decision from 28 to 22 µs ([the store's costs](store-speed.md)). We
+had expected it to be the largest gain; it was not.
+
+### What the log did not do
+
+Digests are all or nothing. Two replicas that differ in one record, and have no usable cursor, scan the whole group.
+Digests of ranges would bound that, at the price of more round trips in the protocol.
+
+### On the running cluster
+
+`go test ./test -run - -bench CatchUp -timeout 30m`: five local nodes with 5 million slots, at peak through the Go
+client, on a busy machine. One node is down for 10 s, and so misses 30,000 decisions. One run, at `4afe1ac`:
+
+| it returns with | votes after | records copied | longest wait of any caller |
+|---|---|---|---|
+| its disk | 0.3 s | 350,598 | 15 ms |
+| its disk, after a reboot | 1.2 s | 66,148 | 12 ms |
+| an empty disk | 18 s | 5,194,922 | 35 ms |
+
+The first row copies ten times what it missed, and votes meanwhile. It comes straight after the fill, and flat out
+digests seldom match, so the cursors were probably old. The cost follows what was written since two replicas last
+agreed, which is what was missed only if the cluster had room to breathe. The worst case is a blackout within a second
+or two of a wiped node's return: it has no cursors yet for the peers that it did not copy from, nor they for it, and
+they scan in full. Digests of ranges of names would close that gap.
+
+Two wrong guesses about pace. Sixteen fetches at once seemed plenty, but with 18 ms each way they allowed exactly
+105,000 records a second, and 5.6 million took 61 s; there are now 48. And a rebooted node took 3.5 s, most of it
+waiting for its next probe after a place had come free.
