@@ -42,7 +42,7 @@ At first it ran inside Open, where it took 19 s for 5 million records, and we ac
 Wrongly: in a 30-minute fault run a node kept its port closed for 30 s, refused 1,130 requests that it should have
 passed on, and then copied everything from its peers anyway. Now Open starts empty, and the node salvages in the
 background only when a majority of some group has lost its disks, or an operator accepts a loss, which then waits for
-the salvage (`internal/node/salvage.go`).
+the salvage (`internal/node/repair.go`).
 
 ## A full disk
 

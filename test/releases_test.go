@@ -213,14 +213,14 @@ func TestANodeAnswersThePeersAndClientsOfEveryRelease(t *testing.T) {
 		c.do("start", 0)
 		c.expect(0, read(r.Decisions[0].Slot), http.StatusOK, string(r.Decisions[0].Value))
 
-		var forwarded, inquiries, calls int
+		var forwarded, rpcs, calls int
 		for _, talk := range r.Peers {
 			var owed [][]byte
 			for _, m := range recordedMessages(talk.Heard) {
 				if m[0] == tagReply && bytes.Contains(m, []byte(recordedValue)) {
 					owed, forwarded = append(owed, m), forwarded+1
 				} else if m[0] == tagResponse && m[9] == 0 {
-					owed, inquiries = append(owed, m[:10]), inquiries+1 // its id, and no error
+					owed, rpcs = append(owed, m[:10]), rpcs+1 // its id, and no error
 				}
 			}
 			conn := c.replay(n.PeerAddr, talk.Said)
@@ -238,8 +238,8 @@ func TestANodeAnswersThePeersAndClientsOfEveryRelease(t *testing.T) {
 			c.await(clientReplies(c.replay(n.Addr, talk.Said)), owed)
 			calls += len(owed)
 		}
-		if forwarded == 0 || inquiries == 0 || calls == 0 {
-			c.t.Errorf("the recording has %d forwarded requests, %d inquiries and %d calls", forwarded, inquiries, calls)
+		if forwarded == 0 || rpcs == 0 || calls == 0 {
+			c.t.Errorf("the recording has %d forwarded requests, %d RPCs and %d calls", forwarded, rpcs, calls)
 		}
 
 		response, err := http.Get("http://" + n.Addr + "/metrics")

@@ -40,7 +40,7 @@ func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	started, version := time.Now(), process.Version()
 	var rates atomic.Pointer[Tally]
 	rates.Store(&Tally{})
-	n.Inquiries().Handle(topicReport, func([]byte) ([]byte, error) {
+	n.RPC().Handle(topicReport, func([]byte) ([]byte, error) {
 		return json.Marshal(NodeReport{n.Replicas().Status(), version, time.Since(started).Seconds(), *rates.Load()})
 	})
 	for before, then := tally(), started; ; {
@@ -64,7 +64,7 @@ func Survey(ctx context.Context, n *node.Node) Overview {
 		ids = append(ids, other.ID)
 	}
 	reports := map[uint32]NodeReport{}
-	for id, answer := range n.Inquiries().AskAll(ctx, ids, topicReport) {
+	for id, answer := range n.RPC().AskAll(ctx, ids, topicReport) {
 		var report NodeReport
 		if json.Unmarshal(answer, &report) == nil {
 			reports[id] = report

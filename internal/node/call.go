@@ -3,6 +3,10 @@ package node
 import (
 	"container/list"
 	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -10,7 +14,148 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
+
+// Request is a proposal or a read.
+type Request struct {
+	Slot    string
+	Propose bool
+	// Proposal is what to propose. Without a Key it is given a random one.
+	Proposal paxos.Proposal
+	// Wait is how long a read waits for a decision before it says Undecided.
+	Wait time.Duration
+	// Direct says that the caller chose this node, and will try others by itself. If this node has a replica of
+	// the slot's group, it then answers or refuses, and does not forward the request.
+	Direct bool
+	// Deadline, unless zero, is when the caller stops waiting. No more is done for it after that.
+	Deadline time.Time
+	// Queued is how long the node has already kept the caller waiting. It counts towards the node's own deadline.
+	Queued time.Duration
+}
+
+// Outcome is how a Request ended.
+type Outcome uint8
+
+// After Unavailable or Overloaded a proposal may still win.
+const (
+	Won       Outcome = iota + 1 // the slot decided this proposal
+	Lost                         // the slot decided another
+	Decided                      // a read found the decision
+	Undecided                    // nobody had been told a decision when the read began
+	Unavailable
+	Overloaded
+	Conflict // the slot was decided more than once, and waits for an operator
+)
+
+func (o Outcome) String() string {
+	return [...]string{"invalid", "won", "lost", "decided", "undecided", "unavailable", "overloaded", "conflict"}[o]
+}
+
+// Result is the answer to a Request.
+type Result struct {
+	Outcome Outcome
+	Value   string // the decision, for Won, Lost and Decided
+	Reason  string // for Unavailable: why, and what an operator can do
+}
+
+// Do answers a request, within 2 s plus its Wait.
+func (n *Node) Do(ctx context.Context, req Request) Result {
+	if !req.Propose && req.Wait > 0 {
+		return n.wait(ctx, req)
+	}
+	result := make(chan Result, 1)
+	out := n.outbox.Begin()
+	n.submit(ctx, out, req, func(r Result) { result <- r })
+	out.End()
+	select {
+	case r := <-result:
+		return r
+	case <-ctx.Done():
+		return abandoned
+	case <-n.ctx.Done():
+		return stopping
+	}
+}
+
+var (
+	abandoned = Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+	stopping  = Result{Outcome: Unavailable, Reason: "the node is stopping; ask another"}
+)
+
+// Submit is Do without a goroutine. It calls done once, perhaps before it
+// returns. done runs on a goroutine that others wait for, and must not block.
+func (n *Node) Submit(req Request, done func(Result)) {
+	out := n.outbox.Begin()
+	n.submit(context.Background(), out, req, done)
+	out.End()
+}
+
+// Burst submits requests that arrived together, so that all of them cost one
+// write to each peer and one wake-up of the flusher. It is for one goroutine,
+// which must not block before End.
+type Burst struct {
+	node *Node
+	out  *OutputBatch
+}
+
+// Burst begins a burst.
+func (n *Node) Burst() Burst { return Burst{n, n.outbox.Begin()} }
+
+// Submit is like [Node.Submit], but the request may go no further until End.
+func (b Burst) Submit(req Request, done func(Result)) {
+	b.node.submit(context.Background(), b.out, req, done)
+}
+
+// End sends the burst's requests on their way.
+func (b Burst) End() { b.out.End() }
+
+func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, done func(Result)) {
+	if !req.Propose && req.Wait > 0 {
+		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
+		return
+	}
+	if req.Propose && req.Proposal.Key == "" {
+		req.Proposal.Key = randomKey()
+	}
+	now := time.Now()
+	if req.Propose && req.Proposal.At == 0 {
+		req.Proposal.At = uint64(now.UnixMilli())
+	}
+	c := &call{
+		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
+		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
+	}
+	c.start(out)
+}
+
+// deadlineFrom returns the deadline of a call that begins now. However long the request has queued, it gets at
+// least Patience, which is enough to try one replica.
+func (req *Request) deadlineFrom(now time.Time) time.Time {
+	limit := now.Add(max(Deadline-req.Queued, Patience))
+	if req.Deadline.IsZero() || req.Deadline.After(limit) {
+		return limit
+	}
+	return req.Deadline
+}
+
+// randomKey draws on a generator that the runtime seeds from the system.
+func randomKey() string {
+	var key [16]byte
+	binary.LittleEndian.PutUint64(key[:], rand.Uint64())
+	binary.LittleEndian.PutUint64(key[8:], rand.Uint64())
+	return base64.RawURLEncoding.EncodeToString(key[:])
+}
+
+// decided reads a slot, and reports whether it is decided.
+func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
+	result := n.Do(ctx, Request{Slot: slot})
+	if result.Outcome == Unavailable || result.Outcome == Overloaded {
+		return false, fmt.Errorf("a read of %q is %s: %s", slot, result.Outcome, result.Reason)
+	}
+	return result.Outcome != Undecided, nil
+}
 
 // call takes one request to the replicas of its slot until one answers.
 //
@@ -46,7 +191,7 @@ type attempt struct {
 type attemptState uint8
 
 const (
-	unasked attemptState = iota // or lost with its connection
+	unasked attemptState = iota // also after the connection that carried the request has broken
 	waiting
 	refused
 )
@@ -70,10 +215,11 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 	return route
 }
 
-// start answers the call from memory, which costs no more than to refuse it, or else has it admitted.
+// start answers the call at once if the decision is in memory, since that costs no more than refusing it.
+// Otherwise it puts the call through admission control.
 func (c *call) start(out *OutputBatch) {
 	n := c.node
-	if c.attempts[0].call = c; n.replicas.AskIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
+	if c.attempts[0].call = c; n.replicas.askIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
 		return
 	}
 	c.mu.Lock()
@@ -138,7 +284,7 @@ func (c *call) advance(out *OutputBatch) {
 	if !wanted || !pending {
 		c.finish(out, c.unavailable())
 	} else if next != nil && !remote {
-		n.replicas.Ask(out, c.route.Group, &c.req, next)
+		n.replicas.ask(out, c.route.Group, &c.req, next)
 	}
 }
 
@@ -193,9 +339,9 @@ func (c *call) choose(now time.Time) *attempt {
 	return nil
 }
 
-// alone reports whether this node's replica is the only one to be asked. Not so at
-// either end of a seat that is changing hands: the caller cannot know which end votes,
-// and would take a refusal for a sign that the whole node is sick.
+// alone reports whether only this node's replica is to be asked, as it is for a Direct request. The exception is a
+// seat that is being handed to or from this node. The caller cannot know which of the two holders votes, and would
+// take a refusal to mean that the whole node is unhealthy.
 func (c *call) alone() bool {
 	settled := func(s topology.Seat) bool { return s.Node == c.node.id && !s.Moving() }
 	return c.direct && c.node.replicas.Has(c.route.Group) && slices.ContainsFunc(c.node.Map().Groups[c.route.Group], settled)
@@ -242,10 +388,10 @@ func (c *call) unavailable() Result {
 	return Result{Outcome: Unavailable, Reason: c.node.replicas.WhyUnavailable(c.route.Group)}
 }
 
-// shed words the refusal of a call that found no place. Calls that no majority
-// answers fill the places too, and that is an outage rather than an overload.
+// shed returns the result of a call that was not admitted in time. If the group has no majority, that is
+// Unavailable and not Overloaded: the calls that fill the node are then stuck because of an outage.
 func (c *call) shed() Result {
-	if c.node.replicas.Troubled(c.route.Group) {
+	if c.node.replicas.troubled(c.route.Group) {
 		return c.unavailable()
 	}
 	return Result{Outcome: Overloaded}
@@ -269,4 +415,79 @@ func (c *call) finish(out *OutputBatch, result Result) {
 			next.admit(out)
 		}
 	}
+}
+
+// forwards remembers which attempt each request sent to another node belongs to.
+type forwards struct {
+	mu       sync.Mutex
+	last     uint64
+	attempts map[uint64]*attempt
+}
+
+// init starts the ids at random, so that a late reply to an earlier process is
+// not taken for the answer to another request.
+func (f *forwards) init() { f.last, f.attempts = rand.Uint64()>>1, map[uint64]*attempt{} }
+
+// send passes an attempt's request to its node. One that is sent again keeps its id.
+func (f *forwards) send(out *OutputBatch, a *attempt) {
+	if a.forward == 0 {
+		f.mu.Lock()
+		f.last++
+		a.forward, f.attempts[f.last] = f.last, a
+		f.mu.Unlock()
+	}
+	req := &a.call.req
+	b := wire.AppendString(wire.AppendWord(out.Message(TagForward), a.forward), req.Slot)
+	out.Send(a.node, peer.Urgent, req.Proposal.Append(wire.AppendBool(b, req.Propose)))
+}
+
+func (f *forwards) remove(attempts []attempt) {
+	for i := range attempts {
+		if id := attempts[i].forward; id != 0 {
+			f.mu.Lock()
+			delete(f.attempts, id)
+			f.mu.Unlock()
+		}
+	}
+}
+
+// receiveForward never forwards again, so a request cannot go round in circles.
+func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) error {
+	id := r.Word()
+	req := replicaRequest{Slot: r.Text(), Propose: r.Bool(), Proposal: paxos.ReadProposal(r)}
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	group := n.Map().Locate(req.Slot).Group
+	if !n.replicas.Has(group) {
+		n.sendVersion(out, from) // one of the two may have a stale map
+	}
+	n.replicas.ask(out, group, &req, forwarder{from, id})
+	return nil
+}
+
+// forwarder is another node that waits for an answer.
+type forwarder struct {
+	node uint32
+	id   uint64
+}
+
+// Answered implements Asker.
+func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
+	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))
+	out.Send(f.node, peer.Urgent, wire.AppendString(b, value))
+}
+
+func (f *forwards) receiveReply(out *OutputBatch, r *wire.Reader) error {
+	id, outcome, value := r.Word(), replica.Outcome(r.UpTo(uint64(replica.Conflict))), r.Text()
+	if r.Finish() != nil || outcome == 0 {
+		return wire.ErrMalformed
+	}
+	f.mu.Lock()
+	a := f.attempts[id]
+	f.mu.Unlock()
+	if a != nil {
+		a.Answered(out, outcome, value)
+	}
+	return nil
 }

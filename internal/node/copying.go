@@ -12,20 +12,21 @@ import (
 const (
 	// probeInterval is how often a voting replica compares itself with each other.
 	probeInterval = 5 * time.Second
-	// busyProbeInterval replaces it while many calls are in flight. Replicas then always
-	// differ by what is on its way, and to find that out takes a tenth of a small node.
-	// It must stay well short of levelLasts.
+	// busyProbeInterval replaces probeInterval while many calls are in flight. Replicas then always differ by the
+	// messages in transit, so each probe leads to a fetch, and those take a tenth of a small node's processor. It
+	// must stay well below syncLasts.
 	busyProbeInterval = 2 * probeInterval
-	// reprobeDelay follows a probe that found a difference, if the seat must wait
-	// for its turn to be fetched. It doubles up to maxReprobeDoublings times.
+	// reprobeDelay is how soon a seat that differs is probed again, while it waits to be fetched from. The delay
+	// doubles up to maxReprobeDoublings times.
 	reprobeDelay        = 100 * time.Millisecond
 	maxReprobeDoublings = 4
-	// fewEntries are quicker fetched from each seat than flushed after the first.
+	// fewEntries is the size up to which a fetch is small. After a larger one the replica waits for a flush, so
+	// that its summary shows the new records and the next seat does not send them again.
 	fewEntries = 16
 	// pullTimeout is when a pull is taken for lost.
 	pullTimeout = time.Second
-	// probeTimeout replaces it for the probes of a replica that cannot vote. A node whose
-	// store is still opening drops them, and the majority may be waiting for just that one.
+	// probeTimeout replaces pullTimeout for the probes of a replica that cannot vote. A node whose store is still
+	// opening drops them, and the group's majority may depend on this replica's catching up.
 	probeTimeout = pullTimeout / 5
 	// unreachableAfter is how long a link must stay down before a replica is told of it. A node
 	// that starts at the same moment as this one connects within openPatience, whatever its store.
@@ -35,8 +36,8 @@ const (
 // Two words are used here for a pull. A probe only finds out whether a seat holds
 // anything that this replica lacks, and a fetch brings it.
 
-// copying is the pace of one replica's pulls. It probes every seat, and fetches
-// from one at a time: what the first brings, the others mostly need not.
+// copying schedules one replica's pulls. It probes every seat, but fetches from only one at a time, since the
+// others mostly hold the same records.
 type copying struct {
 	seats    [paxos.MaxSeats]source
 	fetching *source
@@ -51,7 +52,7 @@ type source struct {
 	asked  time.Time // zero if no pull is out
 	due    time.Time
 	misses int // probes that found a difference, since the last end
-	level  level
+	synced syncTimes
 
 	heard    time.Time
 	joined   bool
@@ -60,9 +61,10 @@ type source struct {
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
 
-// canWait reports whether a probe would be mere routine: the seat votes, and was level a short while ago.
+// canWait reports whether a probe may be put off on a busy node: the seat votes, and this replica was in sync with
+// it a short while ago.
 func (s *source) canWait(now time.Time) bool {
-	return s.voting() && s.misses == 0 && now.Sub(s.level.reached) < busyProbeInterval
+	return s.voting() && s.misses == 0 && now.Sub(s.synced.reached) < busyProbeInterval
 }
 
 func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind }
@@ -81,11 +83,11 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			continue
 		}
 		s := &c.seats[seat]
-		if g.node.Up(header.Epoch[seat].Holder) {
+		if g.node.up(header.Epoch[seat].Holder) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
-			s.due, s.level = time.Time{}, level{} // whatever cut it off, one of the two has missed something
+			s.due, s.synced = time.Time{}, syncTimes{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
@@ -103,7 +105,7 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 	}
 	epoch := g.replica.Header().Epoch
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		if g.node.Down(incarnation.Holder) && now.Sub(g.node.LastUp(incarnation.Holder)) >= unreachableAfter {
+		if g.node.links.Down(incarnation.Holder) && now.Sub(g.node.links.LastUp(incarnation.Holder)) >= unreachableAfter {
 			seats = seats.With(paxos.Seat(seat))
 		}
 	}
@@ -156,10 +158,10 @@ func (g *group) beginFetch(now time.Time) {
 	}
 }
 
-// bestSource prefers a seat whose change log can be followed to one that may
-// have to be scanned. A seat that is itself being filled comes last, and a voter
-// leaves it alone: until it is full it differs in much, and has little to give.
-// So it does with a voter that lags. That one copies first, and then differs in little.
+// bestSource chooses which of the seats that differ to fetch from. It prefers one whose change log can be followed
+// to one that may have to be scanned. Last comes a seat that has lost its data and is itself catching up: it
+// differs in much, and has little to give. A voting replica does not fetch from such a seat at all, nor from one
+// that lags far behind. It waits for those to copy first.
 func (g *group) bestSource() (best paxos.Seat, found bool) {
 	const follow, scan, filling, none = 0, 1, 2, 3
 	least := none
@@ -211,13 +213,13 @@ func (g *group) stopFetching() {
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if m.Seat == g.replica.Header().Seat {
-		// An earlier holder, with an old map or a late reply. No pull goes to this seat,
-		// so a fetch from it would never end.
+		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
+		// not start a fetch, which would never end: no pull goes to one's own seat.
 		g.replica.Receive(m)
 		return
 	}
 	c, repair, now := &g.copying, g.host.repair, time.Now()
-	c.seats[m.Seat].level.flushed = g.levelWith(m.Seat) // before its cursor moves
+	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	g.replica.Receive(m)
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
@@ -231,7 +233,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 
 	if learned > fewEntries && !m.Page.End {
 		for i := range c.seats {
-			c.seats[i].level = level{}
+			c.seats[i].synced = syncTimes{}
 		}
 	}
 
@@ -250,14 +252,14 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	}
 	g.beginFetch(now)
 	if c.fetching == nil && s.misses == 1 {
-		repair.wake() // it may be idling, and this seat waits
+		repair.wake() // the repair loop may be asleep for idleTick, and this seat has records to fetch
 	}
 }
 
 // reachedEnd notes that a seat holds nothing more to copy.
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.level.reached, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.synced.reached, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
@@ -269,4 +271,37 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 		flusher.Wake()
 		c.notUntil = now.Add(reprobeDelay/2 + 2*time.Duration(flusher.took.Load()))
 	}
+}
+
+// The rest of this file tracks whether a voting replica is a full copy: whether it has every decision of its
+// group. No answer to a client depends on that. The status shows it, and a seat's former holder waits for it
+// before it discards its records.
+
+// syncLasts is how long a replica counts as a full copy after it has copied another to its end.
+const syncLasts = 3 * probeInterval
+
+// syncTimes says when this replica last reached the end of a seat's records: in memory, and as far as is known to
+// be flushed. Both are zero if it has missed much since.
+type syncTimes struct{ reached, flushed time.Time }
+
+// syncedWith returns when the disk last held all that a seat did. It relies on a
+// cursor's being flushed with the records that it stands for.
+func (g *group) syncedWith(seat paxos.Seat) time.Time {
+	saved, _ := g.disk.Saved()
+	if saved.Cursors[seat] == g.replica.Header().Cursors[seat] {
+		return g.copying.seats[seat].synced.reached
+	}
+	return g.copying.seats[seat].synced.flushed
+}
+
+// isFullCopy reports whether the disk has recently been in sync with enough voters to make a majority with this
+// replica. Every decision has a vote on some member of a majority, so the disk then has them all.
+func (g *group) isFullCopy(now time.Time) bool {
+	header, count := g.replica.Header(), 1
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		if g.copying.seats[seat].voting() && now.Sub(g.syncedWith(seat)) < syncLasts {
+			count++
+		}
+	}
+	return count >= paxos.Majority(header.Epoch.Size())
 }

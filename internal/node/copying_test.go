@@ -1,18 +1,34 @@
 package node
 
 import (
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
-	"github.com/verdict-project/verdict/internal/store"
 )
+
+// fakeLinks is a failure detector that says what a test has set.
+type fakeLinks struct {
+	up, down, suspects func(uint32) bool
+	lastUp             func(uint32) time.Time
+	brokeWithin        func(uint32, time.Duration) bool
+	roundTrip          func(uint32) time.Duration
+	longestTimeout     func() time.Duration
+}
+
+func (f *fakeLinks) Up(id uint32) bool                               { return f.up(id) }
+func (f *fakeLinks) Down(id uint32) bool                             { return f.down(id) }
+func (f *fakeLinks) LastUp(id uint32) time.Time                      { return f.lastUp(id) }
+func (f *fakeLinks) Suspects(id uint32, _ time.Duration) bool        { return f.suspects(id) }
+func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
+func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
+func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
+
+func (g *group) fakeLinks() *fakeLinks { return g.node.links.(*fakeLinks) }
 
 // loneReplica opens a replica on fs, which does nothing unless the test makes it.
 func loneReplica(t *testing.T, fs vfs.FS) *group {
@@ -22,19 +38,16 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 	if err != nil {
 		t.Fatal(err)
 	}
-	rs, err := openReplicas(hostConfig{
-		ID:      layout.Nodes[0].ID,
-		Store:   store.Options{FS: fs, Dir: t.TempDir(), CounterDir: t.TempDir()},
-		Map:     func() *topology.Map { return layout },
-		Outbox:  NewOutbox(),
-		Up:      func(uint32) bool { return false },
-		Decided: func(string) {},
-		Log:     slog.New(slog.DiscardHandler),
-		Metrics: prometheus.NewRegistry(),
-	})
+	n, err := newNode(Config{Map: layout, Name: "a", FS: fs, Dir: t.TempDir(), CounterDir: t.TempDir()})
 	if err != nil {
 		t.Fatal(err)
 	}
+	n.links = &fakeLinks{up: func(uint32) bool { return false }}
+	rs, err := n.openReplicas()
+	if err != nil {
+		t.Fatal(err)
+	}
+	n.replicas = rs
 	t.Cleanup(func() { _ = rs.host.Load().store.Close() })
 	return rs.group(0)
 }
@@ -47,7 +60,7 @@ func TestAPageFromAReplicasOwnSeatDoesNotKeepItFromFetching(t *testing.T) {
 	other := (header.Seat + 1) % 3
 	for _, seat := range []paxos.Seat{header.Seat, other} {
 		differs := &replica.PullReply{Joined: true, Standing: replica.Current}
-		g.takePage(g.node.Outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: header.Epoch, Page: differs})
+		g.takePage(g.node.outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: header.Epoch, Page: differs})
 	}
 	if g.copying.fetching != &g.copying.seats[other] {
 		t.Error("the replica does not fetch from the other seat that differs")
@@ -59,10 +72,10 @@ func TestOnlyARoutineProbeWaitsForABusyNodeAndNotForEver(t *testing.T) {
 	if seat.canWait(level) {
 		t.Error("a seat that was never level can wait")
 	}
-	if seat.level.reached = level; !seat.canWait(level.Add(probeInterval)) {
+	if seat.synced.reached = level; !seat.canWait(level.Add(probeInterval)) {
 		t.Error("a seat that was level cannot wait")
 	}
-	if seat.canWait(level.Add(levelLasts - probeInterval)) {
+	if seat.canWait(level.Add(syncLasts - probeInterval)) {
 		t.Error("a lasting crowd keeps the seat from being compared in time")
 	}
 }
@@ -92,8 +105,8 @@ func TestASeatIsUnreachableOnlyOnceItsLinkHasStayedDown(t *testing.T) {
 		{"it has just gone down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter/2), false},
 		{"it has stayed down", true, began.Add(time.Hour), began.Add(time.Hour + unreachableAfter), true},
 	} {
-		g.node.Down = func(id uint32) bool { return c.down && id != g.node.ID }
-		g.node.LastUp = func(uint32) time.Time { return c.lastUp }
+		g.fakeLinks().down = func(id uint32) bool { return c.down && id != g.node.id }
+		g.fakeLinks().lastUp = func(uint32) time.Time { return c.lastUp }
 		if got := g.unreachable(c.now); (got != 0) != c.want {
 			t.Errorf("%s: the unreachable seats are %05b", c.name, got)
 		}

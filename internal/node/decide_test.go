@@ -67,7 +67,7 @@ func TestANodeHoldsOnlySoManyWaitingReads(t *testing.T) {
 	const limit = 65536
 	c := startCluster(t, 3, 1)
 	at, last := c.members[0], make(chan node.Result, 1)
-	at.Crowd(limit - 1)
+	at.AddWaiting(limit - 1)
 	at.Submit(node.Request{Slot: "late", Wait: time.Hour}, func(r node.Result) { last <- r })
 	c.eventually(func() error {
 		if at.Waiting() < limit {

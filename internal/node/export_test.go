@@ -14,8 +14,8 @@ func (n *Node) Waiting() int {
 	return n.watches.waiting
 }
 
-// Crowd stands in for many reads that wait, without the cost of their goroutines.
-func (n *Node) Crowd(reads int) {
+// AddWaiting stands in for many reads that wait, without the cost of their goroutines.
+func (n *Node) AddWaiting(reads int) {
 	n.watches.mu.Lock()
 	defer n.watches.mu.Unlock()
 	n.watches.waiting += reads

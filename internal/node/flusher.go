@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// lazyDelay is how long writes that nothing waits for may wait for company.
-	// A node of one replica sees a vote every 70 ms or so, at the planned peak.
+	// lazyDelay is how long a write that no reply depends on may wait, in the hope of sharing a flush that
+	// something else needs. At the planned peak even a node with one replica flushes a vote every 70 ms or so.
 	lazyDelay = 200 * time.Millisecond
 	// maxBacklog bounds the memory that piles up behind a stalled disk.
 	maxBacklog = 64 << 20
@@ -23,15 +23,16 @@ const (
 	fullRetry = 250 * time.Millisecond
 )
 
-// flusher is the node's one flush stream. A flush takes whatever all replicas
-// have waiting, be it one write or many thousands, and on a sound disk never waits to fill.
+// flusher does the group commit for all the node's replicas. A flush takes whatever they have waiting, be it one
+// write or many thousands, and never waits for a batch to fill.
 type flusher struct {
 	host    *host
 	wakeUp  chan struct{}
 	backlog atomic.Int64 // bytes taken in since the last flush began
 	charges atomic.Int64 // messages and requests taken in since the repair loop last looked
 	full    atomic.Bool
-	// began is when the flush in progress began, from the host's own beginning, or 0. took is how long the last one took.
+	// began is when the flush in progress began, as a time since host.began, or 0 if there is none. took is how
+	// long the last one took.
 	began, took atomic.Int64
 	ended       atomic.Int64 // flushes so far, empty ones included
 
@@ -74,8 +75,8 @@ func (f *flusher) Wake() {
 	}
 }
 
-// FlushTime returns how long this node's disk now takes for a flush.
-func (rs *Replicas) FlushTime() time.Duration {
+// flushTime returns how long this node's disk now takes for a flush.
+func (rs *Replicas) flushTime() time.Duration {
 	if h := rs.host.Load(); h != nil {
 		return h.flusher.flushTime()
 	}
@@ -187,7 +188,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 
 // release tells the groups that their writes are durable, all in one output batch.
 func (f *flusher) release(groups []*group) {
-	out := f.host.node.Outbox.Begin()
+	out := f.host.node.outbox.Begin()
 	defer out.End()
 	for _, g := range groups {
 		if g.enter() {
@@ -200,7 +201,7 @@ func (f *flusher) release(groups []*group) {
 // commit waits for room on a full disk, where nothing was written. Any other
 // failure is final: after a failed sync the kernel may call lost pages clean.
 func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
-	log := f.host.node.Log
+	log := f.host.node.log
 	for {
 		err := f.host.store.Commit(updates)
 		if !errors.Is(err, store.ErrFull) {

@@ -20,8 +20,8 @@ import (
 const (
 	// gossipInterval is how often a node tells its version to one other at random.
 	gossipInterval = 5 * time.Second
-	// gossipFanOut is how many strangers hear of a new map from each node.
-	// Neighbours alone would not do: groups may form islands.
+	// gossipFanOut is how many nodes, chosen at random, each node tells of a new map besides its neighbours.
+	// Neighbours alone would not do: some sets of nodes share no group with the rest.
 	gossipFanOut = 3
 	// resendMapAfter keeps a burst of stale messages from costing a map each.
 	resendMapAfter = 500 * time.Millisecond
@@ -102,8 +102,9 @@ func (n *Node) strangers(count int) (ids []uint32) {
 	return ids
 }
 
-// greet is for a node that is said to be up. That is also said of a dead stranger
-// once it is forgotten, and to greet it would start the dialling all over again.
+// greet tells the map's version to a node that the network reports as up, if it is a neighbour. The network also
+// reports a dead stranger as up once it drops the idle link, and a message to it would start the dialling all over
+// again.
 func (n *Node) greet(id uint32) {
 	if slices.Contains(n.neighbours(), id) {
 		n.announce(id)

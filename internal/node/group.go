@@ -4,16 +4,18 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
-// group is a replica with what it needs of the impure world: a lock, timers,
-// and a note of who waits for each answer.
+// group wraps a replica, which is a pure state machine, with a lock, timers, and a record of who waits for each
+// answer.
 type group struct {
 	host *host
-	node *hostConfig
+	node *Node
 	id   uint32
 	disk *store.Group
 
@@ -23,10 +25,10 @@ type group struct {
 	replica *replica.Replica
 	memory  *memory
 	closed  bool
-	queued  replica.Urgency // how it stands in the flusher's queue
+	queued  replica.Urgency // the urgency with which it is in the flusher's queue; Clean if it is not
 	// flushing is the batch of the flush in progress.
 	flushing []replica.Write
-	// epoch is the last that went into a flush, and newEpoch is set until that ends.
+	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
 	epoch    replica.Epoch
 	newEpoch bool
 
@@ -76,14 +78,14 @@ func (g *group) apply(out *OutputBatch) (learned int) {
 	}
 	var settled []string // slots for which proposals are parked
 	for _, entry := range effects.Learned {
-		g.node.Decided(entry.Slot)
+		g.node.hearOfDecision(entry.Slot)
 		if s := g.open[entry.Slot]; s != nil && len(s.parked) > 0 {
 			settled = append(settled, entry.Slot)
 		}
 	}
 	for _, slot := range effects.Conflicts {
-		g.node.Log.Error("a slot has conflicting decisions, and is refused until it is settled; see 'verdict conflicts'", "slot", slot, "group", g.id)
-		g.node.Decided(slot)
+		g.node.log.Error("a slot has conflicting decisions, and is refused until it is settled; see 'verdict conflicts'", "slot", slot, "group", g.id)
+		g.node.hearOfDecision(slot)
 	}
 	if effects.Ballots > 0 {
 		g.host.metrics.ballots.Add(float64(effects.Ballots))
@@ -123,7 +125,7 @@ func (g *group) endFlush() {
 
 // close refuses all that waits, and every later event.
 func (g *group) close() {
-	out := g.node.Outbox.Begin()
+	out := g.node.outbox.Begin()
 	defer out.End()
 	if !g.enter() {
 		return
@@ -139,4 +141,113 @@ func (g *group) close() {
 			out.Answer(p.asker, replica.Refused, "")
 		}
 	}
+}
+
+// replicaRequest is a proposal, or else a read.
+type replicaRequest struct {
+	Slot     string
+	Propose  bool
+	Proposal paxos.Proposal
+}
+
+// ask hands a request to the group's replica. If there is none, or it could not finish a round, it refuses at
+// once, so that the asker can try another. ask never blocks on the disk, but the answer may be delayed by it
+// without limit, so the asker needs a timer.
+func (rs *Replicas) ask(out *OutputBatch, group uint32, req *replicaRequest, from Asker) {
+	g := rs.group(group)
+	if !g.enter() {
+		out.Answer(from, replica.Refused, "")
+		return
+	}
+	defer g.leave(out)
+	g.take(out, req, from)
+}
+
+// take hands a request to the replica, now or once its record is in memory.
+func (g *group) take(out *OutputBatch, req *replicaRequest, from Asker) {
+	if !g.replica.Voting() || g.inMemory(req.Slot) {
+		g.askOrRefuse(out, req, from)
+		return
+	}
+	later := *req
+	l := g.lookUp(func(out *OutputBatch) { g.askOrRefuse(out, &later, from) }, req.Slot)
+	l.asker = from
+	l.start(out, g.host.records)
+}
+
+func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
+	switch {
+	case !g.canRunRound() && !g.replica.Knows(req.Slot):
+		out.Answer(from, replica.Refused, "")
+	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
+		g.park(req, from)
+	default:
+		g.ask(req, from)
+	}
+}
+
+// askIfDecided is like ask if the replica has the slot's decision in memory. Otherwise it does nothing, and
+// returns false.
+func (rs *Replicas) askIfDecided(out *OutputBatch, group uint32, req *replicaRequest, from Asker) bool {
+	g := rs.group(group)
+	if !g.enter() {
+		return false
+	}
+	defer g.leave(out)
+	known := g.replica.Knows(req.Slot)
+	if known {
+		g.ask(req, from)
+	}
+	return known
+}
+
+// canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a
+// round, since the others' votes make a majority, except while all messages wait for a flush of the header
+// (replica.Replica.Gated). The group must be entered.
+func (g *group) canRunRound() bool {
+	flusher := g.host.flusher
+	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > Patience {
+		return false
+	}
+	header := g.replica.Header()
+	size, reached := header.Epoch.Size(), 0
+	for _, incarnation := range header.Epoch[:size] {
+		if incarnation.Holder == g.node.id || g.node.up(incarnation.Holder) {
+			reached++
+		}
+	}
+	return reached >= paxos.Majority(size)
+}
+
+// ask is a request that the replica has not answered yet.
+type ask struct {
+	slot     string
+	proposes bool
+	asker    Asker
+	since    time.Time
+}
+
+// ask hands a request to the replica. The group must be entered, and the slot in memory.
+func (g *group) ask(req *replicaRequest, from Asker) {
+	g.lastRequest++
+	id := g.lastRequest
+	a := ask{slot: req.Slot, proposes: req.Propose, asker: from, since: time.Now()}
+	if req.Propose {
+		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
+		g.replica.Propose(id, req.Slot, req.Proposal)
+	} else {
+		g.replica.Read(id, req.Slot)
+	}
+	if g.replica.Open(req.Slot) {
+		s := g.openSlot(req.Slot)
+		s.asks = append(s.asks, id)
+	}
+	g.asks[id] = a
+}
+
+func (g *group) answer(out *OutputBatch, answer replica.Answer) {
+	a := g.asks[answer.Request]
+	delete(g.asks, answer.Request)
+	out.Answer(a.asker, answer.Outcome, answer.Decision.Value)
+	g.closeIfDone(out, a.slot)
 }

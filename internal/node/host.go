@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,96 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 )
 
+// A node's replicas run against its store, its peers and the clock. The code here carries out what
+// package replica decides, and decides nothing about safety itself.
+//
+// There is no central loop. Whichever goroutine has an event, be it a client's, a
+// peer's or a timer's, locks the group and runs the replica itself, because each
+// hand-over between goroutines would add to every caller's wait.
+//
+// So nothing may wait for the disk on such a goroutine, or under a group's lock. A replica reads only from memory,
+// and other goroutines load the records that it lacks (lookup.go).
+
+// Replicas are all the replicas of one node.
+type Replicas struct {
+	node    *Node
+	metrics *metrics
+	// host is nil while the store is closed: damaged, on a full disk, or slow to open.
+	host    atomic.Pointer[host]
+	opened  chan struct{} // closed when the first opening has ended
+	openErr error         // of that opening
+}
+
+// openPatience is how long a starting node waits for its store. After that it starts without, and forwards
+// requests: the other nodes may form a majority, and its clients are then owed answers.
+const openPatience = 2 * time.Second
+
+// openReplicas opens the store and starts the replicas, which send nothing until Run or an
+// event. A full disk is no error, nor is a slow one: Run waits for them.
+func (n *Node) openReplicas() (*Replicas, error) {
+	rs := &Replicas{node: n, opened: make(chan struct{})}
+	rs.metrics = newMetrics(rs, n.cfg.Metrics)
+	go func() {
+		defer close(rs.opened)
+		rs.openErr = rs.open()
+	}()
+	select {
+	case <-rs.opened:
+		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) {
+			return nil, rs.openErr
+		}
+	case <-time.After(openPatience):
+		n.log.Warn("the store is slow to open; this node only passes requests on until it has")
+	}
+	return rs, nil
+}
+
+func (rs *Replicas) open() error {
+	h, err := openHost(rs.node, rs.metrics)
+	rs.host.Store(h)
+	return err
+}
+
+// run keeps the replicas going until ctx ends, and then closes the store. It opens the
+// store again after damage or a full disk, and returns any other failure.
+func (rs *Replicas) run(ctx context.Context) error {
+	<-rs.opened
+	for err := rs.openErr; ; err = rs.open() {
+		if err == nil {
+			h := rs.host.Load()
+			err = h.run(ctx)
+			rs.host.Store(nil)
+			h.close()
+		}
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, store.ErrDamaged):
+			rs.node.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
+		case errors.Is(err, store.ErrFull):
+			rs.node.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
+			if !sleep(ctx, 4*fullRetry) {
+				return nil
+			}
+		default:
+			return fmt.Errorf("the store failed: %w", err)
+		}
+	}
+}
+
+// Has reports whether the node runs a replica of the group.
+func (rs *Replicas) Has(group uint32) bool { return rs.group(group) != nil }
+
+// peerUp says that a node has come into reach, so there may be something to copy.
+func (rs *Replicas) peerUp() {
+	if h := rs.host.Load(); h != nil {
+		h.repair.wake()
+	}
+}
+
+// group returns the replica of a group, or nil.
+func (rs *Replicas) group(id uint32) *group { return rs.host.Load().group(id) }
+
 const (
 	// The first scrub comes soon, since nobody watched the disk while the node was down.
 	firstScrubPause     = 3 * time.Second
@@ -20,27 +111,28 @@ const (
 	scrubBytesPerSecond = 1 << 20
 )
 
-// host is one opening of the store, with the replicas that live on it. When the
-// store turns out damaged the node drops the host and opens another, which to
-// the protocol is a crash and a restart; the node goes on forwarding meanwhile.
+// host is the open store, with the replicas that run on it. When the store turns out to be damaged, the node drops
+// the host and opens a new one. To the protocol that is a crash and a restart; the node goes on forwarding
+// requests meanwhile.
 type host struct {
-	node    *hostConfig
+	node    *Node
 	metrics *metrics
 	store   *store.Store
 	began   time.Time               // when the store began to open
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
 	repair  *repair
-	// Records are read for callers and pages for copying, so neither queues behind the other.
+	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
+	// the other.
 	records, pages *reader
 	tasks          sync.WaitGroup
 	// salvaged is set once nothing more is to be had from damaged files.
 	salvaged atomic.Bool
-	// fault takes the first error that this opening cannot survive.
+	// fault receives the first error that requires the store to be closed.
 	fault chan error
 }
 
-func openHost(n *hostConfig, m *metrics) (*host, error) {
+func openHost(n *Node, m *metrics) (*host, error) {
 	began := time.Now()
 	s, err := n.openStore()
 	if errors.Is(err, store.ErrDamaged) {
@@ -53,14 +145,17 @@ func openHost(n *hostConfig, m *metrics) (*host, error) {
 	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
-	for _, id := range layout.GroupsOf(n.ID) {
+	for _, id := range layout.GroupsOf(n.id) {
 		h.startReplica(layout, id, true)
 	}
 	return h, nil
 }
 
-func (n *hostConfig) openStore() (*store.Store, error) {
-	s, err := store.Open(n.Store)
+func (n *Node) openStore() (*store.Store, error) {
+	s, err := store.Open(store.Options{
+		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
+		FS: n.cfg.FS, CounterDir: n.cfg.CounterDir, SyncCounter: n.cfg.SyncCounter, Logger: n.log,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -74,15 +169,15 @@ func (n *hostConfig) openStore() (*store.Store, error) {
 // has just been opened, rather than the map changed.
 func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	disk := h.store.Group(id)
-	cfg, _ := seating(layout, id, h.node.ID)
+	cfg, _ := seating(layout, id, h.node.id)
 	cfg.Boot = rand.Uint64() | 1
 	saved, evidence := disk.Saved()
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
-		cfg.Term = seat.FromTerm // if it takes the seat back, reseat chooses the moment
+		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe
 	}
 	memory := newMemory(disk)
 	r := replica.Start(cfg, memory, saved, evidence)
-	if h.node.TrustDisk {
+	if h.node.cfg.TrustDisk {
 		r.Vouch()
 	}
 	g := newGroup(h, id, memory, r)
@@ -144,7 +239,7 @@ func (h *host) run(ctx context.Context) (err error) {
 func (h *host) close() {
 	h.tasks.Wait()
 	if err := h.store.Close(); err != nil {
-		h.node.Log.Warn("closing the store", "error", err)
+		h.node.log.Warn("closing the store", "error", err)
 	}
 }
 

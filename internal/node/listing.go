@@ -13,11 +13,12 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 const (
-	// spareAfter is how long a majority has to send its excerpts before the
-	// other replicas are asked as well.
+	// spareAfter is how long the first majority has to send its excerpts, before the request is hedged to the
+	// other replicas.
 	spareAfter = 250 * time.Millisecond
 	// maxResolving bounds the reads that one listing has in flight.
 	maxResolving = 64
@@ -38,7 +39,7 @@ func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
 		return Listing{}, err
 	}
 	entries, next := mergeExcerpts(excerpts)
-	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return topology.CheckName(e.Slot) != nil }) // no client's
+	entries = slices.DeleteFunc(entries, func(e replica.Entry) bool { return topology.CheckName(e.Slot) != nil }) // slots that hold the cluster's map
 
 	resolving, ctx := errgroup.WithContext(ctx)
 	resolving.SetLimit(maxResolving)
@@ -57,7 +58,7 @@ func (rd *RecordReader) List(ctx context.Context, r Range) (Listing, error) {
 // more replicas than that unless some fail or are slow.
 func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) {
 	unasked := rd.byNearness(rd.holders(r.Group))
-	replies, pending := make(chan reply, len(unasked)), 0
+	replies, pending := make(chan excerptReply, len(unasked)), 0
 	ask := func(count int) {
 		for ; count > 0 && len(unasked) > 0; count-- {
 			go func(to uint32) { replies <- rd.excerptAt(ctx, to, r) }(unasked[0])
@@ -89,17 +90,17 @@ func (rd *RecordReader) gather(ctx context.Context, r Range) ([]excerpt, error) 
 	return nil, fmt.Errorf("group %d has no majority of voting replicas in reach%s", r.Group, &failures)
 }
 
-// reply is one replica's excerpt, or why there is none.
-type reply struct {
+// excerptReply is one replica's excerpt, or why there is none.
+type excerptReply struct {
 	excerpt
 	from uint32
 	err  error
 }
 
-func (rd *RecordReader) excerptAt(ctx context.Context, holder uint32, r Range) reply {
-	answer, err := rd.node.Inquiries.Ask(ctx, holder, topicExcerpt, r.encode())
+func (rd *RecordReader) excerptAt(ctx context.Context, holder uint32, r Range) excerptReply {
+	answer, err := rd.node.rpc.ask(ctx, holder, topicExcerpt, r.encode())
 	e, malformed := decodeExcerpt(answer)
-	return reply{e, holder, cmp.Or(err, malformed)}
+	return excerptReply{e, holder, cmp.Or(err, malformed)}
 }
 
 // mergeExcerpts returns the slots up to next, which is as far as every
@@ -124,20 +125,86 @@ func mergeExcerpts(excerpts []excerpt) (merged []replica.Entry, next string) {
 	return merged, next
 }
 
-// resolve finds out whether a slot with a vote is decided, and if so fills in the
-// decision. A read tells the first, and leaves a replica that knows the second.
+// resolve finds out whether a slot that has a vote is decided, and if so fills in the decision. A read finds out,
+// and finishes the round if need be. It returns only the value, so the whole record is then fetched from a
+// replica.
 func (rd *RecordReader) resolve(ctx context.Context, e *replica.Entry) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if decided, err := rd.node.Decided(ctx, e.Slot); !decided {
+	if decided, err := rd.node.decided(ctx, e.Slot); !decided {
 		return err
 	}
 	for _, id := range rd.byNearness(rd.holders(rd.node.Map().Locate(e.Slot).Group)) {
-		if _, record, err := decodeHolding(rd.node.Inquiries.Ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
+		if _, record, err := decodeHolding(rd.node.rpc.ask(ctx, id, topicRecord, []byte(e.Slot))); err == nil && record.Decided {
 			e.Record = record
 			return nil
 		}
 	}
 	return fmt.Errorf("the replica that knew the decision of %q has gone", e.Slot)
+}
+
+const (
+	topicExcerpt = "excerpt"
+	// An excerpt ends once it reaches either of these.
+	excerptEntries = 1000
+	excerptBytes   = 256 << 10
+)
+
+// Range names the slots of a group that have a prefix and sort after a slot.
+type Range struct {
+	Group         uint32
+	Prefix, After string
+}
+
+func (r Range) encode() []byte {
+	return wire.AppendString(wire.AppendString(wire.AppendUint(nil, uint64(r.Group)), r.Prefix), r.After)
+}
+
+// excerpt is the first records in a Range, from one replica's disk.
+type excerpt struct {
+	attestation replica.Attestation
+	entries     []replica.Entry
+	more        bool
+}
+
+func (rd *RecordReader) answerExcerpt(question []byte) ([]byte, error) {
+	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
+		return rd.node.replicas.scan(r.Group, r.Prefix, r.After, visit)
+	})
+}
+
+// excerptOf encodes the first entries that scan finds in an encoded Range.
+func excerptOf(question []byte, scan func(Range, func(replica.Entry) bool) (replica.Attestation, error)) ([]byte, error) {
+	r := wire.NewReader(question)
+	asked := Range{Group: r.Uint32(), Prefix: r.Text(), After: r.Text()}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+
+	var entries []byte
+	count, more := uint64(0), false
+	attestation, err := scan(asked, func(e replica.Entry) bool {
+		if more = count == excerptEntries || len(entries) >= excerptBytes; !more {
+			entries = e.Record.Append(wire.AppendString(entries, e.Slot))
+			count++
+		}
+		return !more
+	})
+	if err != nil {
+		return nil, err
+	}
+	return append(wire.AppendUint(wire.AppendBool(attestation.Append(nil), more), count), entries...), nil
+}
+
+func decodeExcerpt(b []byte) (excerpt, error) {
+	r := wire.NewReader(b)
+	e := excerpt{attestation: replica.ReadAttestation(&r), more: r.Bool()}
+	for range r.Count() {
+		e.entries = append(e.entries, replica.Entry{Slot: r.Text(), Record: paxos.ReadRecord(&r)})
+	}
+	if e.more && len(e.entries) == 0 {
+		r.Fail()
+	}
+	return e, r.Finish()
 }

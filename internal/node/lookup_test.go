@@ -31,7 +31,7 @@ func TestAReadThatAFlushOvertakesDoesNotBringBackTheOlderRecord(t *testing.T) {
 		t.Fatal("the vote was not read from the disk")
 	}
 	keep(t, g, "slot", paxos.Decision(tooLargeToCache))
-	slow.finish(g.node.Outbox.Begin())
+	slow.finish(g.node.outbox.Begin())
 
 	if !seen.Decided {
 		t.Error("the event did not see the decision")

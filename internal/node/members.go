@@ -10,11 +10,12 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// How members change. Each version of the map is the decision of a slot of its
-// own, so it has one content however many operators propose one; that gives
-// each term of a seat one holder, which is all that safety needs from here.
+// How members change. Each version of the map is decided in a slot of its own, so it has one content however many
+// operators propose one. Each term of a seat therefore has one holder, which is all that safety needs from this
+// file.
 //
 // For the sake of availability the next version waits until every new holder
 // votes. It is those nodes that propose it, so a change that has begun comes to
@@ -100,7 +101,7 @@ func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
 
 // trySettle proposes the next version if all of this one's hand-overs have ended.
 func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
-	if n.report().seated < len(layout.Arrivals()[n.id]) {
+	if n.seatingReport().seated < len(layout.Arrivals()[n.id]) {
 		return
 	}
 	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats {
@@ -138,4 +139,81 @@ func (n *Node) askMap(ctx context.Context, req Request) (decided bool, err error
 		err := n.learn([]byte(result.Value))
 		return err == nil, err
 	}
+}
+
+const (
+	topicSeating = "seating"
+	topicCopies  = "copies"
+)
+
+// seatingReport is how far one node has come in taking seats over.
+type seatingReport struct {
+	version uint32 // of the map that seated counts by
+	seated  int    // the seats being handed to it in which it votes
+	records uint64 // how many it holds for those being handed to it
+}
+
+func (n *Node) seatingReport() seatingReport {
+	layout := n.Map()
+	rep := seatingReport{version: layout.Version}
+	for _, id := range layout.Arrivals()[n.id] {
+		s, _ := n.replicas.StatusOf(id)
+		rep.records += s.Records
+		if s.State == Voting && s.Term == layout.Groups[id][s.Seat].Term {
+			rep.seated++
+		}
+	}
+	return rep
+}
+
+func (n *Node) answerSeating([]byte) ([]byte, error) {
+	rep := n.seatingReport()
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, uint64(rep.version)), uint64(rep.seated)), rep.records), nil
+}
+
+// survey returns the reports of those of the nodes that answer.
+func (n *Node) survey(ctx context.Context, nodes ...uint32) map[uint32]seatingReport {
+	n.announce(nodes...) // a report by another version of the map is of no use
+	reports := map[uint32]seatingReport{}
+	for id, answer := range n.rpc.AskAll(ctx, nodes, topicSeating) {
+		r := wire.NewReader(answer)
+		if rep := (seatingReport{r.Uint32(), int(r.Uint32()), r.Uint()}); r.Finish() == nil {
+			reports[id] = rep
+		}
+	}
+	return reports
+}
+
+// answering returns those of the nodes that answer.
+func (n *Node) answering(ctx context.Context, nodes []uint32) []uint32 {
+	return slices.Collect(maps.Keys(n.survey(ctx, nodes...)))
+}
+
+// answerCopies tells the version of the map, and the groups of which this node has a full copy.
+func (n *Node) answerCopies([]byte) ([]byte, error) {
+	layout := n.Map()
+	b := wire.AppendUint(nil, uint64(layout.Version))
+	for _, s := range n.replicas.Status().Replicas {
+		if s.State == Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term {
+			b = wire.AppendUint(b, uint64(s.Group))
+		}
+	}
+	return b, nil
+}
+
+// fullCopies returns those groups for each of the nodes that answers by the same map.
+func (n *Node) fullCopies(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32 {
+	n.announce(nodes...)
+	full := map[uint32][]uint32{}
+	for id, answer := range n.rpc.AskAll(ctx, nodes, topicCopies) {
+		r := wire.NewReader(answer)
+		version, groups := r.Uint32(), []uint32(nil)
+		for r.Len() > 0 {
+			groups = append(groups, r.Uint32())
+		}
+		if r.Finish() == nil && version == layout.Version {
+			full[id] = groups
+		}
+	}
+	return full
 }

@@ -108,7 +108,7 @@ func (s *shuffle) beginFlush() {
 }
 
 func (s *shuffle) inTurn(f func(*OutputBatch)) {
-	out := s.g.node.Outbox.Begin()
+	out := s.g.node.outbox.Begin()
 	defer out.End()
 	f(out)
 }

@@ -9,11 +9,81 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
+// What nodes say to each other. The first byte of a message is one of these tags,
+// whose numbers are part of the wire format. The file that sends a message also reads it.
+const (
+	TagReplica     byte = iota + 1 // message.go: group, replica.Message
+	TagForward                     // call.go: id, slot, whether to propose, proposal
+	TagReply                       // call.go: id, outcome, value
+	TagWatch                       // wait.go: slot
+	TagWake                        // wait.go: slot
+	TagVersion                     // gossip.go: the version of the sender's map
+	TagMap                         // gossip.go: that, and the map's cluster file
+	TagRPCRequest                  // rpc.go: id, topic, question
+	TagRPCResponse                 // rpc.go: id, error, answer
+	TagAbandoned                   // retry.go: group, slot
+)
+
+// inbox is the node as its network sees it.
+type inbox struct{ *Node }
+
+// Receive implements peer.Handler.
+func (n inbox) Receive(from uint32, _ peer.Lane, messages [][]byte) {
+	<-n.started
+	out := n.outbox.Begin()
+	defer out.End()
+	for _, message := range messages {
+		if err := n.receive(out, from, message); err != nil {
+			n.malformed.Inc()
+		}
+	}
+}
+
+// Changed implements peer.Handler.
+func (n inbox) Changed(node uint32, up bool) {
+	if up {
+		<-n.started
+		n.greet(node)
+		n.replicas.peerUp()
+	}
+}
+
+// receive passes a message on by its tag. Each receiver acts only if it understands all of it.
+func (n *Node) receive(out *OutputBatch, from uint32, message []byte) error {
+	if len(message) == 0 {
+		return wire.ErrMalformed
+	}
+	switch tag, r := message[0], wire.NewReader(message[1:]); tag {
+	case TagReplica:
+		err := n.replicas.receive(out, from, message[1:])
+		if errors.Is(err, errNoReplica) {
+			n.sendVersion(out, from) // one of the two may have a stale map
+			return nil
+		}
+		return err
+	case TagAbandoned:
+		return n.replicas.receiveAbandoned(from, &r)
+	case TagForward:
+		return n.receiveForward(out, from, &r)
+	case TagReply:
+		return n.forwards.receiveReply(out, &r)
+	case TagWatch, TagWake:
+		return n.receiveWatch(from, tag, &r)
+	case TagVersion:
+		return n.receiveVersion(out, from, &r)
+	case TagMap:
+		return n.receiveMap(&r)
+	case TagRPCRequest, TagRPCResponse:
+		return n.rpc.receive(from, tag, &r)
+	}
+	return wire.ErrMalformed
+}
+
 // groupBytes is the width of a group id, which topology.MaxGroups fits.
 const groupBytes = 2
 
-// ErrNoReplica says that the node runs no replica of a group.
-var ErrNoReplica = errors.New("it runs no replica of the group")
+// errNoReplica says that the node runs no replica of a group.
+var errNoReplica = errors.New("it runs no replica of the group")
 
 func (g *group) send(out *OutputBatch, m *replica.Message) {
 	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
@@ -34,18 +104,18 @@ func (g *group) transmit(out *OutputBatch, m *replica.Message) {
 	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(TagReplica), uint16(g.id))))
 }
 
-// Receive hands another node's message, without its tag, to the replica that it is for.
-func (rs *Replicas) Receive(out *OutputBatch, from uint32, b []byte) error {
+// receive hands another node's message, without its tag, to the replica that it is for.
+func (rs *Replicas) receive(out *OutputBatch, from uint32, b []byte) error {
 	if len(b) < groupBytes {
 		return wire.ErrMalformed
 	}
-	m, err := replica.DecodeMessage(from, rs.node.ID, b[groupBytes:])
+	m, err := replica.DecodeMessage(from, rs.node.id, b[groupBytes:])
 	if err != nil {
 		return err
 	}
 	g := rs.group(uint32(binary.LittleEndian.Uint16(b)))
 	if !g.enter() {
-		return ErrNoReplica
+		return errNoReplica
 	}
 	defer g.leave(out)
 	if g.admit(m.Kind, len(b)) {
@@ -67,7 +137,7 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 		// While a new epoch waits for its flush each reply is held, so on a hung disk they would pile up without end.
 		return !g.replica.Gated() || g.host.flusher.flushTime() < Deadline
 	case replica.Pull:
-		return !g.host.pages.behind() // even a probe, or this seat would be chosen to fetch from
+		return !g.host.pages.behind() // drop probes too, or the sender would choose this seat to fetch from
 	}
 	return true
 }
@@ -87,7 +157,8 @@ func (g *group) receive(out *OutputBatch, m *replica.Message) {
 	}
 }
 
-// needsRecord leaves out the replies, which count only for a slot that is open, and so pinned.
+// needsRecord reports whether the replica reads a slot's record to handle a message of this kind. Replies need no
+// look-up: they count only for a slot that is open, whose record is pinned in memory.
 func (g *group) needsRecord(kind replica.Kind) bool {
 	switch kind {
 	case replica.Prepare, replica.Accept, replica.Query:

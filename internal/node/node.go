@@ -1,17 +1,29 @@
-// Package node is one machine of a cluster. It takes a request for any slot to a
-// replica that can answer, here or on another node, and keeps the cluster's map.
+// Package node is one machine of a cluster. It takes a request for any slot to a replica that
+// can answer, here or on another node, runs this node's own replicas, and keeps the cluster's map.
 //
-//   - request.go, call.go: a request becomes a call, which goes from replica to replica. Start here.
+// A proposal passes through these files, in this order:
+//
+//   - call.go: a request becomes a call, which tries the slot's replicas until one answers
 //   - admission.go: how many calls are at work at once
-//   - forward.go: how a call reaches another node's replica
-//   - wait.go, watches.go: reads that wait for a decision
-//   - inbox.go: where messages from other nodes arrive
-//   - gossip.go, members.go, survey.go: how the map is spread and changed
+//   - group.go: the call reaches a replica, and the replica's effects are carried out
+//   - outbox.go, message.go: messages leave in batches, and arrive at the other nodes
+//   - flusher.go: one goroutine makes the writes of all groups durable
 //
-// The node's own replicas run in package host.
+// The others are:
 //
-// Nothing here decides what is safe; package replica does. A mistake in routing
-// or timing costs time only.
+//   - retry.go: when a round is tried again, and when it gives way to another
+//   - wait.go: reads that wait for a decision
+//   - host.go, lookup.go: opening the store, and reading it without blocking a replica
+//   - copying.go, repair.go: copying what was missed, in the background
+//   - members.go, gossip.go, seating.go: how the map is changed, spread and followed
+//   - status.go, trouble.go, records.go, listing.go, rpc.go: what an operator is told, and may do
+//
+// Package replica decides what is safe. A mistake here in routing or timing costs time only;
+// docs/architecture.md lists what the replicas do take on trust.
+//
+// Beyond the words of package replica, a neighbour is a node that shares a group with this one, and a stranger
+// is any other. An heir is the replica to which a seat is being handed over. A rival is another replica's
+// round for the same slot.
 package node
 
 import (
@@ -29,7 +41,6 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -45,7 +56,8 @@ type Config struct {
 	FS          vfs.FS
 	CounterDir  string
 	SyncCounter bool
-	// TrustDisk vouches at every start for a disk of unknown standing.
+	// TrustDisk takes a disk of unknown standing to be current at every start, as if an operator had vouched for
+	// it.
 	TrustDisk bool
 
 	Logger  *slog.Logger
@@ -62,6 +74,7 @@ type Node struct {
 	neighbourhood atomic.Pointer[neighbourhood]
 	gossip        gossip
 	peers         *peer.Network
+	links         failureDetector // peers, except in tests
 	outbox        *Outbox
 	replicas      *Replicas
 
@@ -69,8 +82,8 @@ type Node struct {
 	forwards  forwards
 	watches   *watches
 
-	inquiries *RPC
-	records   *RecordReader
+	rpc     *RPC
+	records *RecordReader
 
 	hedges, malformed prometheus.Counter
 
@@ -82,6 +95,17 @@ type Node struct {
 	failed  chan error
 }
 
+// failureDetector is what a [peer.Network] knows of the links to other nodes.
+type failureDetector interface {
+	Up(node uint32) bool
+	Down(node uint32) bool
+	LastUp(node uint32) time.Time
+	Suspects(node uint32, cost time.Duration) bool
+	BrokeWithin(node uint32, while time.Duration) bool
+	RoundTrip(node uint32) time.Duration
+	LongestTimeout() time.Duration
+}
+
 // Start opens the store and joins the cluster. It does not wait for any peer.
 func Start(cfg Config) (*Node, error) {
 	n, err := newNode(cfg)
@@ -91,14 +115,12 @@ func Start(cfg Config) (*Node, error) {
 	if n.replicas, err = n.openReplicas(); err != nil {
 		return nil, err
 	}
-	n.records = newRecordReader(recordSource{
-		ID: n.id, Map: n.Map, Up: n.up, Replicas: n.replicas, Inquiries: n.inquiries, Decided: n.decided,
-	})
+	n.records = newRecordReader(n)
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {
-		if err := n.replicas.Run(n.ctx); err != nil {
+		if err := n.replicas.run(n.ctx); err != nil {
 			n.failed <- err
 		}
 	})
@@ -123,9 +145,9 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.outbox = NewOutbox()
-	n.inquiries = NewRPC(n.id, n.outbox, n.up)
-	n.inquiries.Handle(topicSeating, n.answerSeating)
-	n.inquiries.Handle(topicCopies, n.answerCopies)
+	n.rpc = &RPC{node: n}
+	n.rpc.Handle(topicSeating, n.answerSeating)
+	n.rpc.Handle(topicCopies, n.answerCopies)
 
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})
@@ -133,35 +155,6 @@ func newNode(cfg Config) (*Node, error) {
 	n.hedges = counter("verdict_hedges_total", "Requests sent to one more replica because another was slow.")
 	n.malformed = counter("verdict_malformed_messages_total", "Messages from peers that could not be decoded.")
 	return n, nil
-}
-
-func (n *Node) openReplicas() (*Replicas, error) {
-	cfg := n.cfg
-	return openReplicas(hostConfig{
-		ID: n.id,
-		Store: store.Options{
-			Dir: cfg.Dir, Cluster: cfg.Map.Cluster, Node: n.id, NodeName: cfg.Name,
-			FS: cfg.FS, CounterDir: cfg.CounterDir, SyncCounter: cfg.SyncCounter, Logger: n.log,
-		},
-		TrustDisk:      cfg.TrustDisk,
-		Map:            n.Map,
-		LearnMap:       n.learn,
-		NewMap:         n.gossip.reseat,
-		Outbox:         n.outbox,
-		Up:             n.up,
-		Down:           func(id uint32) bool { return n.peers.Down(id) },
-		LastUp:         func(id uint32) time.Time { return n.peers.LastUp(id) },
-		Suspects:       n.suspects,
-		BrokeWithin:    func(id uint32, while time.Duration) bool { return n.peers.BrokeWithin(id, while) },
-		RoundTrip:      func(id uint32) time.Duration { return n.peers.RoundTrip(id) },
-		LongestTimeout: func() time.Duration { return n.peers.LongestTimeout() },
-		Answering:      n.answering,
-		FullCopies:     n.fullCopies,
-		Busy:           n.admission.busy,
-		Decided:        n.hearOfDecision,
-		Log:            n.log,
-		Metrics:        cfg.Metrics,
-	})
 }
 
 // connect begins to accept the other nodes, and dials those that share a group with this one.
@@ -178,6 +171,7 @@ func (n *Node) connect() {
 		Logger:      n.log,
 		Metrics:     n.cfg.Metrics,
 	})
+	n.links = n.peers
 	n.outbox.Connect(n.peers)
 	close(n.started)
 	n.peers.Keep(n.neighbours())
@@ -212,19 +206,19 @@ func (n *Node) Replicas() *Replicas { return n.replicas }
 // Records returns the node's way to the records of any group.
 func (n *Node) Records() *RecordReader { return n.records }
 
-// Inquiries returns the node's way to put questions to the others.
-func (n *Node) Inquiries() *RPC { return n.inquiries }
+// RPC returns the node's way to put questions to the others.
+func (n *Node) RPC() *RPC { return n.rpc }
 
-// BatchGap returns how often this node can afford a packet on one connection: see [Outbox].
+// BatchGap returns the least time that this node now leaves between two writes to one connection: see [Outbox].
 func (n *Node) BatchGap() time.Duration { return n.outbox.Gap() }
 
 // DropLapsedPeers ends the connections to nodes whose certificates no longer hold.
 func (n *Node) DropLapsedPeers() { n.peers.DropLapsed() }
 
-func (n *Node) up(id uint32) bool { return n.peers.Up(id) }
+func (n *Node) up(id uint32) bool { return n.links.Up(id) }
 
-// suspects reports whether a node's rounds are better left to another replica. That replica must
-// first ask for promises, which costs a flush, so on slow disks a node may be that much later.
+// suspects reports whether a node is so late that another replica should take over its rounds. That replica must
+// first run phase one, which costs a flush, so the threshold is raised by this node's own flush time.
 func (n *Node) suspects(id uint32) bool {
-	return id != n.id && n.peers.Suspects(id, n.replicas.FlushTime())
+	return id != n.id && n.links.Suspects(id, n.replicas.flushTime())
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// delay is an errand whose read takes so long.
+// delay is a task whose read takes so long.
 type delay time.Duration
 
 func (d delay) read()             { time.Sleep(time.Duration(d)) }

@@ -2,8 +2,12 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 const (
@@ -11,39 +15,39 @@ const (
 	// idleTick while none differs from its peers.
 	busyTick = 20 * time.Millisecond
 	idleTick = time.Second
-	// maxFetches is how many groups may fetch records at once. Each gets a page a
-	// round trip, so this is the window that a distant node catches up through.
+	// maxFetches is how many groups may fetch records at once. Each gets one page for each round trip, so this
+	// bounds how fast a distant node catches up.
 	maxFetches = 48
 	// maxVotingFetches leaves most of that to the replicas that cannot vote.
 	maxVotingFetches = 8
 	// fetchBacklog is the backlog of writes at which fetching pauses, so that
 	// the votes that share a flush with copied records do not wait long.
 	fetchBacklog = 1 << 20
-	// wastePerSecond bounds the records that background repair fetches only to
-	// find them already here, as happens when it differs by more than a sketch
-	// tells. wasteBurst lets it get from a fresh cursor to what it missed.
+	// wastePerSecond and wasteBurst are a token bucket for records that background repair fetches and turns out to
+	// hold already. That happens when two replicas differ by more than a sketch can decode. The burst lets a
+	// replica work through a change log from a new cursor to the part that it missed.
 	wastePerSecond = 2000
 	wasteBurst     = 200_000
-	// floodBurst replaces it while more than floodPerSecond messages call for writes.
-	// Replicas then differ by what is on its way, which is no use to fetch, and the
-	// slowest node, which differs most, has the least time for it.
+	// floodBurst replaces wasteBurst while more than floodPerSecond messages cause writes. Replicas then differ by
+	// the messages in transit, which are pointless to fetch, and the slowest node differs most and has the least
+	// time to spare.
 	floodBurst     = 5000
 	floodPerSecond = 20_000
-	// scanSpeedUp is how many times more a scan of a whole group may fetch, on a node
-	// with room for it. Unlike writes it has an end, and until then copies are missing.
+	// scanSpeedUp divides the waste that is charged for a scan of a whole group, on a node that is not busy. A
+	// scan is finite, and until it ends the replica lacks decisions, so it is worth hurrying.
 	scanSpeedUp = 20
 )
 
 // repair drives the copying of all groups (copying.go), and keeps it from
 // crowding out decisions.
 type repair struct {
-	host    *host
-	wakeUp  chan struct{}
-	fetches atomic.Int64
-	crowded atomic.Bool  // some group found no place to fetch in
-	waste   atomic.Int64 // in records; drains at wastePerSecond
-	copied  atomic.Int64 // records fetched since the start
-	flooded atomic.Bool
+	host        *host
+	wakeUp      chan struct{}
+	fetches     atomic.Int64
+	fetchDenied atomic.Bool  // some group found no place to fetch in
+	waste       atomic.Int64 // in records; drains at wastePerSecond
+	copied      atomic.Int64 // records fetched since the start
+	flooded     atomic.Bool
 }
 
 func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }
@@ -56,7 +60,7 @@ func (r *repair) wake() {
 }
 
 func (r *repair) run(ctx context.Context) {
-	last, report := time.Now(), reporter{host: r.host}
+	last, report := time.Now(), catchUpReporter{host: r.host}
 	gauged := last
 	for {
 		now := time.Now()
@@ -80,7 +84,7 @@ func (r *repair) run(ctx context.Context) {
 
 func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
-	out := r.host.node.Outbox.Begin()
+	out := r.host.node.outbox.Begin()
 	defer out.End()
 	for _, g := range r.host.all() {
 		if g.enter() {
@@ -94,7 +98,7 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 // beginFetch takes one of the places to fetch in, if one is free.
 func (r *repair) beginFetch(voting bool) bool {
 	if taken := r.fetches.Add(1); taken > maxFetches || voting && taken > maxVotingFetches {
-		r.crowded.Store(true)
+		r.fetchDenied.Store(true)
 		r.fetches.Add(-1)
 		return false
 	}
@@ -103,7 +107,7 @@ func (r *repair) beginFetch(voting bool) bool {
 
 func (r *repair) endFetch() {
 	r.fetches.Add(-1)
-	if r.crowded.Swap(false) {
+	if r.fetchDenied.Swap(false) {
 		r.wake()
 	}
 }
@@ -127,4 +131,84 @@ func (r *repair) mayFetch(urgent bool) bool {
 		return urgent || r.waste.Load() < floodBurst
 	}
 	return urgent || r.waste.Load() < wasteBurst
+}
+
+// reportInterval is how often the progress of catching up is logged.
+const reportInterval = 2 * time.Second
+
+// catchUpReporter logs how catching up is going, until it is done.
+type catchUpReporter struct {
+	host    *host
+	last    time.Time
+	waiting bool
+}
+
+func (r *catchUpReporter) update(now time.Time) {
+	if now.Sub(r.last) < reportInterval {
+		return
+	}
+	first, log := r.last.IsZero(), r.host.node.log
+	r.last = now
+	groups, waiting := r.host.all(), []*group(nil)
+	for _, g := range groups {
+		if g.enter() {
+			if !g.replica.Voting() && !g.replica.Retired() {
+				waiting = append(waiting, g)
+			}
+			g.mu.Unlock()
+		}
+	}
+	copied := r.host.repair.copied.Load()
+	if len(waiting) > 0 && !first {
+		s, _ := waiting[0].status()
+		log.Warn("catching up", "voting", len(groups)-len(waiting), "replicas", len(groups),
+			"records_copied", copied, "group", s.Group, "because", s.Trouble)
+	} else if len(waiting) == 0 && r.waiting {
+		log.Info("every replica votes", "replicas", len(groups), "records_copied", copied)
+	}
+	r.waiting = len(waiting) > 0
+}
+
+// salvageCheck is how often a node asks itself whether it needs its damaged files.
+const salvageCheck = time.Second
+
+// salvageIfNeeded reads what is left in the damaged files that were set aside, if a group has lost so many disks
+// that those files may hold the last copy of a vote. Otherwise they are not read, since copying from the other
+// replicas is quicker and complete.
+func (h *host) salvageIfNeeded(ctx context.Context) {
+	for !slices.ContainsFunc(h.all(), (*group).needsSalvage) {
+		if !sleep(ctx, salvageCheck) {
+			return
+		}
+	}
+	records := 0
+	err := h.store.Salvage(func(id uint32, entries []replica.Entry) error {
+		for !h.repair.mayFetch(true) && sleep(ctx, busyTick) {
+		}
+		if g := h.group(id); g != nil && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
+			h.flusher.backlog.Add(int64(len(entries)) * writeOverhead)
+			records += len(entries)
+		}
+		return ctx.Err()
+	})
+	if records > 0 || err != nil {
+		h.flusher.await(ctx) // the operator waits for this line, and others copy only what is flushed
+		h.node.log.Warn("salvaged records from damaged files", "records", records, "error", err)
+	}
+	h.salvaged.Store(true)
+}
+
+func (g *group) needsSalvage() bool {
+	if !g.enter() {
+		return false
+	}
+	defer g.mu.Unlock()
+	if g.copying.loss != nil {
+		return true
+	}
+	if g.state() != Behind {
+		return false
+	}
+	header, reach := g.replica.Header(), g.census()
+	return len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
 }

@@ -11,7 +11,6 @@ import (
 
 func TestAFloodedNodeFetchesOnlyWhatItMustUntilTheFloodEnds(t *testing.T) {
 	h := loneReplica(t, vfs.Default).host
-	h.node.Busy = func() bool { return false }
 	synctest.Test(t, func(t *testing.T) {
 		idle := &host{node: h.node, flusher: h.flusher} // with no replica, so that only the test spends
 		r := newRepair(idle)

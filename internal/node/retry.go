@@ -74,7 +74,7 @@ func (g *group) openSlot(slot string) *openSlot {
 
 // nextLook has a random part, which lets one of two proposers that cannot hear each other get ahead.
 func (g *group) nextLook(waited time.Duration) time.Duration {
-	delay := backoff(g.node.LongestTimeout(), waited)
+	delay := backoff(g.node.links.LongestTimeout(), waited)
 	return delay + rand.N(delay/4)
 }
 
@@ -98,14 +98,14 @@ func (g *group) closeIfDone(out *OutputBatch, slot string) {
 func (g *group) sendAbandoned(out *OutputBatch, slot string) {
 	epoch := g.replica.Header().Epoch
 	for _, incarnation := range epoch[:epoch.Size()] {
-		if incarnation.Holder != g.node.ID {
+		if incarnation.Holder != g.node.id {
 			out.Send(incarnation.Holder, peer.Urgent, wire.AppendString(wire.AppendUint(out.Message(TagAbandoned), uint64(g.id)), slot))
 		}
 	}
 }
 
-// ReceiveAbandoned takes in another node's word that it has dropped its round for a slot.
-func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
+// receiveAbandoned takes in another node's word that it has dropped its round for a slot.
+func (rs *Replicas) receiveAbandoned(from uint32, r *wire.Reader) error {
 	group, slot := r.Uint32(), r.Text()
 	if err := r.Finish(); err != nil {
 		return err
@@ -120,7 +120,7 @@ func (rs *Replicas) ReceiveAbandoned(from uint32, r *wire.Reader) error {
 }
 
 func (g *group) look(slot string, s *openSlot) {
-	out := g.node.Outbox.Begin()
+	out := g.node.outbox.Begin()
 	defer out.End()
 	if !g.enter() {
 		return
@@ -150,7 +150,7 @@ func (g *group) linkBrokeWithin(while time.Duration) bool {
 	epoch := g.replica.Header().Epoch
 	for _, incarnation := range epoch[:epoch.Size()] {
 		// What is sent to a node that stays down is lost again.
-		if g.node.BrokeWithin(incarnation.Holder, while) && g.node.Up(incarnation.Holder) {
+		if g.node.links.BrokeWithin(incarnation.Holder, while) && g.node.up(incarnation.Holder) {
 			return true
 		}
 	}
@@ -249,6 +249,6 @@ func (g *group) rivalAtWork(slot string) bool {
 	}
 	silence := time.Since(r.heard)
 	// A round over a link that no distance explains would outlast the calls that wait for it.
-	inTime := g.node.RoundTrip(r.node) < Deadline/4
-	return inTime && silence < roundLasts && !g.node.Suspects(r.node) && !g.node.BrokeWithin(r.node, silence)
+	inTime := g.node.links.RoundTrip(r.node) < Deadline/4
+	return inTime && silence < roundLasts && !g.node.suspects(r.node) && !g.node.links.BrokeWithin(r.node, silence)
 }

@@ -20,13 +20,13 @@ import (
 // votingReplica is a lone replica that votes, and knows that it holds nothing for "slot".
 func votingReplica(t *testing.T, fs vfs.FS) *group {
 	g := loneReplica(t, fs)
-	g.node.LongestTimeout = func() time.Duration { return 2 * roundTrip }
-	g.node.RoundTrip = func(uint32) time.Duration { return roundTrip }
-	g.node.Suspects = func(uint32) bool { return false }
-	g.node.BrokeWithin = func(uint32, time.Duration) bool { return false }
+	g.fakeLinks().longestTimeout = func() time.Duration { return 2 * roundTrip }
+	g.fakeLinks().roundTrip = func(uint32) time.Duration { return roundTrip }
+	g.fakeLinks().suspects = func(uint32) bool { return false }
+	g.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return false }
 	header := g.replica.Header()
 	header.Joined, header.Standing = true, replica.Current
-	g.replica = replica.Start(replica.Config{Self: g.node.ID, Boot: 1, Seat: header.Seat}, g.memory, header, replica.Current)
+	g.replica = replica.Start(replica.Config{Self: g.node.id, Boot: 1, Seat: header.Seat}, g.memory, header, replica.Current)
 	g.pin("slot").known = true // which spares the test a reader
 	return g
 }
@@ -91,11 +91,11 @@ const (
 func newDistantReplica(t *testing.T) distantReplica {
 	g := votingReplica(t, vfs.Default)
 	network := peer.New(peer.Config{
-		Self: g.node.ID, Listener: noListener{}, Address: func(uint32) (string, bool) { return "", false },
-		Handler: nobody{}, Logger: g.node.Log, Metrics: prometheus.NewRegistry(),
+		Self: g.node.id, Listener: noListener{}, Address: func(uint32) (string, bool) { return "", false },
+		Handler: nobody{}, Logger: g.node.log, Metrics: prometheus.NewRegistry(),
 	})
-	g.node.Outbox.Connect(network)
-	g.node.Up = func(uint32) bool { return true }
+	g.node.outbox.Connect(network)
+	g.fakeLinks().up = func(uint32) bool { return true }
 	t.Cleanup(network.Close)
 	t.Cleanup(g.close)
 	return distantReplica{g}
@@ -113,7 +113,7 @@ func (nobody) Receive(uint32, peer.Lane, [][]byte)            {}
 func (nobody) Changed(uint32, bool)                           {}
 
 func (r distantReplica) event(event func(*OutputBatch)) {
-	out := r.node.Outbox.Begin()
+	out := r.node.outbox.Begin()
 	defer out.End()
 	r.enter()
 	defer r.leave(out)
@@ -178,15 +178,17 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 		},
 		"for a node that has restarted": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*OutputBatch) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+			r.event(func(*OutputBatch) { r.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true } })
 		},
 		"over a link too slow for it to end in time": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*OutputBatch) { r.node.RoundTrip = func(uint32) time.Duration { return 800 * time.Millisecond } })
+			r.event(func(*OutputBatch) {
+				r.fakeLinks().roundTrip = func(uint32) time.Duration { return 800 * time.Millisecond }
+			})
 		},
 		"for a node that has just died": func(r distantReplica) {
 			r.hear(accept)
-			r.event(func(*OutputBatch) { r.node.Suspects = func(uint32) bool { return true } })
+			r.event(func(*OutputBatch) { r.fakeLinks().suspects = func(uint32) bool { return true } })
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
@@ -279,7 +281,7 @@ func TestAProposalWaitsForARivalAtWorkAndNoLonger(t *testing.T) {
 	})
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := meet(t)
-		r.event(func(*OutputBatch) { r.node.Suspects = func(uint32) bool { return true } })
+		r.event(func(*OutputBatch) { r.fakeLinks().suspects = func(uint32) bool { return true } })
 		if r.roundAfter(aLook*5/4) != 2 {
 			t.Error("a proposal goes on waiting for a node that is suspected")
 		}
@@ -302,7 +304,7 @@ func TestARoundAsksAgainOnlyIfAConnectionBrokeOrAfterLong(t *testing.T) {
 		if !askedAgainIn(Patience * 2 / 3) {
 			t.Error("it never repeats what a seat may have dropped")
 		}
-		r.event(func(*OutputBatch) { r.node.BrokeWithin = func(uint32, time.Duration) bool { return true } })
+		r.event(func(*OutputBatch) { r.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true } })
 		if !askedAgainIn(aLook * 5 / 4) {
 			t.Error("it does not repeat what was lost with a connection")
 		}
@@ -320,7 +322,7 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 	var sent outgoing
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)
-		r.node.Outbox.Connect(&sent)
+		r.node.outbox.Connect(&sent)
 		r.read()
 		r.hear(replica.Message{Kind: replica.HasVote})
 		if r.roundAfter(aLook) != 1 {
@@ -341,7 +343,7 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 		r.host.groups = make([]atomic.Pointer[group], r.id+1)
 		r.host.groups[r.id].Store(r.group)
 		notice := wire.NewReader(sent[i][1:])
-		if err := rs.ReceiveAbandoned(r.rivals.rounds["slot"].node, &notice); err != nil || r.roundAfter(aLook) != 2 {
+		if err := rs.receiveAbandoned(r.rivals.rounds["slot"].node, &notice); err != nil || r.roundAfter(aLook) != 2 {
 			t.Errorf("a proposal goes on waiting for the round; error %v", err)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 
 // A node runs a replica wherever its map names it, as a seat's holder or as the
 // one handing it over. To stop one is, to the protocol, a crash. Its records
-// stay on the disk for the time being (reclaim.go).
+// stay on the disk for the time being (seating.go).
 
 // storedMap is the key under which the store keeps the newest map.
 const storedMap = "map"
@@ -27,7 +27,7 @@ const reseatRetry = 250 * time.Millisecond
 // recallMap learns the map that the store holds, which may be newer than the file. It fails if
 // the file has been edited: peers compare files only with each other, so the same edit on every
 // node would send decided slots to groups or seats that have never heard of them.
-func (n *hostConfig) recallMap(s *store.Store) error {
+func (n *Node) recallMap(s *store.Store) error {
 	given := n.Map()
 	file, err := s.Meta(storedMap)
 	if err != nil {
@@ -43,12 +43,12 @@ func (n *hostConfig) recallMap(s *store.Store) error {
 	if stored.Fingerprint() != given.Fingerprint() || len(stored.Groups) != len(given.Groups) ||
 		stored.Version == given.Version && !slices.EqualFunc(stored.Groups, given.Groups, slices.Equal) {
 		return fmt.Errorf("the cluster file places groups differently from the one with which %s was written, so slots would be decided again: "+
-			"restore the file; 'verdict node' changes the members, 'verdict home' the home rules, and only export and import can change the number of groups", n.Store.Dir)
+			"restore the file; 'verdict node' changes the members, 'verdict home' the home rules, and only export and import can change the number of groups", n.cfg.Dir)
 	}
 	if was, is := stored.HomesOf(0), given.HomesOf(0); stored.Version == given.Version && was.ID() != is.ID() {
 		return errors.New("the home rules or zones in the cluster file have been edited: restore the file, and use 'verdict home'")
 	}
-	return n.LearnMap(file)
+	return n.learn(file)
 }
 
 // seating returns the replica that the map gives a node in a group, if any.
@@ -62,7 +62,8 @@ func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok b
 		cfg.Term = seats[cfg.Seat].FromTerm
 	}
 	for i, seat := range seats {
-		// To name a new holder here would fence the old one before the copy.
+		// Name the previous holder of a seat that is being handed over. Naming the new one would fence the
+		// previous one before its records were copied.
 		cfg.Holders[i] = replica.Incarnation{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
 	}
 	return cfg, true
@@ -96,7 +97,7 @@ func (h *host) followMap(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-retry:
-		case <-h.node.NewMap:
+		case <-h.node.gossip.reseat:
 		}
 	}
 }
@@ -104,12 +105,12 @@ func (h *host) followMap(ctx context.Context) {
 var errVoterNeeded = errors.New("a replica that should start afresh is needed for its group's majority")
 
 func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
-	// The links take a moment to show that a node has stopped, so it is asked.
-	answering := sync.OnceValue(func() []uint32 { return h.node.Answering(ctx, layout.Neighbours(h.node.ID)) })
+	// The failure detector takes a moment to notice that a node has stopped, so ask the neighbours directly.
+	answering := sync.OnceValue(func() []uint32 { return h.node.answering(ctx, layout.Neighbours(h.node.id)) })
 	var missing []uint32
 	var surplus []*group
 	for id := range uint32(len(h.groups)) {
-		want, wanted := seating(layout, id, h.node.ID)
+		want, wanted := seating(layout, id, h.node.id)
 		g := h.groups[id].Load()
 		has, running := g.status()
 		switch {
@@ -117,8 +118,8 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 			h.rehome(g, want.Homes)
 			continue
 		case running && wanted && has.State == Voting && !g.dispensable(answering()):
-			// It takes back a seat that it was handing over. It could not catch
-			// up now, and the group would stop with it.
+			// This node takes back a seat that it was handing over, so its replica must restart in the new term
+			// and catch up. Too few others vote for that now, and the group would lose its majority.
 			err = errVoterNeeded
 			continue
 		case running:
@@ -143,7 +144,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 }
 
 func (h *host) rehome(g *group, homes paxos.Homes) {
-	out := h.node.Outbox.Begin()
+	out := h.node.outbox.Begin()
 	defer out.End()
 	if g.enter() {
 		g.replica.Rehome(homes)
@@ -159,7 +160,7 @@ func (g *group) dispensable(nodes []uint32) bool {
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		if slices.Contains(nodes, incarnation.Holder) && incarnation.Holder != g.node.ID && g.copying.seats[seat].voting() {
+		if slices.Contains(nodes, incarnation.Holder) && incarnation.Holder != g.node.id && g.copying.seats[seat].voting() {
 			voters++
 		}
 	}
@@ -172,4 +173,51 @@ func (h *host) stopReplica(g *group) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.stopFetching()
+}
+
+// The protocol no longer needs the records of a seat that has been handed over: the new holder has copied from a
+// majority after its claim, and if the seat comes back it catches up from scratch. They are still a copy of last
+// resort, so they are kept until every seat of the group reports a full copy.
+
+// reclaimRetry is how soon a host asks again whether it may discard records.
+const reclaimRetry = 5 * time.Second
+
+var errSpareNeeded = errors.New("a group that was handed over is not at full strength")
+
+// spare returns the groups of which the store holds records, though the map gives this node no seat.
+func (h *host) spare(layout *topology.Map) []uint32 {
+	return slices.DeleteFunc(h.store.Groups(), func(id uint32) bool {
+		_, seated := layout.SeatOf(id, h.node.id)
+		return seated || h.store.Group(id).Count() == 0
+	})
+}
+
+// reclaim discards the spare groups that it can. The map must have been stored.
+func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
+	spare := h.spare(layout)
+	if _, member := layout.Node(h.node.id); !member || len(spare) == 0 {
+		return nil // a removed node's disk is its operator's to keep or to wipe
+	}
+	var holders []uint32
+	for _, id := range spare {
+		for _, seat := range layout.Groups[id] {
+			holders = append(holders, seat.Node)
+		}
+	}
+	slices.Sort(holders)
+	full := h.node.fullCopies(ctx, layout, slices.Compact(holders))
+	for _, id := range spare {
+		lacking := func(seat topology.Seat) bool { return seat.Moving() || !slices.Contains(full[seat.Node], id) }
+		if slices.ContainsFunc(layout.Groups[id], lacking) {
+			err = errSpareNeeded
+			continue
+		}
+		disk := h.store.Group(id)
+		records := disk.Count()
+		if err := disk.Discard(); err != nil {
+			return err
+		}
+		h.node.log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
+	}
+	return err
 }

@@ -33,7 +33,7 @@ func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 	layout.Groups = slices.Clone(layout.Groups)
 	layout.Groups[0] = slices.Clone(layout.Groups[0])
 	seat := g.replica.Header().Seat
-	layout.Groups[0][seat] = topology.Seat{Node: g.node.ID, Term: 2, From: 99} // handed back to it
+	layout.Groups[0][seat] = topology.Seat{Node: g.node.id, Term: 2, From: 99} // handed back to it
 	reseated := make(chan error, 1)
 	go func() { reseated <- h.reseat(t.Context(), &layout) }()
 	time.Sleep(100 * time.Millisecond) // for it to go wrong in

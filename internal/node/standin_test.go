@@ -97,12 +97,12 @@ func (s *standIn) settle(c *cluster, member int, messages ...[]byte) {
 	})
 }
 
-// ping sends messages and an inquiry, and returns what s hears before the response. Inquiries
+// ping sends messages and an RPC, and returns what s hears before the response. RPCs
 // are numbered, or a response that came too late for one would be taken for that of the next.
 func (s *standIn) ping(member int, messages ...[]byte) (before [][]byte, err error) {
 	s.pings++
-	s.tell(member, append(messages, append(wire.AppendWord([]byte{node.TagInquiry}, s.pings), 0, 0))...)
-	pong := wire.AppendWord([]byte{node.TagResponse}, s.pings)
+	s.tell(member, append(messages, append(wire.AppendWord([]byte{node.TagRPCRequest}, s.pings), 0, 0))...)
+	pong := wire.AppendWord([]byte{node.TagRPCResponse}, s.pings)
 	for patience := time.After(time.Second); ; {
 		select {
 		case m := <-s.heard:
@@ -354,7 +354,7 @@ func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0, 1, 2, 3, 4)
 	nonsense := [][]byte{{}}
-	for tag := range node.TagResponse + 2 {
+	for tag := range node.TagRPCResponse + 2 {
 		for size := range 40 {
 			nonsense = append(nonsense, append([]byte{tag}, make([]byte, size)...), append([]byte{tag}, bytes.Repeat([]byte{0xff}, size)...))
 		}

@@ -1,18 +1,52 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
+// hungDisk is longer than any flush whose votes a caller still waits for.
+const hungDisk = 2 * time.Second
+
+// Ready returns nil if every replica of the node votes and reaches a majority,
+// and otherwise says what is wrong.
+func (rs *Replicas) Ready() error {
+	h := rs.host.Load()
+	if h == nil {
+		return errors.New("the store is not open")
+	}
+	if _, member := rs.node.Map().Node(rs.node.id); !member {
+		return errors.New("this node has been removed from the cluster; stop it for good")
+	}
+	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
+		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
+	}
+	for _, s := range rs.Status().Replicas {
+		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
+			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
+		}
+	}
+	return nil
+}
+
+// standsBy reports whether a replica is only preparing to take over a seat that another node still holds, while
+// this node holds other seats already. Such a replica does not make the node unready. Otherwise removing one node
+// would take all those that inherit its seats out of the load balancer at once.
+func (n *Node) standsBy(s ReplicaStatus) bool {
+	layout := n.Map()
+	return s.Heir && len(layout.GroupsOf(n.id)) > len(layout.Arrivals()[n.id])
+}
+
 // Why a group cannot decide, in words that tell an operator what to do.
 
-// refusal is a reason that was worked out a moment ago. In an outage clients ask
-// again and again, and saying no must not take the time that catching up needs.
+// refusal caches the result of WhyUnavailable. In an outage clients retry constantly, and working out the reason
+// each time would take processor time that catching up needs.
 type refusal struct {
 	reason string
 	at     time.Time
@@ -50,7 +84,7 @@ func (g *group) census() census {
 		switch s, own := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat; {
 		case own && !g.heir():
 			reach[g.state()] = append(reach[g.state()], holder.Address)
-		case !own && !s.heard.IsZero() && g.node.Up(incarnation.Holder):
+		case !own && !s.heard.IsZero() && g.node.up(incarnation.Holder):
 			state := stateOf(s.joined, s.standing)
 			reach[state] = append(reach[state], holder.Address)
 		}
@@ -64,7 +98,7 @@ func (g *group) awaitsFounder() bool {
 	header := g.replica.Header()
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s := &g.copying.seats[seat]
-		if incarnation == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.Up(incarnation.Holder) {
+		if incarnation == header.Founders[seat] && !s.heard.IsZero() && stateOf(s.joined, s.standing) == Blank && g.node.up(incarnation.Holder) {
 			return true
 		}
 	}
@@ -89,7 +123,7 @@ func (g *group) missing() (m missing) {
 		case !seats.Has(seat):
 		case gone.Has(seat):
 			m.gone = append(m.gone, g.holderName(seat))
-		case !g.node.Up(header.Epoch[seat].Holder):
+		case !g.node.up(header.Epoch[seat].Holder):
 			m.cutOff = append(m.cutOff, g.holderName(seat))
 		case seat != header.Seat:
 			m.inReach = append(m.inReach, g.holderName(seat))
@@ -128,4 +162,91 @@ func (g *group) explain(c census, m missing) string {
 			"Start another node of the group or, if that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
 	}
 	return text + "; start or reconnect the others"
+}
+
+// Overruled is what an operator is told after Vouch or AcceptLoss.
+type Overruled struct {
+	Replicas int `json:"replicas"` // how many were waiting for it
+}
+
+// Vouch takes an operator's word that this node's disk is current, where
+// nothing else shows it. It returns the number of replicas that were in doubt.
+func (rs *Replicas) Vouch() int {
+	count := rs.eachGroup(func(g *group) bool { return g.replica.Vouch() })
+	rs.node.log.Warn("an operator vouched for the disk", "replicas", count)
+	return count
+}
+
+// acceptedLoss is an operator's word that a replica may go on with what is left.
+type acceptedLoss struct {
+	without []string // the nodes that the operator was told it may do without
+}
+
+func (l *acceptedLoss) omits(node string) bool { return !slices.Contains(l.without, node) }
+
+// AcceptLoss lets this node's replicas vote once they have copied every other replica to its end anew,
+// though that may not be all that was decided. They do without only the named nodes, and only while
+// no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
+// that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
+func (rs *Replicas) AcceptLoss(without []string) int {
+	count := rs.eachGroup(func(g *group) bool {
+		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
+			return false
+		}
+		if l := g.copying.loss; l == nil || !slices.Equal(l.without, without) { // a repeated command must not hold the copy back
+			g.copying.loss = &acceptedLoss{without}
+			g.replica.Recopy()
+		}
+		return true
+	})
+	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
+	return count
+}
+
+// applyAcceptedLoss passes the operator's word on to the replica, once damaged files have given what they can.
+func (g *group) applyAcceptedLoss() {
+	if g.replica.Voting() {
+		g.copying.loss = nil
+	}
+	if g.copying.loss == nil || !g.host.salvaged.Load() {
+		return
+	}
+	var named paxos.Seats
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		if !g.copying.loss.omits(g.holderName(seat)) {
+			named = named.With(seat)
+		}
+	}
+	g.replica.AcceptLoss(named)
+}
+
+// oldHolderUp reports whether the replica is an heir, and the node that it is to take the seat from is in reach.
+func (g *group) oldHolderUp() bool {
+	header := g.replica.Header()
+	holder := header.Epoch[header.Seat].Holder
+	return holder != g.node.id && g.node.up(holder)
+}
+
+// holderName returns the name of a seat's holder, or its id if this node's map is too old to name it.
+func (g *group) holderName(seat paxos.Seat) string {
+	id := g.replica.Header().Epoch[seat].Holder
+	if holder, known := g.node.Map().Node(id); known {
+		return holder.Name
+	}
+	return "#" + strconv.Itoa(int(id))
+}
+
+// eachGroup enters each group in turn, and counts those for which f is true.
+func (rs *Replicas) eachGroup(f func(*group) bool) (count int) {
+	out := rs.node.outbox.Begin()
+	defer out.End()
+	for _, g := range rs.host.Load().all() {
+		if g.enter() {
+			if f(g) {
+				count++
+			}
+			g.leave(out)
+		}
+	}
+	return count
 }

@@ -14,12 +14,12 @@ import (
 // is its only voter. An operator who then asks must not be told to give up data.
 func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 	g := loneReplica(t, vfs.Default)
-	g.node.Up = func(uint32) bool { return true }
+	g.fakeLinks().up = func(uint32) bool { return true }
 	othersSay := func(standing replica.Standing) ReplicaStatus {
 		header := g.replica.Header()
 		for seat := range paxos.Seat(header.Epoch.Size()) {
 			if seat != header.Seat {
-				g.takePage(g.node.Outbox.Begin(), &replica.Message{
+				g.takePage(g.node.outbox.Begin(), &replica.Message{
 					Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
 					Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot},
 					Page: &replica.PullReply{Standing: standing, Changes: replica.Changes{End: true}},

@@ -2,7 +2,11 @@ package node
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -20,8 +24,8 @@ const (
 	maxPolls = 2048
 )
 
-// wait reads until the slot is decided or req.Wait is over. If the first read is shed it
-// waits all the same, which costs less than to send the caller away and have it return.
+// wait reads until the slot is decided or req.Wait is over. If the first read is refused as overloaded it waits
+// all the same, which costs less than a refusal followed by the caller's retry.
 func (n *Node) wait(ctx context.Context, req Request) Result {
 	end := time.Now().Add(req.Wait)
 	req.Wait = 0
@@ -58,10 +62,12 @@ func (w waiter) endsWith(r Result) bool {
 	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && w.direct
 }
 
-// remind is called in each interval for a slot that reads wait for, among so many slots.
+// remind is called once in each pollInterval for each slot that reads wait for. slots is how many such slots there
+// are.
 func (n *Node) remind(slot string, slots int) {
 	n.watchElsewhere(slot)
-	// On a busy node the polls of a crowd would take the places that proposals need.
+	// Poll about maxPolls slots in each interval. On a busy node with many waiting reads poll none, or the polls
+	// would crowd proposals out of admission.
 	if rand.N(slots) < maxPolls && (slots <= busyCalls || !n.admission.busy()) {
 		n.poll(slot)
 	}
@@ -71,7 +77,8 @@ func (n *Node) poll(slot string) {
 	n.Submit(Request{Slot: slot}, func(r Result) { n.watches.tell(slot, r) })
 }
 
-// hearOfDecision passes the news on. It may be called under the lock of the slot's group.
+// hearOfDecision wakes the reads that wait for a slot, here and on the nodes that have subscribed to it. It may be
+// called under the lock of the slot's group.
 func (n *Node) hearOfDecision(slot string) {
 	awaited, others := n.watches.interest(slot)
 	if awaited {
@@ -82,8 +89,8 @@ func (n *Node) hearOfDecision(slot string) {
 	}
 }
 
-// watchElsewhere asks a member of the slot's group to report its decision, if
-// this node is none.
+// watchElsewhere subscribes to the slot's decision at a node of its group, unless this node has a replica of that
+// group.
 func (n *Node) watchElsewhere(slot string) {
 	c := call{node: n, route: n.replicasFor(&Request{Slot: slot})}
 	if first := c.choose(time.Now()); first != nil && first.node != n.id {
@@ -97,8 +104,8 @@ func (n *Node) sendSlot(to uint32, tag byte, slot string) {
 	out.Send(to, peer.Urgent, wire.AppendString(out.Message(tag), slot))
 }
 
-// receiveWatch acts on another node's wish to hear if a slot is decided before
-// it asks again, or on such news.
+// receiveWatch handles TagWatch, by which another node subscribes to a slot's decision, and TagWake, by which it
+// reports one.
 func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 	slot := r.Text()
 	if err := r.Finish(); err != nil {
@@ -110,4 +117,117 @@ func (n *Node) receiveWatch(from uint32, tag byte, r *wire.Reader) error {
 		go n.poll(slot)
 	}
 	return nil
+}
+
+// maxWaiting bounds the reads that wait for a decision.
+const maxWaiting = 1 << 16
+
+// watches knows who waits for each slot; see wait.go.
+type watches struct {
+	remind func(slot string, slots int)
+
+	any     atomic.Bool // spares every decision the lock while no slot is watched
+	mu      sync.Mutex
+	slots   map[string]*watch
+	waiting int // reads, over all slots
+	awaited int // slots that a read waits for
+}
+
+// watch is on one slot. It ends at the first tick at which nobody is left.
+type watch struct {
+	waiters map[waiter]struct{}
+	others  map[uint32]time.Time // the nodes that want the news, and until when
+}
+
+func newWatches(remind func(slot string, slots int)) *watches {
+	return &watches{remind: remind, slots: map[string]*watch{}}
+}
+
+// join reports whether there was room for one more waiter. If so, it must leave.
+func (ws *watches) join(slot string, w waiter) bool {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.waiting >= maxWaiting {
+		return false
+	}
+	waiters := ws.on(slot).waiters
+	if len(waiters) == 0 {
+		ws.awaited++
+	}
+	waiters[w] = struct{}{}
+	ws.waiting++
+	return true
+}
+
+func (ws *watches) leave(slot string, w waiter) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	waiters := ws.slots[slot].waiters
+	delete(waiters, w)
+	ws.waiting--
+	if len(waiters) == 0 {
+		ws.awaited--
+	}
+}
+
+// subscribe notes that another node wants the news. It says so again in each interval.
+func (ws *watches) subscribe(slot string, node uint32) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	ws.on(slot).others[node] = time.Now().Add(2 * pollInterval)
+}
+
+// on returns the slot's watch, and begins one if there is none.
+func (ws *watches) on(slot string) *watch {
+	if ws.slots[slot] == nil {
+		ws.slots[slot] = &watch{waiters: map[waiter]struct{}{}, others: map[uint32]time.Time{}}
+		ws.any.Store(true)
+		time.AfterFunc(pollInterval, func() { ws.tick(slot) })
+	}
+	return ws.slots[slot]
+}
+
+func (ws *watches) tick(slot string) {
+	ws.mu.Lock()
+	w, slots := ws.slots[slot], ws.awaited
+	maps.DeleteFunc(w.others, func(_ uint32, until time.Time) bool { return time.Now().After(until) })
+	awaited := len(w.waiters) > 0
+	if awaited || len(w.others) > 0 {
+		time.AfterFunc(pollInterval, func() { ws.tick(slot) })
+	} else {
+		delete(ws.slots, slot)
+		ws.any.Store(len(ws.slots) > 0)
+	}
+	ws.mu.Unlock()
+	if awaited {
+		ws.remind(slot, slots)
+	}
+}
+
+// interest returns whether a read here waits for the slot, and which other nodes want its news.
+func (ws *watches) interest(slot string) (awaited bool, others []uint32) {
+	if !ws.any.Load() {
+		return false, nil
+	}
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	w := ws.slots[slot]
+	if w == nil {
+		return false, nil
+	}
+	return len(w.waiters) > 0, slices.Collect(maps.Keys(w.others))
+}
+
+// tell gives the result of a poll to those whose wait it ends.
+func (ws *watches) tell(slot string, r Result) {
+	ws.mu.Lock()
+	defer ws.mu.Unlock()
+	if ws.slots[slot] == nil {
+		return
+	}
+	for w := range ws.slots[slot].waiters {
+		if w.endsWith(r) && len(w.told) == 0 {
+			w.told <- r
+		}
+	}
 }

@@ -1,0 +1,265 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// Operators can ask what a group's replicas hold: each replica's record of one slot, the slots that were decided
+// twice, which they can also settle, or every decision in a range of slots (listing.go).
+
+// RecordReader asks the replicas of any group for their records.
+type RecordReader struct{ node *Node }
+
+// newRecordReader returns a node's RecordReader, and registers the handlers that answer those of other nodes.
+func newRecordReader(node *Node) *RecordReader {
+	rd := &RecordReader{node}
+	node.rpc.Handle(topicRecord, rd.answerRecord)
+	node.rpc.Handle(topicExcerpt, rd.answerExcerpt)
+	node.rpc.Handle(topicConflicts, rd.answerConflicts)
+	node.rpc.Handle(topicSettle, rd.answerSettle)
+	return rd
+}
+
+// holders returns the nodes that hold a group's seats or are handing one over.
+func (rd *RecordReader) holders(group uint32) (ids []uint32) {
+	for _, seat := range rd.node.Map().Groups[group] {
+		ids = append(ids, seat.Node)
+		if seat.Moving() {
+			ids = append(ids, seat.From)
+		}
+	}
+	return ids
+}
+
+func (rd *RecordReader) nameOf(id uint32) string {
+	other, _ := rd.node.Map().Node(id)
+	return other.Name
+}
+
+// byNearness puts this node first, and those that are down last.
+func (rd *RecordReader) byNearness(ids []uint32) []uint32 {
+	var near, far []uint32
+	for _, id := range ids {
+		switch {
+		case id == rd.node.id:
+			near = slices.Insert(near, 0, id)
+		case rd.node.up(id):
+			near = append(near, id)
+		default:
+			far = append(far, id)
+		}
+	}
+	return append(near, far...)
+}
+
+const topicRecord = "record"
+
+// Holding is what one replica holds for a slot.
+type Holding struct {
+	Node   string
+	Seat   paxos.Seat
+	State  ReplicaState
+	Record paxos.Record
+	Err    error // why State and Record are not known
+}
+
+// Inspect asks each of a slot's replicas what it holds. It changes nothing, so
+// unlike a read it does not finish a round whose proposer has gone.
+func (rd *RecordReader) Inspect(ctx context.Context, slot string) []Holding {
+	group := rd.node.Map().Locate(slot).Group
+	var holdings []Holding
+	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
+		h := Holding{Node: rd.nameOf(got.from)}
+		h.Seat, _ = rd.node.Map().SeatOf(group, got.from)
+		h.State, h.Record, h.Err = decodeHolding(got.body, got.err)
+		holdings = append(holdings, h)
+	}
+	return holdings
+}
+
+func decodeHolding(answer []byte, err error) (ReplicaState, paxos.Record, error) {
+	if err != nil {
+		return "", paxos.Record{}, err
+	}
+	r := wire.NewReader(answer)
+	state, record := ReplicaState(r.Text()), paxos.ReadRecord(&r)
+	return state, record, r.Finish()
+}
+
+func (rd *RecordReader) answerRecord(question []byte) ([]byte, error) {
+	slot := string(question)
+	record, state, err := rd.node.replicas.record(rd.node.Map().Locate(slot).Group, slot)
+	if err != nil {
+		return nil, err
+	}
+	return record.Append(wire.AppendString(nil, string(state))), nil
+}
+
+// Listing and settling the slots that were decided more than once (paxos/conflict.go).
+
+const (
+	topicConflicts = "conflicts"
+	topicSettle    = "settle"
+)
+
+// ErrNoConflict says that a slot has no such decision in conflict. Nothing was changed.
+var ErrNoConflict = errors.New("no replica in reach has that decision in conflict with another")
+
+// Conflicts returns the first slots of a group, after the given one, that any replica
+// in reach holds to be in conflict. Next is as in a Listing.
+func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after string) (found []replica.Entry, next string, err error) {
+	var excerpts []excerpt
+	for _, got := range rd.askHolders(ctx, group, topicConflicts, Range{Group: group, After: after}.encode()) {
+		if e, malformed := decodeExcerpt(got.body); got.err == nil && malformed == nil {
+			excerpts = append(excerpts, e)
+		}
+	}
+	if len(excerpts) == 0 {
+		return nil, "", fmt.Errorf("no replica of group %d answers", group)
+	}
+	found, next = mergeExcerpts(excerpts)
+	return slices.DeleteFunc(found, func(e replica.Entry) bool { return !e.Record.Conflicted() }), next, nil
+}
+
+// Settle withdraws all of a slot's conflicting decisions but the one that keep accepts. It
+// succeeds once that is durable on a majority, from which every catch-up and repair will
+// copy it, and returns the nodes that have not confirmed it.
+func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos.Proposal) bool) (unconfirmed []string, err error) {
+	var record paxos.Record
+	for _, h := range rd.Inspect(ctx, slot) {
+		if h.Err == nil {
+			record = record.Merge(h.Record)
+		}
+	}
+	decisions := record.Decisions()
+	i := slices.IndexFunc(decisions, keep)
+	if i < 0 {
+		return nil, ErrNoConflict
+	}
+	// A settlement that is made already is sent again, so the call is safe to repeat.
+	if record, _ = record.Settle(decisions[i]); record.Dispute == "" || record.Proposal != decisions[i] {
+		return nil, ErrNoConflict
+	}
+
+	layout := rd.node.Map()
+	group := layout.Locate(slot).Group
+	var confirmed paxos.Seats
+	for _, got := range rd.askHolders(ctx, group, topicSettle, record.Append(wire.AppendString(nil, slot))) {
+		if seat, seated := layout.SeatOf(group, got.from); got.err == nil && seated {
+			confirmed = confirmed.With(seat)
+		} else {
+			unconfirmed = append(unconfirmed, rd.nameOf(got.from))
+		}
+	}
+	if confirmed.Len() < paxos.Majority(len(layout.Groups[group])) {
+		return unconfirmed, fmt.Errorf("the settlement may take effect, but is not yet on a majority: %v did not confirm it", unconfirmed)
+	}
+	return unconfirmed, nil
+}
+
+// rpcAnswer is one node's answer to an RPC.
+type rpcAnswer struct {
+	from uint32
+	body []byte
+	err  error
+}
+
+func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic string, question []byte) []rpcAnswer {
+	holders := rd.holders(group)
+	answers := make([]rpcAnswer, len(holders))
+	var asking sync.WaitGroup
+	for i, id := range holders {
+		asking.Go(func() {
+			body, err := rd.node.rpc.ask(ctx, id, topic, question)
+			answers[i] = rpcAnswer{id, body, err}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (rd *RecordReader) answerConflicts(question []byte) ([]byte, error) {
+	return excerptOf(question, func(r Range, visit func(replica.Entry) bool) (replica.Attestation, error) {
+		return replica.Attestation{}, rd.node.replicas.scanConflicts(r.Group, r.After, visit)
+	})
+}
+
+func (rd *RecordReader) answerSettle(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	slot, record := r.Text(), paxos.ReadRecord(&r)
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return nil, rd.node.replicas.learn(rd.node.Map().Locate(slot).Group, slot, record)
+}
+
+// The rest of this file is the answering side, on this node's own replicas. All of it waits for the disk.
+
+// record returns what the group's replica holds for a slot, and the replica's state.
+func (rs *Replicas) record(group uint32, slot string) (record paxos.Record, state ReplicaState, err error) {
+	g := rs.group(group)
+	if g == nil {
+		return record, "", errNoReplica
+	}
+	look := func() {
+		record, _ = g.replica.Record(slot)
+		state = g.state()
+	}
+	if g.host.records.behind() || !g.withRecords(look, slot) {
+		err = errors.New("it cannot read its disk")
+	}
+	return record, state, err
+}
+
+// scan is [store.Group.scan] on the disk of a replica that has caught up. The
+// attestation is taken first, so the records include all that it speaks for.
+func (rs *Replicas) scan(group uint32, prefix, after string, visit func(replica.Entry) bool) (replica.Attestation, error) {
+	g := rs.group(group)
+	if !g.enter() {
+		return replica.Attestation{}, errNoReplica
+	}
+	saved, _ := g.disk.Saved()
+	attestation, ok := g.replica.Attest(saved)
+	g.mu.Unlock()
+	if !ok {
+		return attestation, errors.New("its replica has not caught up")
+	}
+	err := g.disk.Scan(prefix, after, visit)
+	if rs.group(group) != g {
+		return attestation, errNoReplica // and its records may have been discarded meanwhile
+	}
+	return attestation, err
+}
+
+// scanConflicts is [store.Group.scanConflicts], whether or not the replica has caught up.
+func (rs *Replicas) scanConflicts(group uint32, after string, visit func(replica.Entry) bool) error {
+	g := rs.group(group)
+	if g == nil {
+		return errNoReplica
+	}
+	return g.disk.ScanConflicts(after, visit)
+}
+
+// learn has the group's replica merge a settled record, and returns once that is durable.
+func (rs *Replicas) learn(group uint32, slot string, settled paxos.Record) error {
+	g := rs.group(group)
+	if g == nil || !g.withRecords(func() { g.replica.Learn(slot, settled) }, slot) {
+		return errNoReplica
+	}
+	for began := time.Now(); time.Since(began) < Deadline; time.Sleep(busyTick) {
+		g.host.flusher.Wake()
+		if stored, err := g.disk.Record(slot); err != nil || stored.Merge(settled) == stored {
+			return err
+		}
+	}
+	return errors.New("its disk has not stored the settlement yet")
+}

@@ -1,0 +1,156 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
+)
+
+// RPCs carry the questions between nodes that no decision waits for, such as an operator's. Each is answered on a
+// goroutine of its own. Topics are strings, so a release can add one, and an older node replies that it does not
+// know it.
+
+const (
+	// rpcTimeout is how long a node has to answer before it is taken for down.
+	rpcTimeout = 1500 * time.Millisecond
+	// maxRPCs bounds the questions that a node answers at once.
+	maxRPCs = 256
+	// maxAsked is how many nodes AskAll asks at once. It is below the number of links that a node keeps to nodes
+	// outside its groups, so no link is closed to make room before its answer has come.
+	maxAsked = 128
+	// maxUrgentResponse is the size from which an answer would delay the votes behind it.
+	maxUrgentResponse = 32 << 10
+)
+
+var errSilent = errors.New("it does not answer")
+
+// An RPCHandler answers the questions of one topic.
+type RPCHandler func(question []byte) ([]byte, error)
+
+// RPC asks one node's questions, and answers those of the others.
+type RPC struct {
+	node *Node
+
+	handlers sync.Map // topic -> RPCHandler
+	waiting  sync.Map // id -> chan response
+	serving  atomic.Int64
+}
+
+// response is the answer to a question.
+type response struct {
+	body []byte
+	err  error
+}
+
+// Handle makes f the handler of a topic.
+func (rpc *RPC) Handle(topic string, f RPCHandler) { rpc.handlers.Store(topic, f) }
+
+// ask puts a question to a node, which may be this one.
+func (rpc *RPC) ask(ctx context.Context, to uint32, topic string, question []byte) ([]byte, error) {
+	if to == rpc.node.id {
+		return rpc.answer(topic, question)
+	}
+	id, arrived := rand.Uint64(), make(chan response, 1)
+	rpc.waiting.Store(id, arrived)
+	defer rpc.waiting.Delete(id)
+
+	out := rpc.node.outbox.Begin()
+	b := wire.AppendString(wire.AppendWord(out.Message(TagRPCRequest), id), topic)
+	out.Send(to, peer.Urgent, wire.AppendString(b, string(question)))
+	out.End()
+
+	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
+	defer cancel()
+	for {
+		select {
+		case f := <-arrived:
+			return f.body, f.err
+		case <-ctx.Done():
+			return nil, errSilent
+		case <-time.After(peer.Beat / 10):
+			if !rpc.node.up(to) {
+				return nil, errSilent
+			}
+		}
+	}
+}
+
+// AskAll asks many nodes about a topic, and returns the answers that came.
+func (rpc *RPC) AskAll(ctx context.Context, nodes []uint32, topic string) map[uint32][]byte {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	answers, places := map[uint32][]byte{}, make(chan struct{}, maxAsked)
+	for _, id := range nodes {
+		places <- struct{}{}
+		asking.Go(func() {
+			answer, err := rpc.ask(ctx, id, topic, nil)
+			<-places
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[id] = answer
+			}
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (rpc *RPC) answer(topic string, question []byte) ([]byte, error) {
+	f, known := rpc.handlers.Load(topic)
+	if !known {
+		return nil, fmt.Errorf("it cannot answer for %q; it is starting, or runs an older release", topic)
+	}
+	return f.(RPCHandler)(question)
+}
+
+// receive acts on a question or on its answer. Both are an id and two
+// strings: the topic and the question, or an error and the answer.
+func (rpc *RPC) receive(from uint32, tag byte, r *wire.Reader) error {
+	id, text, body := r.Word(), r.Text(), []byte(r.Text())
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	if tag == TagRPCResponse {
+		rpc.deliver(id, text, body)
+	} else if rpc.serving.Add(1) > maxRPCs {
+		rpc.serving.Add(-1) // drop the question, as the network might have
+	} else {
+		go rpc.serve(from, id, text, body)
+	}
+	return nil
+}
+
+func (rpc *RPC) serve(from uint32, id uint64, topic string, question []byte) {
+	defer rpc.serving.Add(-1)
+	var failure string
+	body, err := rpc.answer(topic, question)
+	if err != nil {
+		failure = err.Error()
+	}
+	lane := peer.Urgent
+	if len(body) > maxUrgentResponse {
+		lane = peer.Bulk
+	}
+	out := rpc.node.outbox.Begin()
+	defer out.End()
+	b := wire.AppendString(wire.AppendWord([]byte{TagRPCResponse}, id), failure)
+	out.Send(from, lane, wire.AppendString(b, string(body)))
+}
+
+func (rpc *RPC) deliver(id uint64, failure string, body []byte) {
+	f := response{body: body}
+	if failure != "" {
+		f = response{err: errors.New(failure)}
+	}
+	if arrived, ok := rpc.waiting.LoadAndDelete(id); ok {
+		arrived.(chan response) <- f
+	}
+}
