@@ -63,7 +63,8 @@ and both find the bugs that are planted in these rules ([planted-bugs.md](../doc
 
 ## On separate machines
 
-[docs/regions.md](../docs/regions.md#measured) has the table. At `8ea9411` the Go client's p99 was 37 to 43 ms in A and B,
+[docs/regions.md](../docs/regions.md#measured) has the table. Before there were rules (`9d2984a`, over HTTPS), callers in A, B and C
+had a p50 of 72, 70 and 103 ms, and a p99 of 205 to 290, 260 to 483 and 173 to 320. At `8ea9411` the Go client's p99 was 37 to 43 ms in A and B,
 and HTTP/2's 48 to 83. These machines pass every packet through a tunnel, and a stock HTTP/2 client sends several for each
 call, where the Go client sends one for many ([batching](../docs/flow-control.md#one-rule-for-batching)).
 

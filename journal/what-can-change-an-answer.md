@@ -4,7 +4,7 @@
 only time. So we read the rest of the node, and asked of each timer, limit and cache: if it fires at the worst moment, or
 never, or holds the wrong thing, is a client told something else? This is a reading, by one person, and not a proof.
 The HTTP layer and the Go client were being rewritten, and are left out.
-[The architecture](../docs/architecture.md) lists what is trusted as a result.
+[The architecture](../docs/architecture.md#what-is-trusted) lists what is trusted as a result.
 
 ## Mended
 
