@@ -17,7 +17,7 @@ needed. The process test exports 24 times under load, each time just after a kil
 The second row is the dangerous one: it is right nearly always. The third shows the limit of the process test, whose
 wiped nodes catch up too quickly to be caught out; only the story that holds three ignorant disks together finds it.
 
-Two more cases were found on paper, and are closed in `replica/witness.go`. A replica that has just caught up votes
+Two more cases were found on paper, and are closed in `replica/attestation.go`. A replica that has just caught up votes
 while its copy still waits for the flush, so its disk may lack what it knows; no test reaches that window. And a node
 that has lost its seat may not know yet, so the epochs of the three are compared as in a read. The model checker did not
 drive either rule then. `verdict check --export` now does, and finds a [planted bug](../docs/planted-bugs.md) in each.

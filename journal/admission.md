@@ -350,7 +350,7 @@ second.
 | the wait of answered calls, as in CoDel | grows, half as fast as the queue | So it does on slow disks, where refusing cures nothing. |
 | **strain: how long a flush computes, leaving out its sync** | 100 to 300 ms; up to 60 in the closed loop | Kept. At the peak on disks of 450 ms it is mostly 5 to 40. |
 
-A flush takes all that has piled up, whichever node admitted it, so strain needs no baseline (`node/strain.go`).
+A flush takes all that has piled up, whichever node admitted it, so strain needs no baseline (`node/host/strain.go`).
 The door (`node/admission/line.go`) begins to shed when 512 calls are in flight, Little's law says that they will wait
 300 ms, and strain is a quarter of that. The Go client's calls have a line of their own, with half of those times: it
 keeps what is refused, and so its backlog never causes a `429` for anyone else.
@@ -364,7 +364,7 @@ keeps what is refused, and so its backlog never causes a `429` for anyone else.
   too. That makes shedding begin later.
 - *A node's own strain is enough* (`87d3ed6`). It is not if the others are weaker: two idle nodes let in 9,000 and
   10,000 calls for three that were full. With three nodes on one core and the load sent to the other two, goodput was 55
-  and 65%, where the pings had kept 87 and 90%. A strained node now tells its neighbours (`node/strain.go`): 69, 89 and
+  and 65%, where the pings had kept 87 and 90%. A strained node now tells its neighbours (`node/host/strain.go`): 69, 89 and
   97%, against 52, 93 and 130%.
 - *Letting one connection at a time submit,* to leave the other threads to the decisions: 12 to 40%, against 58 to 80%.
   Requests then grew old unread.

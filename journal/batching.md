@@ -114,7 +114,7 @@ Proposal p99 in ms at peak through the Go client, 6 to 8 s a run, builds in turn
 
 The rows from the third on also hedge only against a node that has gone silent, or after seven usual waits (`f84d059`).
 
-- **The budget** (`internal/node/outbox.go`) is not a timer that waits to fill. Output leaves at once until
+- **The budget** (`node/turn/outbox.go`) is not a timer that waits to fill. Output leaves at once until
   the node has written more than its cores can afford; only then do the outputs of several events share their packets
   and their flush.
 - **Raw socket calls** (`internal/transport/socket`) took the process from 31% of the core to 25%, by leaving the
@@ -267,7 +267,7 @@ The [budget of writes](#earlier-a-budget-of-writes) was again the only large lev
 
 So a small budget lengthens waits on a machine with room, and shortens them on one without. It did shrink already once
 64 calls queued, but by then the host has been stalling the machine for some time. Now it also shrinks while less than
-0.6 of a core is idle, by the kernel's account (`node/budget.go`). The process's own time would miss half of the
+0.6 of a core is idle, by the kernel's account (`node/turn/budget.go`). The process's own time would miss half of the
 cost. Light traffic is exempt, since the machine may be busy with something else, and so are writes that carry 16
 messages already, which leaves a flood its speed.
 
