@@ -65,6 +65,9 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, confirmed bool)
 	if err != nil {
 		return err
 	}
+	if len(status.Replicas) == 0 {
+		return fmt.Errorf("node %s runs no replica, so nothing was done; if it has just started, wait until it has opened its store", status.Node)
+	}
 	name, without := status.Node, []string(nil)
 	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
 	if verb == acceptLoss {

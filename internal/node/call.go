@@ -332,7 +332,10 @@ func (c *call) choose(now time.Time) *attempt {
 			if slices.ContainsFunc(c.attempts[:], func(a attempt) bool { return a.state == waiting }) {
 				n.hedges.Inc()
 			}
-			a.call, a.state, a.node, a.since = c, waiting, id, now
+			if a.call == nil { // a late reply to an earlier attempt reads it without the lock
+				a.call = c
+			}
+			a.state, a.node, a.since = waiting, id, now
 			return a
 		}
 	}

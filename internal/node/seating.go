@@ -114,6 +114,8 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		g := h.groups[id].Load()
 		has, running := g.status()
 		switch {
+		case g != nil && !running:
+			return nil // the host is stopping
 		case running && wanted && has.Term >= want.Term:
 			h.rehome(g, want.Homes)
 			continue
@@ -155,7 +157,7 @@ func (h *host) rehome(g *group, homes paxos.Homes) {
 // dispensable reports whether the other voters, of the given nodes, are a majority.
 func (g *group) dispensable(nodes []uint32) bool {
 	if !g.enter() {
-		return true
+		return false
 	}
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0

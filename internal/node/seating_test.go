@@ -48,3 +48,16 @@ func TestAReplicaIsNotReplacedInTheMiddleOfItsFlush(t *testing.T) {
 		t.Errorf("the next replica knows of incarnation %+v, and the disk of %+v", got, claimed[seat])
 	}
 }
+
+// A node that stops closes its replicas. One that was started afresh in such a replica's
+// place could reach the disk, and after the restart its group would lack a voter.
+func TestANodeThatIsStoppingStartsNoReplicaAfresh(t *testing.T) {
+	g := loneReplica(t, vfs.Default)
+	layout := *g.node.Map()
+	layout.Groups = [][]topology.Seat{slices.Clone(layout.Groups[0])}
+	layout.Groups[0][g.replica.Header().Seat] = topology.Seat{Node: g.node.id, Term: 2, From: g.node.id}
+	g.close()
+	if _ = g.host.reseat(t.Context(), &layout); g.host.group(0) != g || g.dispensable(nil) {
+		t.Error("a replica that was closed is taken for one that its group can do without")
+	}
+}
