@@ -2,6 +2,7 @@ package node
 
 import (
 	"container/list"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -9,12 +10,16 @@ import (
 // Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
 // place in order of arrival, and one that has waited for maxQueueWait is refused as overloaded.
 //
+// All but baseCalls of the places are for calls that wait on disks or distance. On a node that is short
+// of processor they would only make every call late, so they are handed out as it has time to spare.
+//
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or
 // disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
 // answer, and a caller that is refused at once asks again at once.
 const (
-	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms,
-	// and few enough that one core gets through them in a third of a second.
+	// baseCalls is few enough that a core gets through them in time, with most of it taken by a crowd of new callers.
+	baseCalls = 512
+	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms.
 	maxCalls = 2048
 	// maxQueueWait lets a burst through, and leaves most of Deadline to the replicas.
 	maxQueueWait = 400 * time.Millisecond
@@ -27,18 +32,52 @@ type admission struct {
 	mu      sync.Mutex
 	working int
 	queue   list.List // of *call
+	filling bool      // fill is running
 }
 
 // enter reports whether c has a place. If not it is queued, until leave returns it or it is withdrawn.
 func (a *admission) enter(c *call) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.working < maxCalls {
+	if a.working < baseCalls && a.queue.Len() == 0 {
 		a.working++
 		return true
 	}
 	c.queued = a.queue.PushBack(c)
+	a.startFilling()
 	return false
+}
+
+func (a *admission) startFilling() {
+	if !a.filling && a.working < maxCalls && a.queue.Len() > 0 {
+		a.filling = true
+		go a.fill()
+	}
+}
+
+// fill gives the free places to queued calls, and before each lets the goroutines run that are ready.
+// With a core idle that takes no time. On a saturated node calls end faster than it lets them in.
+func (a *admission) fill() {
+	for {
+		runtime.Gosched()
+		a.mu.Lock()
+		if a.filling = a.working < maxCalls && a.queue.Len() > 0; !a.filling {
+			a.mu.Unlock()
+			return
+		}
+		a.working++
+		next := a.dequeue()
+		a.mu.Unlock()
+		out := next.node.outbox.Begin()
+		next.admit(out)
+		out.End()
+	}
+}
+
+func (a *admission) dequeue() *call {
+	next := a.queue.Remove(a.queue.Front()).(*call)
+	next.queued = nil
+	return next
 }
 
 // withdraw reports whether c was still queued.
@@ -57,13 +96,12 @@ func (a *admission) withdraw(c *call) bool {
 func (a *admission) leave() *call {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.queue.Len() == 0 {
-		a.working--
-		return nil
+	if a.queue.Len() > 0 && a.working <= baseCalls {
+		return a.dequeue()
 	}
-	next := a.queue.Remove(a.queue.Front()).(*call)
-	next.queued = nil
-	return next
+	a.working--
+	a.startFilling()
+	return nil
 }
 
 // Busy reports whether many calls are at work.

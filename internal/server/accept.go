@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -65,6 +66,8 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
 	for {
+		// The work in hand goes first. A crowd that a saturated node has no time for stays with the kernel.
+		runtime.Gosched()
 		tcp, err := a.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
