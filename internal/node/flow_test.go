@@ -158,3 +158,9 @@ func TestACallThatHasQueuedOutsideTheNodeIsGivenUpSooner(t *testing.T) {
 		}
 	}
 }
+
+func TestCallsThatWaitWithoutComputingAreGivenEveryPlace(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	defer c.members[0].Occupy(node.MaxCalls - 1)()
+	c.expect(0, propose("last place", "key", "value"), node.Won, "value")
+}

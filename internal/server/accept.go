@@ -18,10 +18,11 @@ import (
 // each over once its TLS handshake is done and its client has begun to speak.
 type acceptor struct {
 	net.Listener
-	tls      *tls.Config // nil for plain text
-	maxConns int
-	conns    *connSet
-	log      *slog.Logger
+	tls        *tls.Config // nil for plain text
+	handshakes *handshakeLimit
+	maxConns   int
+	conns      *connSet
+	log        *slog.Logger
 
 	ready chan net.Conn
 	open  context.Context
@@ -31,9 +32,10 @@ type acceptor struct {
 func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
 	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
+	a.handshakes = newHandshakeLimit(process.Cores, new(process.CPUMeter).Share)
 	if guard != nil {
 		a.tls = guard.ForClients()
-		a.tls.GetConfigForClient = newHandshakeLimit(process.Cores, new(process.CPUMeter).Share).admit
+		a.tls.GetConfigForClient = a.handshakes.admit
 	}
 	return a
 }
@@ -68,6 +70,7 @@ func (a *acceptor) run() {
 	for {
 		// The work in hand goes first. A crowd that a saturated node has no time for stays with the kernel.
 		runtime.Gosched()
+		a.handshakes.awaitRoom()
 		tcp, err := a.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):

@@ -48,6 +48,7 @@ type handshakeLimit struct {
 	// Each holds the free tokens. A token is the time by which its handshakes so far are paid for.
 	pools, others chan time.Time
 	cpuShare      func() float64
+	waiting       chan struct{} // an element for each handshake that waits, as far as there is room
 }
 
 const (
@@ -59,16 +60,25 @@ const (
 	// maxHandshakeWait is how long clients are told to wait for a node. A crowd that is too large to
 	// serve is closed after it, and so asks elsewhere before promise 4 falls due.
 	maxHandshakeWait = 3 * time.Second
+	// maxWaiting is how many may wait before the node stops accepting. In the kernel's backlog a client costs
+	// nothing. Accepted and then closed, it costs a goroutine and a hello, and it dials again.
+	maxWaiting = 256
 )
 
 func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
 	tokens := max(1, cores/2)
-	l := &handshakeLimit{make(chan time.Time, tokens), make(chan time.Time, tokens), cpuShare}
+	l := &handshakeLimit{make(chan time.Time, tokens), make(chan time.Time, tokens), cpuShare, make(chan struct{}, maxWaiting)}
 	for range tokens {
 		l.pools <- time.Time{}
 		l.others <- time.Time{}
 	}
 	return l
+}
+
+// awaitRoom returns once fewer than maxWaiting handshakes wait, which takes maxHandshakeWait at most.
+func (l *handshakeLimit) awaitRoom() {
+	l.waiting <- struct{}{}
+	<-l.waiting
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
@@ -77,6 +87,11 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	c, tokens, began := hello.Conn.(*conn), l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
 		tokens = l.others
+	}
+	select {
+	case l.waiting <- struct{}{}:
+		defer func() { <-l.waiting }()
+	default: // it was accepted before the others had sent their hellos
 	}
 	var paid time.Time
 	select {
