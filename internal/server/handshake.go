@@ -102,8 +102,12 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	if _, closed := socket.LastHeard(c.Conn); closed {
+	silence, closed := socket.LastHeard(c.Conn)
+	if closed {
 		return nil, errClientLeft
+	}
+	if heard := time.Now().Add(-silence); heard.Before(began) {
+		began = heard // the hello has waited in the kernel too
 	}
 	if l.cpuShare() > saturatedShare {
 		debt := max(time.Until(paid), 0) + stormGap

@@ -206,19 +206,16 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 }
 
 func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) {
-	for hellos, pauses := range map[int]bool{stormBurst + maxWaiting/2: false, 3500: true} {
+	for hellos, pauses := range map[int]bool{maxWaiting / 2: false, 3500: true} {
 		synctest.Test(t, func(t *testing.T) {
 			limit := newHandshakeLimit(1, func() float64 { return 1 })
-			crowd, began := sendHellos(t, limit, stormBurst+1), time.Now()
-			synctest.Wait()
-			rest := sendHellos(t, limit, hellos-stormBurst-1)
+			crowd, began := sendHellos(t, limit, hellos), time.Now()
 			synctest.Wait()
 			limit.awaitRoom()
 			if paused := time.Since(began); paused > 0 != pauses || paused > maxHandshakeWait {
 				t.Errorf("after %d hellos, accepting paused for %v", hellos, paused)
 			}
 			crowd.Wait()
-			rest.Wait()
 		})
 	}
 }
