@@ -3,7 +3,7 @@
 Offered more than it can serve, a node should keep serving, refuse the rest in time, and be normal once the load is. It
 must also never refuse what it could have answered within promise 4. Five designs tried this. The first four each
 measured the overload in another way, and each mended a side effect of the one before. **The fifth measures nothing:**
-a node works on 2,048 calls, and the others queue for 400 ms ([the rule](../docs/flow-control.md#one-admission-rule)).
+a node works on 512 calls, or 2,048 if it has the time, and the others queue for 400 ms ([the rule](../docs/flow-control.md#one-admission-rule)).
 
 ## Why one limit is enough
 
@@ -23,28 +23,38 @@ The earlier designs fought three things that were not admission's to cure.
 
 Whole files are counted, with their comments, at `64372e7`. The aim was half the lines and a third of the constants.
 
-## What the limit earns
+## A fixed limit collapsed
 
-**In our one trial, nothing.** `surge --deployed --duration 6s --surge-rate 24000` is eight times the peak for a second.
-Three runs in turn, on a host that was short of processors:
+The limit began as one number, 2,048, and passed every scene on one machine. A trial without it showed nothing either:
+`surge --deployed --duration 6s --surge-rate 24000` had a p99 of 1,518, 4,317 and 1,694 ms with it (the second with
+43,845 late, which we did not trace), and 1,476, 1,527 and 1,699 without. Those callers bound themselves.
 
-| | proposal p99, ms | late for promise 4 | refused |
-|---|---|---|---|
-| with the limit | 1,518, 4,317, 1,694 | 0, 43,845, 0 | 0 |
-| without | 1,476, 1,527, 1,699 | 0 | 0 |
+Then came five separate machines of two cores under the audit's load, whose HTTP callers speak only HTTP/1.1 and wait
+10 s. **One freeze of a majority, for 8 s, cost `64372e7` 361,000 owed answers, and it never recovered under load.** No
+answer was wrong. The nodes' links went down and up, since their readers queued behind thousands of goroutines. Timers
+took a fifth of a node and new connections a quarter, and with the rest 2,048 calls could not end in time. Five nodes on
+two cores of one machine had shown the same with callers that wait a second.
 
-Those callers have at most 8,000 requests in flight, which is under five times 2,048, so the limit was hardly reached
-and the queue was theirs. We did not trace the one bad run. The limit stays for callers with no bound of their own:
-[with none on either side](#what-happens-with-no-limit) the cluster once stopped deciding for good.
+The same freeze on fresh machines, one run for each figure. *Missed* counts the attempts that began 5 s or more after the
+waking, and ended within 18 s of it, late or with no answer. It leaves out those that hung, which flatters a collapse.
 
-**What it costs.** A fixed number suits one speed of machine. Five nodes on two cores take over a second for 5 × 2,048
-calls, and callers that give up after one then get nothing. With a core each, or 3 s of patience, they get about 90% of
-capacity. A limit that follows the wait would cure that, and is where the first design began.
+| | missed | |
+|---|---|---|
+| `9d2984a` | 268,000 | serves again after 12 s |
+| 2,048 calls | 118,000 | collapse |
+| and the acceptor yields before each connection | 112,000 | collapse |
+| and it stops while 256 handshakes wait, but does not yield | 98,000 | collapse |
+| both, and no timer is shorter than 100 ms | 90,000 | collapse |
+| 512 calls, and those timers | 162,000 | collapse |
+| the same, and it yields; stops; does both | 23,000; 17,000; 21,000 | recovers |
+| 512 calls, the usual timers, and both | 2,250 | recovers |
+| 512 to 2,048 calls, and it yields | 82,000, 45,000 | serves half or more |
+| **512 to 2,048 calls, and both** | **394, 58** | normal within 3 s |
 
-**And a frozen majority on two-core machines.** Under the audit's load, whose HTTP callers speak only HTTP/1.1 and wait
-10 s, one freeze of 8 s cost `64372e7` 361,000 owed answers, where the old rules had missed 75,559 on other machines. It
-had not recovered 20 s later, and after the three long freezes it never did. The nodes' links went down and up, since
-their readers queued behind thousands of goroutines. Timers took a fifth of a node, and new connections a quarter.
+So it takes fewer calls and fewer new connections together. Slow disks need the 2,048, so the places beyond 512 are
+handed out by a goroutine that yields before each, which takes no time only if a core is idle. The aim was to miss none.
+The freezes of 20 and 30 s were not repeated, and the last row's build polled its count of handshakes, where the code
+now waits on a channel. The price is that a pool's storm keeps other new clients in the kernel's backlog too.
 
 The old rules went together (`880aa56`), so we cannot say what each alone was worth. What follows is the record of
 them, in the words of their day: *the door* is admission, and none of the files named exists any more.
@@ -549,6 +559,7 @@ recorder and client.
 
 ## Wrong guesses
 
+- *One fixed limit suits slow disks and a saturated processor alike.* They need limits that are four times apart.
 - *A node must tell slow from overloaded, and refuse early.* A late refusal needs no such judgement.
 - *The shortest wait ever seen is a fair baseline.* Links that grew slower then passed for overload, for as long as they
   stayed slow.
