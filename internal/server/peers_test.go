@@ -100,15 +100,21 @@ func TestANodeStartsOnlyWithItsOwnCertificate(t *testing.T) {
 	c.get("/readyz").isProblem(503, "not-ready")
 }
 
-// Parsed, a certificate can take forty times its size, and a thousand strangers may shake hands at once.
+// Parsed, a hello or a certificate takes many times its size, and a thousand strangers may shake hands at once.
 func TestAStrangersHandshakeAtThePortForPeersMustBeSmall(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)
-	a, stranger := l.members[0], l.holding("")
+	a, stranger, padded := l.members[0], l.holding(""), l.certificate("b", almighty, tomorrow)
 	a.start()
-	stranger.TLS.NextProtos = slices.Repeat([]string{"a"}, 20_000)
+	chain := &padded.TLS.Certificates[0].Certificate
+	*chain = slices.Repeat(*chain, 200)
+	if err := a.knock(padded); err == nil || strings.Contains(err.Error(), "certificate") {
+		t.Errorf("200 certificates were read and judged: %v", err)
+	}
+
+	stranger.TLS.NextProtos = slices.Repeat([]string{"a"}, 2000)
 	stranger.TLS.VerifyConnection = func(tls.ConnectionState) error {
-		t.Error("a hello of 40 KB was answered")
+		t.Error("a hello of 5 KB was answered")
 		return nil
 	}
 	if a.knock(stranger) == nil {

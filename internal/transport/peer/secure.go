@@ -17,6 +17,10 @@ const diallerName = "from-%d.verdict"
 // handshakeRecord is the first byte of TLS.
 const handshakeRecord = 22
 
+// maxClientHello is over twice what a node sends. Parsed, a stranger's can take twenty times its size
+// for as long as its handshake lasts, and the server's watch on memory cannot close these connections.
+const maxClientHello = 4 << 10
+
 var errMixed = &refusal{"tls", "one end uses TLS and the other does not; give --tls to every node or to none"}
 
 // secure puts TLS on a new connection, if the network has a Guard. It succeeds
@@ -26,11 +30,18 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		return nil
 	}
 	config, side := n.config.Guard.ForPeers(), tls.Server
+	beneath := &handshakeConn{Conn: c.outlet, room: access.MaxHandshakeBytes}
 	if dialled {
 		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
+	} else {
+		own := &config.Certificates[0]
+		beneath.room, config.Certificates = maxClientHello, nil
+		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // called once the hello is accepted
+			beneath.room += access.MaxHandshakeBytes - maxClientHello
+			return own, nil
+		}
 	}
 	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
-	beneath := &handshakeConn{Conn: c.outlet, room: access.MaxHandshakeBytes}
 	stream := side(beneath, config)
 	err := stream.Handshake()
 	beneath.done = true
