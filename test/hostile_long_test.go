@@ -72,6 +72,11 @@ var attacks = map[string]struct {
 			a.dial("h2")
 		}
 	}},
+	"a stranger's hellos": {3000, func(a attacker) {
+		a.tls = a.tls.Clone()
+		a.tls.VerifyConnection = func(tls.ConnectionState) error { <-a.ctx.Done(); return a.ctx.Err() }
+		a.dial(slices.Repeat([]string{"h2"}, 10000)...)
+	}},
 	"a stranger's unfinished health checks": {20, func(a attacker) {
 		a.openStreams(16000, []byte("\x00\x00\x40\x00\x00x"), grpcCall("/grpc.health.v1.Health/Check", "")...)
 	}},
@@ -155,6 +160,26 @@ func TestNoClientTakesANodePastOneGiB(t *testing.T) {
 	}
 }
 
+func TestNoCallerTakesTheProxyPastOneGiB(t *testing.T) {
+	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	sidecar, err := c.StartProxy(t.Context(), localtest.Binary(t))
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), attackTime)
+	defer stop()
+	var attacking sync.WaitGroup
+	for range 100 {
+		attacking.Go(func() { attacker{ctx: ctx, addr: sidecar.Addr}.openStreams(4000, nil, ":method", "GET", ":path", "/") })
+	}
+	<-ctx.Done()
+	attacking.Wait()
+	peak := peakMiB(t, sidecar)
+	if t.Logf("the proxy held %d MiB at most", peak); peak > 1024 {
+		t.Fail()
+	}
+}
+
 func peakMiB(t *testing.T, n *local.Node) uint64 {
 	process, err := procfs.NewProc(n.PID())
 	if err != nil {
@@ -168,16 +193,25 @@ func peakMiB(t *testing.T, n *local.Node) uint64 {
 }
 
 // dial returns a writer that discards everything if the node will not have the connection.
-func (a attacker) dial(protocol string) io.Writer {
-	config := a.tls.Clone()
-	config.NextProtos = []string{protocol}
-	conn, err := (&tls.Dialer{Config: config}).DialContext(a.ctx, "tcp", a.addr)
+func (a attacker) dial(protocols ...string) io.Writer {
+	conn, err := new(net.Dialer).DialContext(a.ctx, "tcp", a.addr)
 	if err != nil {
 		return io.Discard
 	}
-	conn.(*tls.Conn).NetConn().(*net.TCPConn).SetReadBuffer(4 << 10)
-	context.AfterFunc(a.ctx, func() { conn.(*tls.Conn).NetConn().Close() })
-	if protocol == "h2" {
+	tcp := conn.(*net.TCPConn)
+	context.AfterFunc(a.ctx, func() { tcp.Close() })
+	if a.tls != nil {
+		config := a.tls.Clone()
+		config.NextProtos = protocols
+		config.ServerName, _, _ = net.SplitHostPort(a.addr)
+		secure := tls.Client(tcp, config)
+		if conn = secure; secure.Handshake() != nil {
+			tcp.Close()
+			return io.Discard
+		}
+	}
+	tcp.SetReadBuffer(4 << 10)
+	if protocols[0] == "h2" {
 		go io.Copy(io.Discard, conn) // flow control holds the answers back
 	}
 	return conn
