@@ -53,6 +53,33 @@ The price: a win from before TLS was turned on has no identity, and its retry is
 - The fault proxies learn who dialled from the hello, which TLS hides. The dialler now puts its id where the server's
   name goes.
 
+## Under attack
+
+Someone who wrote none of the service read the code behind each claim of [the page](../docs/security.md), and tried what looked weak on
+three real nodes with four threads each. Each figure is of one run.
+
+| the attack | needs | before | the cause, and its cure | after |
+|---|---|---|---|---|
+| 2,000 requests on one connection, with twelve certificates that sign each other | nothing | `/livez` took 10.6 s; 23 s of processor | Only a good chain was remembered, and `crypto/x509` tries up to a hundred signatures with the stranger's keys. Chains are now trusted from the top down, and a refusal lasts a second. | 0.3 s of processor |
+| 1,000 large hellos and certificates at the peer port | nothing | 846 MiB | The bound on a handshake was only on the other port. | 112 MiB |
+| 1,020 hellos of 31 KB there, beside 48,000 answers not taken | nothing | **1,182 MiB**, with that bound | A list of one-letter protocols is twenty times its size once parsed, and the watch on memory sees only clients. A hello now has 4 KiB. | 821 MiB |
+| 22,000 answers not taken, or 20,000 waits | nothing; waits need a right | `/livez` said `429` | Kubernetes would have restarted every node. Probes now reserve nothing. | `200` |
+| 32,000 inspections, each with its own query | `admin`, or no TLS | every client was cut off | The audit log remembered each for a minute. It now sums up after 1 MiB. | 135 MiB |
+| two lengths, through the proxy | its port | **decided `5\r\n`, and ran a body as a request** | The proxy had a `net/http` server of its own, without the node's cure. It now shares the node's connections. | `400` |
+| 400,000 answers not taken, at the proxy | its port | 2,271 MiB | The same. | 798 MiB |
+| HTTP/2 with `content-length: 5` and no data | a right | **decided the empty value** | `net/http` holds a request to its length only once data comes. | `400` |
+
+Three of these were doors that had been closed in one place and left open in its twin: the other port, and the proxy. The first cure of the
+peer port copied the client port's bound, and was not enough, since the limits of the two ports add up.
+
+**What held.** A fuzzer mutated valid requests in HTTP/1.1, HTTP/2, gRPC and the Go client's stream, listings with forged cursors, peers' hellos,
+and the TLS records beneath them. It sent some 780,000 before the cures, as a stranger, a tenant, an observer and without TLS, to both ports and the
+proxy. Nothing panicked, no slot outside the tenant's prefix was read or decided, no line of the log was forged, and only the identities' own series were
+added to the metrics. It was blind to coverage, ran for 25 s, and was not kept. Values of 64 KiB at all five nodes, with 300 batches of rivals at once,
+took a node to 966 MiB, so the 1 GiB has little to spare.
+
+**Not checked.** `govulncheck` could not reach its database, and `npm audit` was refused. Nothing was sent as a node with a valid certificate.
+
 ## What it costs
 
 `taskset -c 0-11 verdict bench peak --duration 10s [--go-client] [--tls]`, five nodes on a quiet machine. Proposals'
