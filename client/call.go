@@ -10,8 +10,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// There is one way to retry. A call whose attempt fails goes to the next of its slot's replicas at
-// once. When none is left it backs off, together with all such calls of its group.
+// Retries. When an attempt fails, its call goes on at once to the next of the slot's replicas. When none is left,
+// the call backs off, together with all the other calls of its group that are in the same state.
 
 const (
 	// maxAttempts of one call in flight are enough to get past two failed replicas.
@@ -31,7 +31,7 @@ type call struct {
 
 	attempts  []*attempt // since it last backed off, and older ones still in flight
 	backedOff bool
-	trialFor  *backoff // whose calls wait to hear how this one fares
+	trialFor  *backoff // set if this call is the half-open probe of that circuit breaker
 
 	sent  bool  // some node may have received the request
 	cause error // the latest failure
@@ -50,11 +50,11 @@ type attempt struct {
 	rank   uint64 // in the link's queue
 	hedge  bool   // another attempt of the call was in flight when this one began
 
-	since   time.Time // when it was queued, and then when it was sent
-	id      uint64    // zero until it is sent
-	prompt  bool      // it is no read that waits, so it can be late and counts in the window
-	late    bool
-	refused bool
+	since     time.Time // when it was queued, and then when it was sent
+	id        uint64    // zero until it is sent
+	immediate bool      // an answer is due at once, unlike for a read that waits; so it can be late, and counts in the window
+	late      bool
+	refused   bool
 
 	handle func(reply stream.Reply, took time.Duration) // in place of a call, for the client's own requests
 }
@@ -107,7 +107,7 @@ func (call *call) advance() {
 }
 
 func (call *call) try(l *link, direct bool) {
-	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, prompt: call.request.Wait == 0}
+	a := &attempt{call: call, link: l, direct: direct, rank: call.rank, hedge: call.inFlight() > 0, immediate: call.request.Wait == 0}
 	call.attempts = append(call.attempts, a)
 	l.enqueue(a)
 }
@@ -132,7 +132,7 @@ func (call *call) fail(a *attempt, cause error) {
 	a.call = nil
 	call.cause = fmt.Errorf("%s: %w", a.link.address, cause)
 	call.sent = call.sent || a.id != 0
-	call.request.Wait = 0 // from now on it needs an answer soon, and the caller of a wait asks again
+	call.request.Wait = 0 // the next attempt does not wait, so that it is answered soon; Client.Wait asks again
 	if !slices.ContainsFunc(call.attempts, func(b *attempt) bool { return !b.withdrawn() && !b.late }) {
 		call.advance()
 	}
@@ -151,7 +151,7 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	default:
 		beaten := call.beatenBy(a, now)
 		call.end(reply, nil)
-		if a.prompt {
+		if a.immediate {
 			a.link.observe(reply.Outcome, now.Sub(a.since))
 		}
 		for _, l := range beaten {
@@ -169,13 +169,15 @@ func (call *call) giveUp(reason error) {
 	call.end(stream.Reply{}, call.unlessSent(because(ErrUnavailable, reason), reason))
 }
 
-// deny ends a call whose credential is refused. An attempt in flight may have been let in before that.
+// deny ends a call whose credential was refused. A proposal's outcome may still be unknown, since an earlier
+// attempt may have been accepted.
 func (call *call) deny(denial error) {
 	call.withdraw()
 	call.end(stream.Reply{}, call.unlessSent(denial, denial))
 }
 
-// unlessSent returns err, but for a proposal that may have reached a node. The attempts must have been withdrawn.
+// unlessSent returns err, unless the call is a proposal that may have reached a node: then it returns an
+// [UnknownOutcomeError]. The attempts must have been withdrawn.
 func (call *call) unlessSent(err, reason error) error {
 	if call.request.Kind == stream.Propose && call.sent {
 		return &UnknownOutcomeError{Slot: call.request.Slot, Key: call.request.Key, Err: reason}
@@ -208,8 +210,8 @@ func (call *call) withdraw() {
 
 // backoff is a circuit breaker for one group: it holds the calls that no replica would take.
 //
-// If each retried by itself, the retries would grow with the backlog. So one call in each
-// retryInterval makes a trial, and all go on once an answer shows that the group is back.
+// If each call retried by itself, the retries would grow with the backlog. So only one call in each retryInterval
+// is sent, as a half-open probe, and all the others resume once an answer shows that the group is back.
 type backoff struct {
 	group int
 	calls []*call
@@ -244,8 +246,9 @@ func (call *call) resume(trialFor *backoff) {
 	call.advance()
 }
 
-// endBackoff lets the calls of the group go on, if this call's outcome gives reason to. A trial's always
-// does. Any other must have taken a majority, since a minority also tells the decisions that it knows.
+// endBackoff resumes the calls that are backed off in this call's group, if its outcome shows that the group is
+// back. Any answer to the half-open probe counts. For another call only Won and Undecided do, which take a
+// majority: a minority can also answer with the decisions that it knows.
 func (call *call) endBackoff(outcome stream.Outcome) {
 	c, b := call.client, call.trialFor
 	if b == nil && len(c.backoffs) > 0 && (outcome == stream.Won || outcome == stream.Undecided) {

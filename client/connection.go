@@ -46,13 +46,13 @@ type connection struct {
 	pingTook  time.Duration // the last one
 	heardAt   time.Time     // when a reply last came, or else the ping left
 	pings     samples
-	roundTrip time.Duration // the least of those, so that load does not look like distance
+	roundTrip time.Duration // the minimum of the pings, so that load does not look like distance
 }
 
 func (l *link) connected() bool { return l.conn != nil && !l.silent }
 
-// want is called for each node that a call might use, so an idle client dials and probes nothing.
-// It reports whether it has begun a dial.
+// want opens the link if need be. It is called for each node that a call might use, and at no other time, so an
+// idle client dials and probes nothing. It reports whether it has begun a dial.
 func (l *link) want(slot string, isEndpoint bool) bool {
 	c := l.client
 	if l.wanted = true; l.connected() {
@@ -92,7 +92,7 @@ func (l *link) setState(conn stream.Caller, dialling bool) {
 	}
 }
 
-// run is the life of one stream.
+// run dials a stream, and then reads its replies until it ends.
 func (l *link) run() {
 	c := l.client
 	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
@@ -169,7 +169,8 @@ func (l *link) replace(conn stream.Caller) {
 	l.silent, l.pinging, l.probing = false, false, false
 }
 
-// noteFault keeps a cause only as text, lest a dial's deadline pass for the caller's. A denial keeps its type.
+// noteFault records why a dial or a stream failed. It keeps only the error's text, so that errors.Is cannot
+// mistake a dial's deadline for the caller's. A refusal of the credential keeps its type.
 func (l *link) noteFault(cause error) error {
 	if !errors.Is(cause, ErrDenied) {
 		cause = errors.New(cause.Error())

@@ -8,18 +8,21 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// There is one way to detect a slow or failed node: another replica does what it did not.
+// Failure detection. A node counts as slow or failed only when another replica has answered a call that it did
+// not.
 //
-// Being late is no proof, since the whole cluster may be slow. So a link hedges only one late
-// attempt in each hedge delay. If the hedge overtakes it, the node is a suspect, and all its calls
-// move at once. Calls pass over a suspect until a probe clears it, so no caller pays to find out.
+// Lateness alone proves nothing, since the whole cluster may be slow. So in each hedge delay a link sends just one
+// late attempt to another replica as well (a hedge). If that replica answers first, the node becomes a suspect,
+// and all its calls move to other nodes at once. Calls skip a suspect until a background probe clears it, so no
+// caller waits to find out whether it has recovered.
 const (
-	// An attempt is late after hedgeFactor times the median. Two sick nodes of five would drag a higher quantile along.
+	// An attempt is late after hedgeFactor times the median. A higher quantile would not do: if two nodes of five
+	// were slow, it would rise with them.
 	hedgeFactor = 3
 	// minHedgeDelay keeps a pause of the scheduler from passing for a failure.
 	minHedgeDelay = 5 * time.Millisecond
-	// maxHedgeDelay leaves time to get past two failed replicas within the promised two seconds.
-	// The median alone would not: after an outage it is that of the calls that sat it out.
+	// maxHedgeDelay leaves time to get past two failed replicas within the promised two seconds. The bound is
+	// needed after an outage, when the median is that of the calls which waited through it.
 	maxHedgeDelay = 500 * time.Millisecond
 	// keptSamples is how many of the latest times a median or a minimum is taken of.
 	keptSamples = 16
@@ -34,7 +37,7 @@ type health struct {
 	lateAfter  time.Duration // an answer that takes longer is unusual
 	hedgeDelay time.Duration // the same, but bounded
 
-	watched  []*attempt // the prompt attempts that were sent, in order; some may be withdrawn
+	watched  []*attempt // the immediate attempts that were sent, in order; some may be withdrawn
 	watching bool       // a timer will look at them
 
 	suspect     bool
@@ -81,8 +84,9 @@ func (l *link) observe(outcome stream.Outcome, took time.Duration) {
 	l.client.latency[outcome].add(took)
 }
 
-// updateDelay judges by the slowest of the cluster, the node and the way to it. So a node
-// is not late for being far away, or for having groups that are slower than the rest.
+// updateDelay sets the link's hedge delay from the greatest of three times: the client's median for all nodes, its
+// median for this node, and the round trip. So a node is not late for being far away, or for having groups that
+// are slower than the rest.
 func (l *link) updateDelay() {
 	_, win := l.latency[stream.Won].summary()
 	l.queueing = win - l.unloaded
@@ -104,8 +108,8 @@ func (l *link) watchFor(delay time.Duration) {
 	}
 }
 
-// hedgeOldest hedges the oldest attempt that is late, and sets the timer for the next. It comes to
-// the queue only if nothing that was sent is on time: the link is not open, or its window is stuck.
+// hedgeOldest hedges the oldest attempt that is late, and sets the timer for the next. It looks at queued attempts
+// only if every sent one is already late, which means that the link is not open or its window is stuck.
 func (l *link) hedgeOldest() {
 	l.watching = false
 	l.updateDelay()
@@ -130,8 +134,9 @@ func (l *link) hedgeOldest() {
 	}
 }
 
-// hedge asks another replica as well, but none that has itself been stalled for half as long. When
-// all are, as when every disk has suddenly grown slow, a hedge would only undo the round that is on its way.
+// hedge sends the call to another replica as well. It skips any replica that has itself been stalled for half the
+// attempt's age. If all have, as when every disk has suddenly grown slow, a hedge would only preempt the round
+// that is under way.
 func (call *call) hedge(late *attempt, age time.Duration) {
 	if call.inFlight() == maxAttempts {
 		late.late = true
@@ -139,7 +144,7 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 	}
 	avoided := false
 	l, direct := call.choose(func(l *link) bool {
-		stalled := l.shut() || l.stalledFor() > age/2
+		stalled := l.shedsAll() || l.stalledFor() > age/2
 		avoided = avoided || stalled
 		return stalled
 	})
@@ -150,7 +155,8 @@ func (call *call) hedge(late *attempt, age time.Duration) {
 	}
 }
 
-// stalledFor returns the age of the oldest attempt that is waited for, of those sent since the last one that won.
+// stalledFor returns the age of the oldest unanswered attempt that was sent after the last one that won. Earlier
+// ones do not count, since the node has made progress since.
 func (l *link) stalledFor() time.Duration {
 	for _, a := range l.watched {
 		if !a.withdrawn() && a.id > l.lastWon {
@@ -160,11 +166,12 @@ func (l *link) stalledFor() time.Duration {
 	return 0
 }
 
-// beatenBy returns the nodes that refused what the winner could do, or that have had the call for over twice
-// as long. One that has won a later call meanwhile is spared: the trouble was the slot's, as in a duel.
+// beatenBy returns the nodes that become suspects now that winner has been answered: those that refused the call,
+// or have had it for over twice as long. A node that has won a later call meanwhile is spared, since the delay was
+// then particular to this slot, as when two proposers duel.
 func (call *call) beatenBy(winner *attempt, now time.Time) (beaten []*link) {
 	for _, a := range call.attempts {
-		overtaken := !a.withdrawn() && a.prompt && now.Sub(a.since) > 2*now.Sub(winner.since)
+		overtaken := !a.withdrawn() && a.immediate && now.Sub(a.since) > 2*now.Sub(winner.since)
 		if (a.refused || overtaken) && (a.id == 0 || a.id > a.link.lastWon) {
 			beaten = append(beaten, a.link)
 		}
@@ -180,9 +187,9 @@ func (l *link) markSuspect(cause error) {
 	l.abandon(cause)
 }
 
-// probeIfDue has the node read an undecided slot of the given slot's group. A node that is cut off
-// from its peers would answer a ping; this takes a majority, and writes nothing. The gap
-// between probes doubles, so a short stall is soon forgiven.
+// probeIfDue has the node read an unused slot of the given slot's group. A ping would not do, since a node that is
+// cut off from its peers answers those. This read takes a majority, and writes nothing. The gap between probes
+// starts small and doubles, so a node is soon cleared after a short stall.
 func (l *link) probeIfDue(slot string) {
 	gap := min(max(l.probedAt.Sub(l.suspectedAt), l.hedgeDelay), retryInterval)
 	if l.probing || l.suspect && time.Since(l.probedAt) < gap {

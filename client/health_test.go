@@ -36,7 +36,7 @@ func TestAllCallsLeaveAFrozenNodeThatIsASuspectAlready(t *testing.T) {
 // On slow disks every call that is moved needs two phases.
 func TestANodeThatHasWonALaterCallIsNotSuspectedForOneSlowSlot(t *testing.T) {
 	now, c := time.Now(), new(call)
-	slow := &attempt{call: c, link: &link{lastWon: 2}, prompt: true, since: now.Add(-time.Second)}
+	slow := &attempt{call: c, link: &link{lastWon: 2}, immediate: true, since: now.Add(-time.Second)}
 	c.attempts = []*attempt{slow}
 	for id, want := range map[uint64]int{1: 0, 3: 1} {
 		if slow.id = id; len(c.beatenBy(&attempt{since: now}, now)) != want {

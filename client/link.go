@@ -11,20 +11,22 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// There is one bound on what is in flight: each link's window. Calls beyond it queue in the client,
+// Flow control. Each link has a window, which bounds its calls in flight. Calls beyond it queue in the client,
 // where they delay none of the node's other callers, and where one that is given up is never sent.
 //
-// The window is baseWindow, or by Little's law what nodeRate needs where distance or disks make calls slow.
-// A node that sheds calls narrows it further, as loss does in TCP.
+// The window is at least baseWindow. Where distance or slow disks make calls take long, it grows to what nodeRate
+// calls a second need (Little's law). When a node sheds calls the window shrinks, as TCP's does on a loss.
 const (
 	baseWindow = 256
 	nodeRate   = 3200 // calls a second, which a node on one core can serve
-	minWindow  = 16   // for a node that answers any
+	minWindow  = 16   // after any answer that is not a shed
 	maxWindow  = 2048 // all that a node works on at once
-	// answersPerShed is how many answers make up for one call that was shed, while a node sheds.
+	// answersPerShed is how many answers widen the window by one, while the node has shed lately. Each call that
+	// it sheds narrows the window by at least one.
 	answersPerShed = 32
 
-	// queueingPerGap is the time that calls spend queueing at a node, over the gap between writes to it.
+	// queueingPerGap sets the gap between writes to a node: the time that calls spend queueing there, divided by
+	// this.
 	queueingPerGap = 4
 )
 
@@ -41,10 +43,10 @@ type link struct {
 
 	pending  map[uint64]*attempt // sent and not answered, withdrawn or not
 	lastID   uint64
-	inFlight int        // how many of those are prompt
+	inFlight int        // how many of those are immediate
 	queue    []*attempt // by rank
 
-	allowed float64 // in flight, by the node's shedding
+	allowed float64 // the congestion window: how many may be in flight, given what the node has shed
 	shedAt  time.Time
 
 	lastWon  uint64 // the greatest id of an attempt that has won
@@ -55,23 +57,26 @@ type link struct {
 }
 
 func (l *link) hasRoom() bool {
-	// A stand-in for the home needs two round trips to a majority, and as much again clears a backlog.
+	// A replica that stands in for a slot's home needs two round trips to a majority. Twice that leaves room to
+	// clear a backlog.
 	slowness := max(l.unloaded, 4*l.toMajority)
 	return l.connected() && l.inFlight < int(min(max(baseWindow, nodeRate*slowness.Seconds()), l.allowed))
 }
 
-// shut reports whether the node has shed everything. It then gets one attempt in each retryInterval.
-func (l *link) shut() bool { return l.allowed < 1 }
+// shedsAll reports whether the node has shed everything. It then gets one attempt in each retryInterval.
+func (l *link) shedsAll() bool { return l.allowed < 1 }
 
-// noteWait takes the time for which an attempt has waited. A node that is short of processor time
-// wins other calls meanwhile, or is late even with a ping. Only other waits are put down to distance or disks.
+// noteWait raises the estimate of a win's unloaded latency, given how long an attempt has waited. Only waits that
+// are due to distance or disks may count, since a wider window would make a busy node worse. So it counts only the
+// time since the node last won a call, and nothing while the node is late even with a ping.
 func (l *link) noteWait(waited time.Duration, now time.Time) {
 	if l.pingTook < maxRoundTrip && (!l.pinging || now.Sub(l.pingedAt) < maxRoundTrip) {
 		l.unloaded = max(l.unloaded, min(waited, now.Sub(l.wonAt)))
 	}
 }
 
-// noteWin ignores a win that has overtaken much older calls: it was a retry, and answered from memory.
+// noteWin updates the estimate of a win's unloaded latency. It ignores a win that has overtaken much older calls,
+// since that was a retry, answered from memory.
 func (l *link) noteWin(a *attempt, now time.Time) {
 	for len(l.watched) > 0 && l.watched[0].withdrawn() {
 		l.watched[0], l.watched = nil, l.watched[1:]
@@ -83,17 +88,17 @@ func (l *link) noteWin(a *attempt, now time.Time) {
 	l.lastWon = max(l.lastWon, a.id)
 }
 
-// enqueue sends the attempt, or keeps it until there is room. A hedge does not
-// wait for room, or a node that froze during an overload would never be overtaken.
+// enqueue sends the attempt, or queues it until the window has room. A hedge is sent at once. Otherwise, in an
+// overload, no hedge would ever be answered in time to expose a frozen node.
 func (l *link) enqueue(a *attempt) {
-	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shut() || !a.prompt) {
+	if l.hasRoom() && len(l.queue) == 0 || l.connected() && (a.hedge && !l.shedsAll() || !a.immediate) {
 		l.send(a)
 		return
 	}
 	a.since = time.Now()
 	i, _ := slices.BinarySearchFunc(l.queue, a.rank, func(b *attempt, rank uint64) int { return cmp.Compare(b.rank, rank) })
 	l.queue = slices.Insert(l.queue, i, a)
-	if l.connected() && !l.shut() {
+	if l.connected() && !l.shedsAll() {
 		l.probeIfDue(a.call.request.Slot) // to learn whether distance is what fills the window
 	}
 	l.watchFor(l.hedgeDelay)
@@ -107,7 +112,8 @@ func (l *link) drain(now time.Time) {
 			continue
 		}
 		if a.rank == call.rank && !call.deadline.IsZero() && call.deadline.Sub(now) < l.lateAfter {
-			// In a lasting overload the oldest calls have too little time left. They go last, the newest first.
+			// In a lasting overload the oldest calls have too little time left to succeed. They move to the back
+			// of the queue, in reverse order, so the queue is served last in, first out.
 			a.rank = math.MaxUint64 - a.rank
 			l.enqueue(a)
 			continue
@@ -128,7 +134,7 @@ func (l *link) send(a *attempt) {
 	if request.Direct = a.direct; !a.call.deadline.IsZero() {
 		request.Timeout = max(a.call.deadline.Sub(now), 1)
 	}
-	if a.prompt {
+	if a.immediate {
 		l.inFlight++
 		l.watched = append(l.watched, a)
 		l.watchFor(l.hedgeDelay)
@@ -149,9 +155,9 @@ func (l *link) write(a *attempt, request stream.Call, now time.Time) {
 	l.conn.Send(request)
 }
 
-// writeGap returns the time to leave between writes. In a large cluster calls reach
-// each link in a trickle, and a packet costs a node more than the call in it. Where
-// many will queue anyway, they lose little by leaving together.
+// writeGap returns the time to leave between writes, so that more calls share each packet. In a large cluster each
+// link gets only a trickle of calls, and a packet costs a node more than the call in it. The gap is a fraction of
+// the time that calls queue at the node anyway, so it adds little to their wait.
 func (l *link) writeGap() time.Duration {
 	if l.inFlight < minWindow {
 		return 0
@@ -161,7 +167,7 @@ func (l *link) writeGap() time.Duration {
 
 // cancel tells the node to stop waiting on behalf of a withdrawn attempt. Any other ends by its timeout.
 func (l *link) cancel(a *attempt) {
-	if !a.prompt && l.pending[a.id] == a {
+	if !a.immediate && l.pending[a.id] == a {
 		l.conn.Send(stream.Call{ID: a.id, Kind: stream.Cancel})
 	}
 }
@@ -173,7 +179,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		return
 	}
 	delete(l.pending, a.id)
-	if a.prompt {
+	if a.immediate {
 		l.inFlight--
 		l.adjustWindow(reply.Outcome, now)
 	}
@@ -189,8 +195,9 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 		call.fail(a, because(errRefused, errors.New(reply.Value)))
 	case reply.Outcome != stream.Overloaded:
 		call.answer(a, reply, now)
-	case a.prompt && call.inFlight() == 1:
-		// The call takes its old place in the queue, since any other replica would need a round more.
+	case a.immediate && call.inFlight() == 1:
+		// The node shed the call. It goes back to its old place in this link's queue, since any other replica
+		// would need an extra round of Paxos.
 		call.sent, call.cause = true, ErrOverloaded
 		call.forget(a)
 		call.try(l, a.direct)
@@ -209,8 +216,8 @@ func (l *link) adjustWindow(outcome stream.Outcome, now time.Time) {
 			growth /= answersPerShed
 		}
 		l.allowed = min(max(l.allowed+growth, minWindow), maxWindow)
-	case !l.shut():
-		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shut() {
+	case !l.shedsAll():
+		if l.allowed, l.shedAt = min(l.allowed-1, float64(l.inFlight)), now; l.shedsAll() {
 			l.client.after(retryInterval, func() {
 				l.allowed = max(l.allowed, 1)
 				l.drain(time.Now())

@@ -86,7 +86,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		case err == nil:
 			return page, nil
 		case !refused:
-			if cause == nil { // a node's own words say more
+			if cause == nil { // an error from a node is more informative than a timeout
 				cause = fmt.Errorf("%s: %w", address, err)
 			}
 		case strings.HasSuffix(refusal.Type, ":conflicting-decisions"):

@@ -75,7 +75,8 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	return cmp.Or(suspect, opening), suspect != nil
 }
 
-// dialLongestFailed gives each endpoint its turn. Two dead ones at the head of the list would otherwise take every dial.
+// dialLongestFailed dials the endpoint whose last failure is the oldest, so that every endpoint is tried. In the
+// order of the list, two dead ones at its head would take every dial.
 func (c *Client) dialLongestFailed(slot string) {
 	var longest *link
 	for _, l := range c.endpoints {
@@ -124,8 +125,8 @@ func (c *Client) groupOf(slot string) int {
 	return int(c.layout.Locate(slot).Group)
 }
 
-// unusedSlot returns a name that nobody has proposed for, in a group in which l
-// holds a seat if there is one, and for choice in the group of the given slot.
+// unusedSlot returns a name that nobody has proposed for. If possible the name is in a group in which l's node
+// holds a seat, and preferably in the group of the given slot.
 func (l *link) unusedSlot(like string) string {
 	c, prefix := l.client, stream.ProbePrefix+rand.Text()
 	group, seated := c.groupOf(like), func(holders []*link) bool { return slices.Contains(holders, l) }

@@ -27,7 +27,7 @@ is better on four cores, and lost in the noise otherwise. We kept it.
 **Wrong guess:** we expected one core to gain most. It gains least, and is twice as fast as four. The likely reason is
 that on one core a wake-up is a switch inside Go's scheduler, while on several it has to rouse an idle processor.
 
-The non-blocking write is a `net.Conn` (`socket/outlet.go`) beneath the framing, so TLS can go on top and inherit it.
+The non-blocking write is a `net.Conn` (`socket/socket.go`) beneath the framing, so TLS can go on top and inherit it.
 
 ## Telling that a node is down
 

@@ -45,7 +45,7 @@ room went on together. Each now checks again: 223, 821 and 842 MiB.
 
 At 12,000 decisions a second on one core each, HTTP/2 was about a third of a node's time. Two things in that were waste.
 net/http flushes an answer's headers and body apart (11%), and each request's new goroutine outgrows its stack (5%). So writes
-are now joined (`server/coalesce.go`), and the stack is grown once. Six runs in turn, on a machine with one other cluster:
+are now joined (`server/conn.go`), and the stack is grown once. Six runs in turn, on a machine with one other cluster:
 
 | | neither | writes joined | and the stack grown |
 |---|---|---|---|

@@ -29,7 +29,7 @@ func buildRelease(t *testing.T, disk, wire int) string {
 --- internal/store/store.go
 -const FormatVersion = %d
 +const FormatVersion = %[1]d + %d
---- internal/transport/peer/hello.go
+--- internal/transport/peer/handshake.go
 -const Protocol = %d
 +const Protocol = %[3]d + %d
 `, store.FormatVersion, disk, peer.Protocol, wire))

@@ -14,23 +14,23 @@ import (
 
 // A replica has no clock, so a timer looks at each slot for as long as somebody waits for it.
 //
-// That time has passed is no reason to act. A live connection loses nothing, so on slow disks or
-// a busy machine the replies are on their way, and a new ballot would undo a round that is nearly
-// over. A replica therefore has two rules:
+// A timeout alone is no reason to retry. A live TCP connection loses nothing, so on slow disks or a busy machine
+// the replies are still on their way, and a new ballot would preempt a round that is nearly over. A replica
+// therefore has two rules:
 //
 //   - It asks again when a connection has broken, or after Patience.
 //   - It begins no ballot while another replica's round is at work on the slot.
 //
-// A proposer asks every seat, so a round that has not asked this replica is not at work. That is
-// how the rounds that an outage has left half done are told from slow ones, and finished. A
+// A proposer sends to every seat, so a round that has not reached this replica lately is taken to be dead. That
+// tells the rounds which an outage left half done, and which must be finished, from those that are only slow. A
 // replica that drops its round undecided, as a read does that finds no vote, tells the others.
 
 const (
 	// Deadline is when a call is given up. Clients are promised 2 s, and a request
 	// may have queued in the kernel before a node sees it.
 	Deadline = 1500 * time.Millisecond
-	// Patience is how long a node that is not suspected may take. Two replicas can
-	// be at fault while an answer is owed, and the third must have as long.
+	// Patience is how long a call waits for a node that is not suspected, before it tries the next. It is a third
+	// of Deadline because two replicas of five may have failed, and the third must still have as long.
 	Patience = Deadline / 3
 	// roundLasts is how long a round counts as at work after it has asked this
 	// replica. A phase may wait for the flush in progress, and then for its own.
@@ -240,15 +240,16 @@ func (g *group) noteRival(m *replica.Message) {
 	}
 }
 
-// rivalAtWork reports whether another replica's round is likely to decide the slot.
-// One below the ballot for which this replica was rejected is as stuck as its own.
+// rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its
+// ballot is below one that has preempted this replica's: it has been preempted too.
 func (g *group) rivalAtWork(slot string) bool {
 	r, heard := g.rivals.rounds[slot]
 	if s := g.open[slot]; !heard || s != nil && r.ballot.Less(s.rejectedFor) {
 		return false
 	}
 	silence := time.Since(r.heard)
-	// A round over a link that no distance explains would outlast the calls that wait for it.
+	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
+	// wait for it.
 	inTime := g.node.links.RoundTrip(r.node) < Deadline/4
 	return inTime && silence < roundLasts && !g.node.suspects(r.node) && !g.node.links.BrokeWithin(r.node, silence)
 }

@@ -27,7 +27,8 @@ type auditLog struct {
 	bytes   int                // of their actions
 }
 
-// auditEvent is what makes two lines alike. Only administrators may choose any of it, or the log could be flooded.
+// auditEvent is the key by which repeated events are counted instead of written. Its fields must not come from a
+// request, unless that is an administrator's. Otherwise a caller could flood the log by varying them.
 type auditEvent struct {
 	kind     string
 	identity string // empty for a stranger, and without TLS

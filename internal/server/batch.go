@@ -18,7 +18,7 @@ import (
 
 // The limits of one batch, over HTTP and gRPC alike.
 const (
-	MaxBatchCalls = 1000
+	maxBatchCalls = 1000
 	MaxBatchBytes = 4 << 20
 )
 
@@ -30,9 +30,9 @@ const (
 
 // The problems of a batch, or of one call of it.
 var (
-	ErrBatchTooLarge = BadRequest.Because("a batch has at most %d calls and %d bytes; nothing was proposed", MaxBatchCalls, MaxBatchBytes)
-	ErrNeitherCall   = BadRequest.Because("a call must be either a propose or a read")
-	ErrWaitInBatch   = BadWait.Because("a read that waits would hold up the whole batch; send it alone")
+	errBatchTooLarge = BadRequest.Because("a batch has at most %d calls and %d bytes; nothing was proposed", maxBatchCalls, MaxBatchBytes)
+	errNeitherCall   = BadRequest.Because("a call must be either a propose or a read")
+	errWaitInBatch   = BadWait.Because("a read that waits would hold up the whole batch; send it alone")
 
 	// The decoder's own error would quote the body, and so perhaps a value.
 	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
@@ -42,18 +42,18 @@ var (
 		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
 )
 
-// Call is one call of a batch: a request, or the problem that keeps it from being one.
-type Call struct {
+// batchCall is one call of a batch: a request, or the problem that keeps it from being one.
+type batchCall struct {
 	Request node.Request
 	Problem *Problem
 }
 
-// DoBatch answers each call as if it had come alone.
-func (h SlotHandler) DoBatch(ctx context.Context, calls []Call) []Answer {
+// doBatch answers each call as if it had come alone.
+func (h SlotHandler) doBatch(ctx context.Context, calls []batchCall) []Answer {
 	answers, valid := make([]Answer, len(calls)), make([]node.Request, 0, len(calls))
 	for i, call := range calls {
 		if call.Problem == nil {
-			call.Problem = Check(call.Request)
+			call.Problem = checkLimits(call.Request)
 		}
 		if call.Problem != nil {
 			answers[i].Problem = h.reject(call.Request, call.Problem)
@@ -81,7 +81,7 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 		p.ServeHTTP(w, r)
 		return
 	}
-	answers := h.DoBatch(ctx, calls)
+	answers := h.doBatch(ctx, calls)
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
 	// One result at a time, since in JSON a value may take six times its size.
@@ -99,26 +99,26 @@ func (h SlotHandler) serveBatch(ctx context.Context, w http.ResponseWriter, r *h
 
 // readBatch uses a decoder that refuses what encoding/json would repair: a name
 // given twice, or text that is not Unicode, which could make two slots one.
-func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]Call, *Problem) {
+func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCall, *Problem) {
 	if r.URL.RawQuery != "" {
 		return nil, BadRequest.Because("a batch takes no query; nothing was proposed")
 	}
-	body, p := readBody(w, r, MaxBatchBytes, ErrBatchTooLarge)
+	body, p := readBody(w, r, MaxBatchBytes, errBatchTooLarge)
 	if p != nil {
 		return nil, p
 	}
 	var batch struct {
 		Calls jsonCalls `json:"calls"`
 	}
-	if err := json.Unmarshal(body, &batch, json.RejectUnknownMembers(true)); errors.Is(err, ErrBatchTooLarge) {
-		return nil, ErrBatchTooLarge
+	if err := json.Unmarshal(body, &batch, json.RejectUnknownMembers(true)); errors.Is(err, errBatchTooLarge) {
+		return nil, errBatchTooLarge
 	} else if err != nil {
 		return nil, errNoBatch
 	}
-	calls := make([]Call, len(batch.Calls))
+	calls := make([]batchCall, len(batch.Calls))
 	for i, call := range batch.Calls {
 		if calls[i] = call.decode(inBase64); calls[i].Problem == errNotBase64 {
-			return nil, errNotBase64 // the other calls may hold text too, which passes for base64
+			return nil, errNotBase64 // refuse the whole batch: its other calls may hold plain text that happens to be valid base64
 		}
 	}
 	return calls, nil
@@ -140,14 +140,15 @@ type jsonCall struct {
 
 type jsonCalls []jsonCall
 
-// UnmarshalJSONFrom stops at the first call too many: 4 MiB have room for a million.
+// UnmarshalJSONFrom stops decoding as soon as there are too many calls. A body of 4 MiB could hold a million,
+// which would take far more memory once decoded.
 func (calls *jsonCalls) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	if token, err := in.ReadToken(); err != nil || token.Kind() != '[' {
 		return errNoBatch
 	}
 	for in.PeekKind() != ']' {
-		if len(*calls) == MaxBatchCalls {
-			return ErrBatchTooLarge
+		if len(*calls) == maxBatchCalls {
+			return errBatchTooLarge
 		}
 		*calls = append(*calls, jsonCall{})
 		if err := json.UnmarshalDecode(in, &(*calls)[len(*calls)-1]); err != nil {
@@ -158,17 +159,17 @@ func (calls *jsonCalls) UnmarshalJSONFrom(in *jsontext.Decoder) error {
 	return err
 }
 
-func (c jsonCall) decode(inBase64 bool) Call {
+func (c jsonCall) decode(inBase64 bool) batchCall {
 	switch {
 	case (c.Propose == nil) == (c.Read == nil):
-		return Call{Problem: ErrNeitherCall}
+		return batchCall{Problem: errNeitherCall}
 	case c.Read != nil && c.Read.Wait != "" && c.Read.Wait != "0s":
-		return Call{Problem: ErrWaitInBatch}
+		return batchCall{Problem: errWaitInBatch}
 	case c.Read != nil:
-		return Call{Request: node.Request{Slot: c.Read.Slot}}
+		return batchCall{Request: node.Request{Slot: c.Read.Slot}}
 	}
 	in := c.Propose
-	call := Call{Request: node.Request{Slot: in.Slot, Propose: true}}
+	call := batchCall{Request: node.Request{Slot: in.Slot, Propose: true}}
 	if in.Value == nil && in.ValueBase64 == nil && !inBase64 {
 		call.Problem = errNoValue
 		return call

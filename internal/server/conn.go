@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -124,7 +125,8 @@ func (c *conn) Close() error {
 	return c.Conn.Close()
 }
 
-// settle notes that all which the connection has received is either answered or reserved for.
+// settle resets the count of received bytes by which closeHeaviest weighs the connection. It is called once all of
+// them have been answered, or are covered by a reservation.
 func (c *conn) settle() { c.received.Store(0) }
 
 type connKey struct{}
@@ -156,7 +158,8 @@ func noteState(served net.Conn, state http.ConnState) {
 
 var errFraming = BadRequest.Because("send either Content-Length or, in HTTP/1.1, Transfer-Encoding. Nothing was proposed")
 
-// begin notes that a request has reached its handler, and returns its problem if its length is in doubt.
+// begin notes that a request has reached its handler. It returns a problem if the request's headers give its
+// length in two ways (see [http1Conn]).
 func (c *conn) begin(w http.ResponseWriter, r *http.Request) *Problem {
 	if r.ProtoMajor == 2 && c.out.Load() == nil {
 		c.out.CompareAndSwap(nil, newCoalescer(c.Conn, c.set.batchGap))
@@ -179,12 +182,13 @@ func (c *conn) begin(w http.ResponseWriter, r *http.Request) *Problem {
 // http1Conn lies between net/http and a connection that may speak HTTP/1, above any TLS. It changes
 // nothing that net/http reads, and makes up for two things that net/http hides from handlers.
 //
-// A request that net/http cannot parse, such as one for the slot "100%", is refused in plain
-// text. Here that refusal becomes a problem document like any other.
+// First, net/http refuses a request that it cannot parse, such as one for the slot "100%", in plain text. Here
+// that refusal becomes a problem document like any other.
 //
-// And net/http drops Content-Length if there is a Transfer-Encoding, and the latter in HTTP/1.0, so the
-// wrong bytes could be decided. Here those names are noticed as they pass. A value that holds such
-// lines can cause a false alarm, which only refuses a request that is chunked or in HTTP/1.0.
+// Second, net/http silently drops Content-Length if there is a Transfer-Encoding, and drops Transfer-Encoding in
+// HTTP/1.0. A sender or proxy that meant the other header would have the wrong bytes decided (request smuggling).
+// So http1Conn watches for those header names in the raw input. A value that holds such lines can cause a false
+// alarm, which refuses only a request that is chunked or in HTTP/1.0.
 type http1Conn struct {
 	net.Conn
 	base   *conn
@@ -252,7 +256,7 @@ func (c *http1Conn) Write(b []byte) (int, error) {
 	if c.answering.Load() || !bytes.HasPrefix(b, []byte("HTTP/1.")) {
 		return c.Conn.Write(b)
 	}
-	_, err := c.Conn.Write(errUnparsable.Last())
+	_, err := c.Conn.Write(errUnparsable.lastResponse())
 	return len(b), err
 }
 
@@ -268,4 +272,93 @@ func linger(c net.Conn) error {
 	c.SetReadDeadline(time.Now().Add(lingerTimeout))
 	_, err := io.Copy(io.Discard, c)
 	return err
+}
+
+// maxQueued is how many bytes may wait in a coalescer before its writer does.
+const maxQueued = 16 << 10
+
+// coalescer joins the writes of an HTTP/2 connection. net/http flushes an answer's headers, its body and a window
+// update one by one, and each flush would be a system call and a packet. Here they are queued, and sent together
+// once the other runnable goroutines have added theirs. On a busy connection, small writes are also spaced by
+// node.Node.BatchGap, like the packets between nodes.
+type coalescer struct {
+	socket net.Conn
+	gap    func() time.Duration
+	next   time.Time // when drain may send again
+
+	mu       sync.Mutex
+	taken    sync.Cond // the queue has been emptied
+	queue    []byte
+	spare    []byte // nil while it is being written
+	draining bool
+	writing  bool
+	err      error
+}
+
+func newCoalescer(socket net.Conn, gap func() time.Duration) *coalescer {
+	c := &coalescer{socket: socket, gap: gap}
+	c.taken.L = &c.mu
+	return c
+}
+
+// Write returns the error of an earlier write, if one has failed.
+func (c *coalescer) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.queue) >= maxQueued && c.err == nil {
+		c.taken.Wait()
+	}
+	if c.err != nil {
+		return 0, c.err
+	}
+	c.queue = append(c.queue, b...)
+	if !c.draining {
+		c.draining = true
+		go c.drain()
+	}
+	return len(b), nil
+}
+
+func (c *coalescer) drain() {
+	for more := true; more; {
+		time.Sleep(time.Until(c.next))
+		runtime.Gosched()
+		c.mu.Lock()
+		if len(c.queue) < maxQueued/4 {
+			gap := c.gap()
+			// After a quiet spell two may go at once: an answer's headers, and its body.
+			c.next = time.Now().Add(max(time.Until(c.next), -gap) + gap)
+		}
+		c.send()
+		more = len(c.queue) > 0 && c.err == nil
+		c.draining = more
+		c.mu.Unlock()
+	}
+}
+
+// send writes the queue, unless another call is at it. It releases the lock meanwhile.
+func (c *coalescer) send() {
+	if c.writing || len(c.queue) == 0 {
+		return
+	}
+	batch := c.queue
+	c.queue, c.spare, c.writing = c.spare, nil, true
+	c.mu.Unlock()
+	c.taken.Broadcast()
+	_, err := c.socket.Write(batch)
+	c.mu.Lock()
+	c.spare, c.writing = batch[:0], false
+	if err != nil {
+		c.err = err
+		c.socket.Close() // so that the reader notices, though nothing more may be written
+		c.taken.Broadcast()
+	}
+}
+
+// finish sends what is queued before the socket is closed, if the kernel has room for it.
+func (c *coalescer) finish() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.socket.SetWriteDeadline(time.Now().Add(time.Millisecond))
+	c.send()
 }

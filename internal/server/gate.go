@@ -7,15 +7,20 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// Gate is the one way from a client to a slot. Whichever protocol a request came by, here its caller
+// gate is the one way from a client to a slot. Whichever protocol a request came by, here its caller
 // is identified, its rights and limits are checked, it is handed to the node, and its outcome is counted.
 // It is the node's [Backend], and its contexts must carry an [exchange].
-type Gate struct {
+type gate struct {
 	node     *node.Node
 	guard    *access.Guard // nil lets anyone do anything
 	metrics  *metrics
@@ -27,7 +32,7 @@ type Gate struct {
 var errGaveUp = Unavailable.Because("the request's time ran out. A proposal may still win: ask again with the same key")
 
 // Do takes one request to the node, and waits for its end.
-func (g *Gate) Do(ctx context.Context, req node.Request) (node.Result, *Problem) {
+func (g *gate) Do(ctx context.Context, req node.Request) (node.Result, *Problem) {
 	x := exchangeOf(ctx)
 	if req.Wait > 0 {
 		x.allowMoreTime(req.Wait)
@@ -36,7 +41,7 @@ func (g *Gate) Do(ctx context.Context, req node.Request) (node.Result, *Problem)
 	return result, x.holdAnswer(result, p)
 }
 
-func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Result, *Problem) {
+func (g *gate) ask(ctx context.Context, from credentials, req node.Request) (node.Result, *Problem) {
 	began, result := time.Now(), node.Result{Outcome: node.Unavailable}
 	tenant, hold, p := g.admit(from, &req)
 	if p == errRateLimited {
@@ -52,7 +57,7 @@ func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Res
 		result = g.node.Do(ctx, req)
 	default:
 		result = g.wait(ctx, req)
-		id, p := g.Identify(from) // the credential or the right may have ended meanwhile
+		id, p := g.identify(from) // the credential or the right may have ended meanwhile
 		if p == nil {
 			p = g.authorize(from, id, &req)
 		}
@@ -72,7 +77,7 @@ func (g *Gate) ask(ctx context.Context, from Caller, req node.Request) (node.Res
 	return result, errGaveUp
 }
 
-func (g *Gate) wait(ctx context.Context, req node.Request) node.Result {
+func (g *gate) wait(ctx context.Context, req node.Request) node.Result {
 	if !exchangeOf(ctx).memory.mayWait() {
 		return node.Result{Outcome: node.Overloaded}
 	}
@@ -88,11 +93,11 @@ func (g *Gate) wait(ctx context.Context, req node.Request) node.Result {
 }
 
 // DoAll takes requests to the node in one burst, and waits until all have ended or ctx has.
-func (g *Gate) DoAll(ctx context.Context, reqs []node.Request) []Answer {
+func (g *gate) DoAll(ctx context.Context, reqs []node.Request) []Answer {
 	x, answers := exchangeOf(ctx), make([]Answer, len(reqs))
 	unanswered := errGaveUp
 	if !x.memory.grow(len(reqs) * callBytes) {
-		unanswered = ErrOverloaded
+		unanswered = errOverloaded
 	}
 	for i := range answers {
 		answers[i].Problem = unanswered
@@ -104,7 +109,7 @@ func (g *Gate) DoAll(ctx context.Context, reqs []node.Request) []Answer {
 		Answer
 		i int
 	}
-	ended, burst := make(chan numbered, len(reqs)), g.Burst()
+	ended, burst := make(chan numbered, len(reqs)), g.beginBurst()
 	for i, req := range reqs {
 		burst.Submit(x.caller, req, func(result node.Result, p *Problem) {
 			if p = x.holdAnswer(result, p); p != nil {
@@ -125,21 +130,21 @@ func (g *Gate) DoAll(ctx context.Context, reqs []node.Request) []Answer {
 	return answers
 }
 
-// Burst takes requests that arrived together, as a [node.Burst] does. It is for one
+// gateBurst takes requests that arrived together, as a [node.beginBurst] does. It is for one
 // goroutine, which must not block before End.
-type Burst struct {
-	gate  *Gate
+type gateBurst struct {
+	gate  *gate
 	burst node.Burst
 }
 
-// Burst begins a burst.
-func (g *Gate) Burst() Burst { return Burst{g, g.node.Burst()} }
+// beginBurst begins a burst.
+func (g *gate) beginBurst() gateBurst { return gateBurst{g, g.node.Burst()} }
 
 // End sends the burst's requests on their way.
-func (b Burst) End() { b.burst.End() }
+func (b gateBurst) End() { b.burst.End() }
 
-// Submit is [Gate.Do] without the wait. It calls done once, which must not block.
-func (b Burst) Submit(from Caller, req node.Request, done func(node.Result, *Problem)) {
+// Submit is [gate.Do] without the wait. It calls done once, which must not block.
+func (b gateBurst) Submit(from credentials, req node.Request, done func(node.Result, *Problem)) {
 	began := time.Now()
 	tenant, hold, p := b.gate.admit(from, &req)
 	if hold > 0 {
@@ -149,15 +154,15 @@ func (b Burst) Submit(from Caller, req node.Request, done func(node.Result, *Pro
 	}
 }
 
-func (g *Gate) submitAfter(hold time.Duration, tenant *tenant, req node.Request, began time.Time, p *Problem, done func(node.Result, *Problem)) {
+func (g *gate) submitAfter(hold time.Duration, tenant *tenant, req node.Request, began time.Time, p *Problem, done func(node.Result, *Problem)) {
 	time.AfterFunc(hold, func() {
-		b := g.Burst()
+		b := g.beginBurst()
 		b.submit(tenant, req, began, p, done)
 		b.End()
 	})
 }
 
-func (b Burst) submit(tenant *tenant, req node.Request, began time.Time, p *Problem, done func(node.Result, *Problem)) {
+func (b gateBurst) submit(tenant *tenant, req node.Request, began time.Time, p *Problem, done func(node.Result, *Problem)) {
 	if g := b.gate; p != nil {
 		done(node.Result{}, p)
 	} else {
@@ -167,9 +172,9 @@ func (b Burst) submit(tenant *tenant, req node.Request, began time.Time, p *Prob
 
 // Probe reads a slot only to show that the node can. It needs no right, since
 // its answer is the same whatever the slot holds.
-func (b Burst) Probe(slot string, done func(node.Result, *Problem)) {
+func (b gateBurst) Probe(slot string, done func(node.Result, *Problem)) {
 	g, req := b.gate, node.Request{Slot: slot, Direct: true}
-	if Check(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
+	if checkLimits(req) != nil || !strings.HasPrefix(slot, stream.ProbePrefix) {
 		done(node.Result{}, BadName.Because("a probe is for a slot under %s", stream.ProbePrefix))
 		return
 	}
@@ -179,30 +184,30 @@ func (b Burst) Probe(slot string, done func(node.Result, *Problem)) {
 	})
 }
 
-func (g *Gate) conclude(tenant *tenant, req node.Request, began time.Time, result node.Result) (node.Result, *Problem) {
+func (g *gate) conclude(tenant *tenant, req node.Request, began time.Time, result node.Result) (node.Result, *Problem) {
 	took := time.Since(began)
 	g.metrics.of(req).observe(result.Outcome, took)
 	tenant.observe(req, result.Outcome, took)
 	return result, g.refusal(req, result)
 }
 
-// Reject counts a request that never reaches the node, and returns p.
-func (g *Gate) Reject(req node.Request, p *Problem) *Problem {
+// reject counts a request that never reaches the node, and returns p.
+func (g *gate) reject(req node.Request, p *Problem) *Problem {
 	g.metrics.of(req).invalid.Inc()
 	return p
 }
 
 // refusal returns the problem of a request that the node did not answer, or nil.
-func (g *Gate) refusal(req node.Request, result node.Result) *Problem {
+func (g *gate) refusal(req node.Request, result node.Result) *Problem {
 	advice := "ask again, here or at another node"
 	if req.Propose {
 		advice = "the proposal may still win: ask again with the same key"
 	}
 	switch {
 	case result.Outcome == node.Overloaded:
-		return ErrOverloaded
+		return errOverloaded
 	case result.Outcome == node.Conflict:
-		return ErrConflict
+		return errConflict
 	case result.Outcome != node.Unavailable:
 		return nil
 	case g.stopping.Err() != nil:
@@ -212,51 +217,51 @@ func (g *Gate) refusal(req node.Request, result node.Result) *Problem {
 	}
 }
 
-// Caller is the credentials that came with a request. A server without TLS
+// credentials is the credentials that came with a request. A server without TLS
 // ignores them, and lets anyone do anything.
-type Caller struct {
-	Authorization string // the header of that name
-	Chain         *access.Chain
-	Address       string // for the audit log
+type credentials struct {
+	authorization string // the header of that name
+	chain         *access.Chain
+	address       string // for the audit log
 }
 
-// Identify returns who is calling, which is nil on a server without TLS.
-func (g *Gate) Identify(from Caller) (*access.Identity, *Problem) {
+// identify returns who is calling, which is nil on a server without TLS.
+func (g *gate) identify(from credentials) (*access.Identity, *Problem) {
 	if g.guard == nil {
 		return nil, nil
 	}
-	id, err := g.guard.Identify(from.Authorization, from.Chain)
+	id, err := g.guard.Identify(from.authorization, from.chain)
 	if err != nil {
-		return nil, g.turnAway(from, err)
+		return nil, g.unauthenticated(from, err)
 	}
 	return id, nil
 }
 
-// Identities returns the test of whether an identity exists, or nil on a server without TLS.
-func (g *Gate) Identities() func(name string) bool {
+// identities returns the test of whether an identity exists, or nil on a server without TLS.
+func (g *gate) identities() func(name string) bool {
 	if g.guard == nil {
 		return nil
 	}
 	return g.guard.HasIdentity
 }
 
-// admit checks a request, and takes its turn in the caller's rate. The request must be held for the time
-// returned, and then refused if there is a problem. So a flood of forbidden requests is slowed down too.
-func (g *Gate) admit(from Caller, req *node.Request) (*tenant, time.Duration, *Problem) {
-	id, p := g.Identify(from)
+// admit checks a request, and charges it to its caller's rate limit. The caller must delay the request by the time
+// returned, and only then refuse it if there is a problem. A flood of forbidden requests is thus slowed down too.
+func (g *gate) admit(from credentials, req *node.Request) (*tenant, time.Duration, *Problem) {
+	id, p := g.identify(from)
 	if p != nil {
 		return nil, 0, p
 	}
 	tenant := g.tenants.of(id)
-	hold, limited := tenant.turn(id, 1+len(req.Proposal.Value)/bytesPerCall)
+	hold, limited := tenant.reserve(id, 1+len(req.Proposal.Value)/bytesPerCall)
 	return tenant, hold, cmp.Or(g.authorize(from, id, req), limited)
 }
 
-// authorize checks a request's size and its caller's rights, and makes its key the caller's own.
-func (g *Gate) authorize(from Caller, id *access.Identity, req *node.Request) *Problem {
-	switch p := Check(*req); {
+// authorize checks a request's size and its caller's rights, and prefixes its key with the caller's identity.
+func (g *gate) authorize(from credentials, id *access.Identity, req *node.Request) *Problem {
+	switch p := checkLimits(*req); {
 	case p != nil:
-		return g.Reject(*req, p)
+		return g.reject(*req, p)
 	case id == nil:
 	case req.Propose && !id.MayPropose(req.Slot):
 		return g.forbid(from, id, "propose", "slot", req.Slot)
@@ -268,17 +273,115 @@ func (g *Gate) authorize(from Caller, id *access.Identity, req *node.Request) *P
 	return nil
 }
 
-// turnAway refuses a caller who has no valid credential.
-func (g *Gate) turnAway(from Caller, why error) *Problem {
+// unauthenticated refuses a caller who has no valid credential.
+func (g *gate) unauthenticated(from credentials, why error) *Problem {
 	g.metrics.denied.WithLabelValues(Unauthenticated.Name).Inc()
-	g.audit.recordOrCount(auditEvent{kind: "refused", action: "authenticate"}, "reason", why, "from", from.Address)
+	g.audit.recordOrCount(auditEvent{kind: "refused", action: "authenticate"}, "reason", why, "from", from.address)
 	return Unauthenticated.Because("%v", why)
 }
 
 // forbid refuses an identity an action on a thing of some kind, such as a slot.
-func (g *Gate) forbid(from Caller, id *access.Identity, action, kind, name string) *Problem {
+func (g *gate) forbid(from credentials, id *access.Identity, action, kind, name string) *Problem {
 	g.metrics.denied.WithLabelValues(Forbidden.Name).Inc()
 	g.tenants.of(id).forbidden.Inc()
-	g.audit.recordOrCount(auditEvent{"refused", id.Name, action}, kind, name, "from", from.Address)
+	g.audit.recordOrCount(auditEvent{"refused", id.Name, action}, kind, name, "from", from.address)
 	return Forbidden.Because("%s may not %s (%s %q); ask for the right in %s", id.Name, action, kind, name, access.AccessFile)
+}
+
+// metrics counts requests by operation. A read that may wait is a separate operation, or its long waits would look
+// like a slow cluster.
+type metrics struct {
+	propose, read, wait operationMetrics
+	denied              *prometheus.CounterVec
+}
+
+// operationMetrics has its labels resolved, so that a request pays only for atomic adds.
+type operationMetrics struct {
+	outcomes  map[node.Outcome]prometheus.Counter
+	invalid   prometheus.Counter
+	abandoned prometheus.Counter // by the caller
+	duration  prometheus.Observer
+}
+
+var durationBuckets = prometheus.ExponentialBuckets(0.000125, 2, 16)
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	requests := promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+		Name: "verdict_requests_total",
+		Help: "Requests that clients sent to this node, by operation and outcome.",
+	}, []string{"operation", "outcome"})
+	durations := promauto.With(registry).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "verdict_request_duration_seconds",
+		Help:    "How long clients waited for this node, by operation. Requests shed or rejected are left out.",
+		Buckets: durationBuckets,
+	}, []string{"operation"})
+
+	operation := func(name string, answers map[node.Outcome]string) operationMetrics {
+		m := operationMetrics{
+			outcomes: map[node.Outcome]prometheus.Counter{
+				node.Unavailable: requests.WithLabelValues(name, "unavailable"),
+				node.Overloaded:  requests.WithLabelValues(name, "overloaded"),
+				node.Conflict:    requests.WithLabelValues(name, "conflict"),
+			},
+			invalid:   requests.WithLabelValues(name, "invalid"),
+			abandoned: requests.WithLabelValues(name, "abandoned"),
+			duration:  durations.WithLabelValues(name),
+		}
+		for outcome, label := range answers {
+			m.outcomes[outcome] = requests.WithLabelValues(name, label)
+		}
+		return m
+	}
+	readAnswers := map[node.Outcome]string{node.Decided: "decided", node.Undecided: "undecided"}
+	return &metrics{
+		propose: operation("propose", map[node.Outcome]string{node.Won: "won", node.Lost: "lost"}),
+		read:    operation("read", readAnswers),
+		wait:    operation("wait", readAnswers),
+		denied: promauto.With(registry).NewCounterVec(prometheus.CounterOpts{
+			Name: "verdict_denied_total",
+			Help: "Requests refused for want of a valid credential (unauthenticated) or of a right (forbidden).",
+		}, []string{"reason"}),
+	}
+}
+
+func (m *metrics) of(req node.Request) *operationMetrics {
+	switch {
+	case req.Propose:
+		return &m.propose
+	case req.Wait > 0:
+		return &m.wait
+	default:
+		return &m.read
+	}
+}
+
+func (m *operationMetrics) observe(outcome node.Outcome, took time.Duration) {
+	m.outcomes[outcome].Inc()
+	if outcome != node.Overloaded {
+		m.duration.Observe(took.Seconds())
+	}
+}
+
+// tally returns the totals for the overview. It reads them from the metrics, so a request pays for only one set of
+// counters.
+func (g *gate) tally() admin.Tally {
+	m := g.metrics
+	read := func(metric prometheus.Metric) *dto.Metric {
+		var out dto.Metric
+		metric.Write(&out) // counters and histograms never fail
+		return &out
+	}
+	tally := admin.Tally{Decisions: read(m.propose.outcomes[node.Won]).GetCounter().GetValue()}
+	for _, operation := range []*operationMetrics{&m.propose, &m.read, &m.wait} {
+		for outcome, counter := range operation.outcomes {
+			count := read(counter).GetCounter().GetValue()
+			if tally.Requests += count; outcome == node.Unavailable || outcome == node.Overloaded {
+				tally.Refusals += count
+			}
+		}
+	}
+	for _, b := range read(m.propose.duration.(prometheus.Metric)).GetHistogram().GetBucket() {
+		tally.Waits = append(tally.Waits, admin.Bucket{Within: b.GetUpperBound(), Count: float64(b.GetCumulativeCount())})
+	}
+	return tally
 }

@@ -20,7 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-// This file serves the gRPC API of api/verdict/v1, with the standard health check and
+// This file serves the gRPC api of api/verdict/v1, with the standard health check and
 // reflection. Package connect speaks gRPC on net/http; its other protocols are not offered.
 
 const (
@@ -38,7 +38,7 @@ func isGRPC(r *http.Request) bool {
 	return r.Method == http.MethodPost && (kind == "application/grpc" || kind == "application/grpc+proto")
 }
 
-func (a *API) grpcHandler() http.Handler {
+func (a *api) grpcHandler() http.Handler {
 	methods := map[string]http.Handler{}
 	unary(methods, verdictv1.VerdictService_Propose_FullMethodName, MaxBatchBytes, a.propose)
 	unary(methods, verdictv1.VerdictService_Read_FullMethodName, MaxBatchBytes, a.read)
@@ -75,7 +75,8 @@ func grpcOptions(maxBytes int) connect.HandlerOption {
 	return connect.WithHandlerOptions(connect.WithReadMaxBytes(maxBytes), connect.WithCompression("gzip", nil, nil), connect.WithCodec(boundedCodec{}))
 }
 
-// boundedCodec counts a batch's calls before it decodes them: 4 MiB have room for two million.
+// boundedCodec counts a batch's calls before it decodes them. A message of 4 MiB could hold two million, which
+// would take far more memory once decoded.
 type boundedCodec struct{}
 
 func (boundedCodec) Name() string { return "proto" }
@@ -89,8 +90,8 @@ func (boundedCodec) Unmarshal(b []byte, m any) error {
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		if rest = rest[size:]; calls == MaxBatchCalls {
-			return ErrBatchTooLarge
+		if rest = rest[size:]; calls == maxBatchCalls {
+			return errBatchTooLarge
 		}
 	}
 	return proto.Unmarshal(b, m.(proto.Message))
@@ -109,9 +110,9 @@ var grpcCodes = map[int]connect.Code{
 
 func grpcError(p *Problem) error {
 	switch p {
-	case errGaveUp: // the client's own timer may not have fired yet, and both should say the same
+	case errGaveUp: // report the deadline as the client's own timer would, whichever of the two fires first
 		return connect.NewError(connect.CodeDeadlineExceeded, p)
-	case ErrConflict: // which must not be retried
+	case errConflict: // which must not be retried
 		return connect.NewError(connect.CodeDataLoss, p)
 	}
 	return connect.NewError(grpcCodes[p.Status], p)
@@ -128,17 +129,17 @@ func refuse(w http.ResponseWriter, r *http.Request, p *Problem) {
 	}
 }
 
-func (a *API) propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
-	return answerCall(ctx, a.Gate, a.proposeCall(in), proposeResponse)
+func (a *api) propose(ctx context.Context, in *verdictv1.ProposeRequest) (*verdictv1.ProposeResponse, error) {
+	return answerCall(ctx, a.gate, a.proposeCall(in), proposeResponse)
 }
 
-func (a *API) read(ctx context.Context, in *verdictv1.ReadRequest) (*verdictv1.ReadResponse, error) {
-	return answerCall(ctx, a.Gate, a.readCall(in), readResponse)
+func (a *api) read(ctx context.Context, in *verdictv1.ReadRequest) (*verdictv1.ReadResponse, error) {
+	return answerCall(ctx, a.gate, a.readCall(in), readResponse)
 }
 
-func answerCall[Out any](ctx context.Context, g *Gate, call Call, respond func(node.Result) *Out) (*Out, error) {
+func answerCall[Out any](ctx context.Context, g *gate, call batchCall, respond func(node.Result) *Out) (*Out, error) {
 	if call.Problem != nil {
-		return nil, grpcError(g.Reject(call.Request, call.Problem))
+		return nil, grpcError(g.reject(call.Request, call.Problem))
 	}
 	result, p := g.Do(ctx, call.Request)
 	if p != nil {
@@ -147,30 +148,30 @@ func answerCall[Out any](ctx context.Context, g *Gate, call Call, respond func(n
 	return respond(result), nil
 }
 
-func (a *API) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
-	file := a.Node.Map().Marshal()
+func (a *api) getCluster(ctx context.Context, _ *verdictv1.GetClusterRequest) (*verdictv1.GetClusterResponse, error) {
+	file := a.node.Map().Marshal()
 	if !exchangeOf(ctx).memory.grow(grpcCopies * len(file)) {
-		return nil, grpcError(ErrOverloaded)
+		return nil, grpcError(errOverloaded)
 	}
 	return &verdictv1.GetClusterResponse{ClusterFile: file}, nil
 }
 
-func (a *API) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
-	calls := make([]Call, len(in.GetCalls()))
+func (a *api) batch(ctx context.Context, in *verdictv1.BatchRequest) (*verdictv1.BatchResponse, error) {
+	calls := make([]batchCall, len(in.GetCalls()))
 	for i, call := range in.GetCalls() {
 		switch read := call.GetRead(); {
 		case call.GetPropose() != nil:
 			calls[i] = a.proposeCall(call.GetPropose())
 		case read == nil:
-			calls[i].Problem = ErrNeitherCall
+			calls[i].Problem = errNeitherCall
 		case read.GetWait().AsDuration() != 0:
-			calls[i].Problem = ErrWaitInBatch
+			calls[i].Problem = errWaitInBatch
 		default:
 			calls[i] = a.readCall(read)
 		}
 	}
 	out := &verdictv1.BatchResponse{Results: make([]*verdictv1.BatchResult, len(calls))}
-	for i, answer := range (SlotHandler{Backend: a.Gate, Rejected: a.Gate.Reject}).DoBatch(ctx, calls) {
+	for i, answer := range (SlotHandler{Backend: a.gate, Rejected: a.gate.reject}).doBatch(ctx, calls) {
 		out.Results[i] = batchResult(calls[i].Request, answer)
 	}
 	return out, nil
@@ -191,21 +192,21 @@ func batchResult(req node.Request, answer Answer) *verdictv1.BatchResult {
 	return &out
 }
 
-func (a *API) proposeCall(in *verdictv1.ProposeRequest) Call {
+func (a *api) proposeCall(in *verdictv1.ProposeRequest) batchCall {
 	proposal := paxos.Proposal{Key: string(in.GetKey()), Value: string(in.GetValue())}
 	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Propose: true, Proposal: proposal})
 }
 
-func (a *API) readCall(in *verdictv1.ReadRequest) Call {
+func (a *api) readCall(in *verdictv1.ReadRequest) batchCall {
 	return a.routed(in.GetRoute(), node.Request{Slot: in.GetSlot(), Wait: in.GetWait().AsDuration()})
 }
 
-func (a *API) routed(route *verdictv1.Route, req node.Request) Call {
-	if meant, own := route.GetClusterId(), a.Node.Map().Cluster; meant != "" && meant != own.String() {
-		return Call{Request: req, Problem: Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
+func (a *api) routed(route *verdictv1.Route, req node.Request) batchCall {
+	if meant, own := route.GetClusterId(), a.node.Map().Cluster; meant != "" && meant != own.String() {
+		return batchCall{Request: req, Problem: Misdirected.Because("this node belongs to cluster %s, not %.64s; check the endpoints", own, meant)}
 	}
 	req.Direct = route.GetDirect()
-	return Call{Request: req}
+	return batchCall{Request: req}
 }
 
 func proposeResponse(result node.Result) *verdictv1.ProposeResponse {
@@ -217,17 +218,17 @@ func readResponse(result node.Result) *verdictv1.ReadResponse {
 }
 
 // healthOf says of a service what /readyz says.
-func (a *API) healthOf(service string) health.HealthCheckResponse_ServingStatus {
+func (a *api) healthOf(service string) health.HealthCheckResponse_ServingStatus {
 	switch {
 	case service != "" && service != verdictv1.VerdictService_ServiceDesc.ServiceName:
 		return health.HealthCheckResponse_SERVICE_UNKNOWN
-	case a.Gate.stopping.Err() != nil || a.Node.Replicas().Ready() != nil:
+	case a.gate.stopping.Err() != nil || a.node.Replicas().Ready() != nil:
 		return health.HealthCheckResponse_NOT_SERVING
 	}
 	return health.HealthCheckResponse_SERVING
 }
 
-func (a *API) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
+func (a *api) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
 	status := a.healthOf(in.GetService())
 	if status == health.HealthCheckResponse_SERVICE_UNKNOWN {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("unknown service"))
@@ -235,10 +236,10 @@ func (a *API) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*he
 	return &health.HealthCheckResponse{Status: status}, nil
 }
 
-func (a *API) watchHealth(ctx context.Context, in *health.HealthCheckRequest, out *connect.ServerStream[health.HealthCheckResponse]) error {
+func (a *api) watchHealth(ctx context.Context, in *health.HealthCheckRequest, out *connect.ServerStream[health.HealthCheckResponse]) error {
 	for told := health.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; {
-		exchangeOf(ctx).allowMoreTime(MaxWait)
-		stopping := a.Gate.stopping.Err() != nil
+		exchangeOf(ctx).allowMoreTime(maxWait)
+		stopping := a.gate.stopping.Err() != nil
 		if status := a.healthOf(in.GetService()); status != told {
 			if err := out.Send(&health.HealthCheckResponse{Status: status}); err != nil {
 				return err
@@ -250,7 +251,7 @@ func (a *API) watchHealth(ctx context.Context, in *health.HealthCheckRequest, ou
 		}
 		select {
 		case <-time.After(healthPeriod):
-		case <-a.Gate.stopping.Done():
+		case <-a.gate.stopping.Done():
 		case <-ctx.Done():
 		}
 	}

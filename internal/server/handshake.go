@@ -28,7 +28,7 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 	err := secure.Handshake()
 	c.handshaking = false
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
-		c.Write(errNeedsTLS.Last())
+		c.Write(errNeedsTLS.lastResponse())
 		_ = linger(c)
 	}
 	c.chain = access.NewChain(secure.ConnectionState().PeerCertificates)

@@ -24,7 +24,7 @@ import (
 // simulated clock. This is what the client is then told.
 func TestAShedRequestIsToldWhenToComeBack(t *testing.T) {
 	shed := node.Result{Outcome: node.Overloaded}
-	p := new(Gate).refusal(node.Request{}, shed)
+	p := new(gate).refusal(node.Request{}, shed)
 	got := httptest.NewRecorder()
 	p.ServeHTTP(got, nil)
 	if got.Code != http.StatusTooManyRequests || got.Header().Get("Retry-After") != "1" {
@@ -69,7 +69,7 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	s := Server{Log: slog.New(slog.DiscardHandler)}
-	broken := &Gate{node: new(node.Node)} // a node that was never started panics at its first request
+	broken := &gate{node: new(node.Node)} // a node that was never started panics at its first request
 	clients := newAcceptor(listener, nil, 1, s.Log)
 	go clients.run()
 	go newHTTPServer(true, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)

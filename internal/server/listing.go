@@ -17,8 +17,8 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// A listing is an export of one prefix, in which the node and not the caller goes from group to
-// group. So it is complete for the same reason: see [node.RecordReader.List].
+// A listing is an export of one prefix, in which the node steps through the groups instead of the caller. It is
+// complete for the same reason as an export: see [node.RecordReader.List].
 
 // A page ends at its limit, or once it has reached either of these.
 const (
@@ -26,7 +26,7 @@ const (
 	pageTime  = 100 * time.Millisecond
 )
 
-func (a *API) serveListing(w http.ResponseWriter, r *http.Request) {
+func (a *api) serveListing(w http.ResponseWriter, r *http.Request) {
 	page, p := a.list(r.Context(), r.URL.RawQuery)
 	if p != nil {
 		p.ServeHTTP(w, r)
@@ -35,14 +35,14 @@ func (a *API) serveListing(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, page)
 }
 
-func (a *API) list(ctx context.Context, query string) (page stream.ListPage, p *Problem) {
-	x, layout := exchangeOf(ctx), a.Node.Map()
+func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *Problem) {
+	x, layout := exchangeOf(ctx), a.node.Map()
 	q, err := stream.ParseListQuery(query)
 	if err != nil {
 		return page, BadRequest.Because("%v", err)
 	}
 	if x.identity != nil && !x.identity.MayRead(q.Prefix) {
-		return page, a.Gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
+		return page, a.gate.forbid(x.caller, x.identity, "list", "prefix", q.Prefix)
 	}
 	at, ok := decodeCursor(layout, q)
 	if !ok {
@@ -50,9 +50,9 @@ func (a *API) list(ctx context.Context, query string) (page stream.ListPage, p *
 	}
 
 	page.Decisions = []stream.Listed{}
-	tenant, began, size, cost := a.Gate.tenants.of(x.identity), time.Now(), 0, 1
+	tenant, began, size, cost := a.gate.tenants.of(x.identity), time.Now(), 0, 1
 	for first := true; int(at.Group) < len(layout.Groups); first = false {
-		hold, p := tenant.turn(x.identity, cost) // what one step has read is paid for with the next
+		hold, p := tenant.reserve(x.identity, cost) // the records that one step read are charged to the rate limit before the next step
 		if p != nil && first {
 			sleep(ctx, hold)
 			return page, p
@@ -62,7 +62,7 @@ func (a *API) list(ctx context.Context, query string) (page stream.ListPage, p *
 			break
 		}
 		sleep(ctx, hold)
-		found, err := a.Node.Records().List(ctx, at)
+		found, err := a.node.Records().List(ctx, at)
 		if err != nil {
 			return page, Unavailable.Because("%v; ask again with the same cursor", err)
 		}

@@ -142,8 +142,9 @@ const (
 	unwindTime = 20 * time.Millisecond
 )
 
-// noteArrival checks the process's memory if enough has arrived since the last check. While room is being
-// made, all who read from a client wait here, so clients cannot outrun the collector.
+// noteArrival checks the process's memory if enough bytes have arrived since the last check. If memory is short,
+// every goroutine that reads from a client blocks here until makeRoom has ended, so clients cannot allocate faster
+// than the garbage collector frees.
 func (c *conn) noteArrival(bytes int) error {
 	// Each waiter counts its bytes again, or thousands would go on together without another check.
 	for c.set.unchecked.Add(int64(bytes)) >= checkBytes {
@@ -199,8 +200,9 @@ func processMemoryIsShort() bool {
 	return mapped > limit || live > limit/4*3
 }
 
-// closeHeaviest closes connections until half of their weight is gone, and returns how many it closed.
-// What one holds is not known, so its weight is what it has reserved, and has sent since it was last idle.
+// closeHeaviest closes the heaviest connections until half of the total weight is gone, and returns how many it
+// closed. The memory that a connection holds cannot be measured, so its weight is an estimate: what it has
+// reserved, plus what its client has sent since it was last idle.
 func (s *connSet) closeHeaviest(onlyStrangers bool) (closed int) {
 	type weighed struct {
 		*conn

@@ -61,12 +61,12 @@ func (k Kind) Because(format string, args ...any) *Problem {
 	return &Problem{k, detail, string(body) + "\n"}
 }
 
-// ErrOverloaded is worded once, since shedding a request must cost next to nothing.
-var ErrOverloaded = Overloaded.Because(
+// errOverloaded is built once, since shedding a request must cost next to nothing.
+var errOverloaded = Overloaded.Because(
 	"this node has more requests than it can serve; pause and ask again. A proposal may still win, so use the same key")
 
-// ErrConflict is the problem of a slot that was decided more than once.
-var ErrConflict = Conflict.Because(
+// errConflict is the problem of a slot that was decided more than once.
+var errConflict = Conflict.Because(
 	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict settle'")
 
 // Error lets a problem pass through a reader of the request's body.
@@ -79,8 +79,8 @@ func (p *Problem) ServeHTTP(w http.ResponseWriter, _ *http.Request) {
 	io.WriteString(w, p.body)
 }
 
-// Last returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
-func (p *Problem) Last() []byte {
+// lastResponse returns p in HTTP/1.1, as the last answer on a connection that reaches no handler.
+func (p *Problem) lastResponse() []byte {
 	answer := http.Response{StatusCode: p.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: http.Header{},
 		ContentLength: int64(len(p.body)), Body: io.NopCloser(strings.NewReader(p.body))}
 	p.describe(answer.Header)

@@ -15,11 +15,11 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// API is what the routes answer from.
-type API struct {
-	Node    *node.Node
-	Gate    *Gate
-	Metrics prometheus.Gatherer
+// api holds what the handlers of the routes need.
+type api struct {
+	node    *node.Node
+	gate    *gate
+	metrics prometheus.Gatherer
 
 	latestChange atomic.Value // of members, and who asked for it
 }
@@ -29,9 +29,9 @@ type route struct {
 	handler  http.HandlerFunc
 }
 
-// routes are all but those of package slotapi and gRPC, by their ServeMux patterns. Each is described in
-// api/openapi.yaml.
-func (a *API) routes() map[string]route {
+// routes returns the routes by their ServeMux patterns, except for those of [SlotHandler] and gRPC. Each is
+// described in api/openapi.yaml.
+func (a *api) routes() map[string]route {
 	return map[string]route{
 		"GET /livez":      {anyone, serveLive},
 		"GET /readyz":     {anyone, a.serveReady},
@@ -64,12 +64,12 @@ func (a *API) routes() map[string]route {
 
 // Patterns returns every HTTP route as a ServeMux pattern.
 func Patterns() []string {
-	return slices.AppendSeq(SlotPatterns(), maps.Keys(new(API).routes()))
+	return slices.AppendSeq(slotPatterns(), maps.Keys(new(api).routes()))
 }
 
 // handler serves all that a node serves. Its requests must carry an [exchange].
-func (a *API) handler() http.Handler {
-	slots := a.restrict(identified, SlotHandler{Backend: a.Gate, Rejected: a.Gate.Reject}.ServeHTTP)
+func (a *api) handler() http.Handler {
+	slots := a.restrict(identified, SlotHandler{Backend: a.gate, Rejected: a.gate.reject}.ServeHTTP)
 	rpc, others := a.grpcHandler(), a.router()
 
 	// A page in an operator's browser can reach loopback, and POST to it.
@@ -77,7 +77,7 @@ func (a *API) handler() http.Handler {
 	sameOrigin.SetDenyHandler(Forbidden.Because("a page of another site may not change this node"))
 	return sameOrigin.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case Matches(r):
+		case isSlotRequest(r):
 			slots(w, r)
 		case isGRPC(r):
 			rpc.ServeHTTP(w, r)
@@ -88,8 +88,8 @@ func (a *API) handler() http.Handler {
 }
 
 // router serves the routes, and answers anything else with a problem.
-func (a *API) router() http.Handler {
-	errNoRoute := NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", Path)
+func (a *api) router() http.Handler {
+	errNoRoute := NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it; the status page is at /status", slotsPath)
 	mux := http.NewServeMux()
 	mux.Handle("/", errNoRoute)
 	allowed := map[string][]string{}
@@ -134,7 +134,7 @@ const (
 )
 
 // restrict keeps a handler to an audience. It reads no body before it knows.
-func (a *API) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
+func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		x := exchangeOf(r.Context())
 		if p := a.deny(to, x, r.Pattern); p != nil {
@@ -150,31 +150,31 @@ func (a *API) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 }
 
 // deny returns the problem of a caller who is not of the audience, or nil.
-func (a *API) deny(to audience, x *exchange, route string) *Problem {
+func (a *api) deny(to audience, x *exchange, route string) *Problem {
 	switch {
-	case a.Gate.guard == nil || to == anyone:
+	case a.gate.guard == nil || to == anyone:
 	case x.identity == nil:
-		return a.Gate.turnAway(x.caller, x.unidentified)
+		return a.gate.unauthenticated(x.caller, x.unidentified)
 	case to == admins && !x.identity.Admin:
-		return a.Gate.forbid(x.caller, x.identity, "administer", "route", route)
+		return a.gate.forbid(x.caller, x.identity, "administer", "route", route)
 	case to == observers && !x.identity.MayObserve():
-		return a.Gate.forbid(x.caller, x.identity, "observe", "route", route)
+		return a.gate.forbid(x.caller, x.identity, "observe", "route", route)
 	}
 	return nil
 }
 
 // auditCommand records an administrator's request before it is carried out.
-func (a *API) auditCommand(r *http.Request) {
+func (a *api) auditCommand(r *http.Request) {
 	switch query := r.URL.Query(); {
 	case r.Pattern == membersRoute: // which records what it has read from the body
 	case r.Method == http.MethodPost:
-		a.Gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
+		a.gate.audit.record(adminEvent("command", r), "from", r.RemoteAddr)
 	default: // all the pages of an export are one event
 		query.Del("group")
 		query.Del("after")
 		e := adminEvent("read", r)
 		e.action = strings.TrimSuffix(r.Method+" "+r.URL.Path+"?"+query.Encode(), "?")
-		a.Gate.audit.recordOrCount(e, "from", r.RemoteAddr)
+		a.gate.audit.recordOrCount(e, "from", r.RemoteAddr)
 	}
 }
 
@@ -190,7 +190,7 @@ func adminEvent(kind string, r *http.Request) auditEvent {
 func withRoomForAReport(handler http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if !exchangeOf(r.Context()).memory.grow(reportBytes) {
-			ErrOverloaded.ServeHTTP(w, r)
+			errOverloaded.ServeHTTP(w, r)
 			return
 		}
 		handler(w, r)

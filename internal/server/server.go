@@ -5,7 +5,7 @@
 //
 //	accept.go   accepts its connection (conn.go), and does the TLS handshake (handshake.go)
 //	server.go   identifies its caller, and reserves memory for it (memory.go)
-//	routes.go   passes it to package slotapi, grpc.go, stream.go or an operator's route
+//	routes.go   passes it to slots.go, batch.go, grpc.go, stream.go or operator.go
 //	gate.go     checks its rights (audit.go) and rate (tenant.go), and asks the node
 //
 // run.go starts a node's process.
@@ -70,8 +70,8 @@ type Server struct {
 // Serve answers the clients that connect to listener until ctx ends. It then
 // closes listener, and returns once the requests under way have been answered.
 func (s Server) Serve(ctx context.Context, listener net.Listener) {
-	gate := &Gate{node: s.Node, guard: s.Guard, metrics: newMetrics(s.Registry), audit: newAuditLog(cmp.Or(s.Audit, s.Log)), stopping: ctx}
-	api := &API{Node: s.Node, Gate: gate, Metrics: s.Registry}
+	gate := &gate{node: s.Node, guard: s.Guard, metrics: newMetrics(s.Registry), audit: newAuditLog(cmp.Or(s.Audit, s.Log)), stopping: ctx}
+	api := &api{node: s.Node, gate: gate, metrics: s.Registry}
 	clients := newAcceptor(listener, s.Guard, s.MaxConns, s.Log)
 	routes := api.handler()
 	web := newHTTPServer(s.Guard == nil, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(routes, w, r) })
@@ -79,7 +79,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 	s.registerGauges(clients.conns)
 
 	var serving sync.WaitGroup
-	serving.Go(func() { admin.Report(ctx, s.Node, gate.Tally) })
+	serving.Go(func() { admin.Report(ctx, s.Node, gate.tally) })
 	serving.Go(func() { gate.audit.run(ctx) })
 	serveClients(ctx, web, clients)
 	serving.Wait()
@@ -99,7 +99,7 @@ func ServeProxy(ctx context.Context, listener net.Listener, log *slog.Logger, ha
 			return
 		}
 		if r.URL.RawQuery != "" { // perhaps a read that waits
-			(&exchange{writer: w}).allowMoreTime(MaxWait)
+			(&exchange{writer: w}).allowMoreTime(maxWait)
 		}
 		handler.ServeHTTP(w, r)
 	}), clients)
@@ -148,7 +148,7 @@ func newHTTPServer(plain bool, log *slog.Logger, handler http.HandlerFunc) *http
 type exchange struct {
 	conn         *conn
 	writer       http.ResponseWriter
-	caller       Caller
+	caller       credentials
 	identity     *access.Identity // nil without TLS, or for a stranger
 	unidentified error            // why the caller is a stranger
 	memory       *reservation
@@ -166,12 +166,12 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 	defer containPanic(s.Log, c)
 	p := c.begin(w, r)
 	if p == nil && s.Guard == nil {
-		p = CheckHost(r, s.isKnownAs)
+		p = checkHost(r, s.isKnownAs)
 	}
 	// Repeated headers are joined, which makes them no token at all.
-	x := &exchange{conn: c, writer: w, caller: Caller{strings.Join(r.Header["Authorization"], ","), c.chain, r.RemoteAddr}, answerCopies: 1}
+	x := &exchange{conn: c, writer: w, caller: credentials{strings.Join(r.Header["Authorization"], ","), c.chain, r.RemoteAddr}, answerCopies: 1}
 	if s.Guard != nil {
-		x.identity, x.unidentified = s.Guard.Identify(x.caller.Authorization, x.caller.Chain)
+		x.identity, x.unidentified = s.Guard.Identify(x.caller.authorization, x.caller.chain)
 		c.backpressure.noteCaller(x.identity)
 	}
 	x.memory = c.reserveFor(x.identity)
@@ -179,7 +179,7 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 	// A probe's answer takes no more than a refusal, which would get the node restarted.
 	probe := r.URL.Path == "/livez" || r.URL.Path == "/readyz"
 	if p == nil && !probe && !x.memory.grow(requestBytes) {
-		p = ErrOverloaded
+		p = errOverloaded
 	}
 	if p != nil {
 		refuse(w, r, p)
@@ -217,9 +217,9 @@ func (s Server) isKnownAs(name string) bool {
 
 var errHalfClosed = errors.New("the client has closed its half of the connection")
 
-// outlastHalfClose returns a context that ends requestTimeout after an HTTP/1 client's input does. The end of
-// input looks the same whether the client has gone or has only closed its half and wants the answer.
-// A busy node takes the client to have gone, and ends the context at once.
+// outlastHalfClose returns a context that ends requestTimeout after an HTTP/1 client's input has ended. A server
+// cannot tell a client that has gone from one that has only shut down its sending side and still wants the answer,
+// so it allows for the second. A busy node cannot afford that, and ends the context at once.
 func outlastHalfClose(input context.Context, n interface{ Busy() bool }) (ctx context.Context, stop func()) {
 	ctx, cancel := context.WithCancelCause(context.WithoutCancel(input))
 	unwatch := context.AfterFunc(input, func() {
@@ -240,11 +240,11 @@ func (x *exchange) allowMoreTime(more time.Duration) {
 	_ = http.NewResponseController(x.writer).SetWriteDeadline(time.Now().Add(more + writeTimeout)) // fails if the client has gone
 }
 
-// holdAnswer reserves memory for a result until it has been written, and returns the
-// problem to tell in its place, if any. A winner's value was reserved with its request.
+// holdAnswer reserves memory for a result until it has been written. If there is no room, it returns the problem
+// to answer with instead. A winner's value needs no reservation, since it was reserved with the request.
 func (x *exchange) holdAnswer(result node.Result, p *Problem) *Problem {
 	if p == nil && result.Outcome != node.Won && !x.memory.grow(x.answerCopies*len(result.Value)) {
-		return ErrOverloaded
+		return errOverloaded
 	}
 	return p
 }
@@ -255,7 +255,7 @@ type meteredBody struct {
 	memory *reservation
 }
 
-var errNoRoomForBody = grpcError(ErrOverloaded) // which both gRPC and errors.Is understand
+var errNoRoomForBody = grpcError(errOverloaded) // which both gRPC and errors.Is understand
 
 func (b meteredBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)

@@ -21,18 +21,18 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-// FORMERLY package slotapi is the slots' HTTP interface: PUT and GET of a slot (slots.go), batches (batch.go), and
-// the errors that clients are told (problem.go). It checks requests and words answers for any [Backend].
+// The slots' HTTP interface: PUT and GET of a slot here, batches in batch.go, and the errors that clients are told
+// in problem.go. It checks requests and writes answers for any [Backend]: the node's gate, or the proxy.
 //
 // A decision cannot be undone, so a request whose meaning would have to be guessed is refused.
 
-// Path is what a slot's name follows, after a slash.
-const Path = "/v1/slots"
+// slotsPath, a slash and a slot's name make up the slot's URL.
+const slotsPath = "/v1/slots"
 
-// MaxWait is the longest that one read may wait for a decision.
-const MaxWait = 24 * time.Hour
+// maxWait is the longest that one read may wait for a decision.
+const maxWait = 24 * time.Hour
 
-// A Backend answers requests that have passed [Check]. Its contexts are those of
+// A Backend answers requests that have passed [checkLimits]. Its contexts are those of
 // the HTTP requests, with the caller's deadline if it has stated one.
 type Backend interface {
 	// Do returns a problem unless the outcome is Won, Lost, Decided or Undecided.
@@ -47,7 +47,7 @@ type Answer struct {
 	Problem *Problem
 }
 
-// SlotHandler serves the routes of [Patterns]. It must not stand behind a ServeMux,
+// SlotHandler serves the routes of [slotPatterns]. It must not stand behind a ServeMux,
 // which would redirect the slots "a//b" and "a/../a/b" to the slot "a/b".
 type SlotHandler struct {
 	Backend Backend
@@ -57,22 +57,22 @@ type SlotHandler struct {
 	Rejected func(node.Request, *Problem) *Problem
 }
 
-// SlotPatterns returns a Handler's routes, in the syntax of ServeMux.
-func SlotPatterns() []string {
-	return []string{"GET " + Path + "/{name}", "PUT " + Path + "/{name}", "POST " + base64BatchPath, "POST " + batchPath}
+// slotPatterns returns a SlotHandler's routes, in the syntax of ServeMux.
+func slotPatterns() []string {
+	return []string{"GET " + slotsPath + "/{name}", "PUT " + slotsPath + "/{name}", "POST " + base64BatchPath, "POST " + batchPath}
 }
 
-// Matches reports whether r is for one of a Handler's paths.
-func Matches(r *http.Request) bool {
+// isSlotRequest reports whether r is for one of a SlotHandler's paths.
+func isSlotRequest(r *http.Request) bool {
 	_, _, slot := cutSlotTarget(r.RequestURI)
 	return slot || r.URL.Path == batchPath || r.URL.Path == base64BatchPath
 }
 
 // ErrNoSuchRoute is the problem of a path that nothing serves.
-var ErrNoSuchRoute = NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", Path)
+var ErrNoSuchRoute = NoSuchRoute.Because("a slot is at %s/NAME: PUT proposes a value for it, and GET reads it", slotsPath)
 
 func (h SlotHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if !Matches(r) {
+	if !isSlotRequest(r) {
 		cmp.Or[http.Handler](h.Next, ErrNoSuchRoute).ServeHTTP(w, r)
 		return
 	}
@@ -122,7 +122,7 @@ func (h SlotHandler) serveSlot(ctx context.Context, w http.ResponseWriter, r *ht
 }
 
 func (h SlotHandler) reject(req node.Request, p *Problem) *Problem {
-	if h.Rejected == nil || p == ErrOverloaded {
+	if h.Rejected == nil || p == errOverloaded {
 		return p
 	}
 	return h.Rejected(req, p)
@@ -144,10 +144,10 @@ func cutSlotTarget(target string) (name, query string, ok bool) {
 		_, rest, _ = strings.Cut(rest, "/")
 		path = "/" + rest
 	}
-	if path == Path {
+	if path == slotsPath {
 		return "", query, true
 	}
-	name, ok = strings.CutPrefix(path, Path+"/")
+	name, ok = strings.CutPrefix(path, slotsPath+"/")
 	return name, query, ok
 }
 
@@ -165,7 +165,7 @@ func readRequest(req *node.Request, w http.ResponseWriter, r *http.Request, name
 			return p
 		}
 	}
-	return Check(*req)
+	return checkLimits(*req)
 }
 
 // decodeTarget fills req in from what cutSlotTarget returned.
@@ -177,7 +177,7 @@ func decodeTarget(req *node.Request, name, query string) *Problem {
 	if query == "" {
 		return nil
 	}
-	if p := Check(*req); p != nil { // a bad name is the graver mistake
+	if p := checkLimits(*req); p != nil { // a bad name is the graver mistake
 		return p
 	}
 	if req.Propose { // "inv?id=1" and "inv?id=2" would be one slot, and "?ttl=60" would seem to be honoured
@@ -243,8 +243,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Pro
 		body, err = io.ReadAll(io.LimitReader(r.Body, limit+1))
 	}
 	switch {
-	case errors.Is(err, ErrOverloaded):
-		return nil, ErrOverloaded
+	case errors.Is(err, errOverloaded):
+		return nil, errOverloaded
 	case err != nil:
 		return nil, BadRequest.Because("the body is broken, or did not arrive in time; nothing was proposed")
 	case r.ContentLength > limit || int64(len(body)) > limit:
@@ -265,8 +265,8 @@ func readBody(w http.ResponseWriter, r *http.Request, limit int64, tooLarge *Pro
 var errValueTooLarge = ValueTooLarge.Because(
 	"a value has at most %d bytes; store it elsewhere, and propose its hash or address", topology.MaxValue)
 
-// Check returns the problem of a request that exceeds a limit, or nil.
-func Check(req node.Request) *Problem {
+// checkLimits returns the problem of a request that exceeds a limit, or nil.
+func checkLimits(req node.Request) *Problem {
 	if err := topology.CheckName(req.Slot); err != nil {
 		return BadName.Because("%v", err)
 	}
@@ -275,16 +275,16 @@ func Check(req node.Request) *Problem {
 		return BadKey.Because("the key has %d bytes; use at most %d", len(req.Proposal.Key), topology.MaxKey)
 	case len(req.Proposal.Value) > topology.MaxValue:
 		return errValueTooLarge
-	case req.Wait < 0 || req.Wait > MaxWait:
-		return BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, MaxWait)
+	case req.Wait < 0 || req.Wait > maxWait:
+		return BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, maxWait)
 	}
 	return nil
 }
 
-// CheckHost defends a server without TLS against DNS rebinding, by which a page from the Internet
+// checkHost defends a server without TLS against DNS rebinding, by which a page from the Internet
 // points its own name at loopback. It lets pass the hosts that no stranger can own (addresses, localhost
 // and names without a dot), and those that known, which may be nil, accepts in lower case.
-func CheckHost(r *http.Request, known func(name string) bool) *Problem {
+func checkHost(r *http.Request, known func(name string) bool) *Problem {
 	host, _, err := net.SplitHostPort(r.Host)
 	if err != nil {
 		host = strings.Trim(r.Host, "[]")

@@ -19,9 +19,9 @@ import (
 
 // clientStream turns one stream's calls into requests for the gate, and their results into replies.
 type clientStream struct {
-	*API
+	*api
 	deliver func(stream.Reply)
-	from    Caller
+	from    credentials
 	// Memory is reserved for each call until it ends, and for each reply until it is written.
 	calls, replies *reservation
 	waits          sync.Map // the function that cancels each read that waits, by its id
@@ -30,23 +30,23 @@ type clientStream struct {
 // serveStream takes r's connection over, and serves it until the client hangs up or the node
 // stops. A stop cuts it off at once: the client then takes its calls to other nodes,
 // which is quicker than any grace.
-func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
+func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	if !stream.Requested(r) {
 		BadRequest.Because("this is the Go client's stream, and needs the header \"Upgrade: %s\"; a proxy may have dropped it, or the client is of another release", stream.Protocol).ServeHTTP(w, r)
 		return
 	}
 	x := exchangeOf(r.Context())
-	x.memory.shrink(requestBytes) // a stream at rest counts as a connection
-	s := &clientStream{API: a, from: x.caller, calls: x.memory, replies: x.memory.sibling()}
+	x.memory.shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
+	s := &clientStream{api: a, from: x.caller, calls: x.memory, replies: x.memory.sibling()}
 	defer s.replies.release()
-	conn, err := stream.Accept(meteredHijacker{w, s.replies}, a.Node.Map().Cluster.String())
+	conn, err := stream.Accept(meteredHijacker{w, s.replies}, a.node.Map().Cluster.String())
 	if err != nil {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
 	x.conn.http1.switched.Store(true)
 	defer conn.Close()
-	defer context.AfterFunc(a.Gate.stopping, conn.Close)()
+	defer context.AfterFunc(a.gate.stopping, conn.Close)()
 	for deadline := time.Now(); ; {
 		if time.Until(deadline) < idleTimeout/2 {
 			deadline = time.Now().Add(idleTimeout)
@@ -57,11 +57,11 @@ func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
 		if err != nil {
 			return
 		}
-		if _, lapsed := a.Gate.Identify(s.from); lapsed != nil {
+		if _, lapsed := a.gate.identify(s.from); lapsed != nil {
 			return // the client dials again, perhaps with a newer credential
 		}
 		x.conn.settle()
-		burst := a.Gate.Burst()
+		burst := a.gate.beginBurst()
 		for i := range calls {
 			s.serveCall(r.Context(), burst, &calls[i])
 		}
@@ -70,11 +70,11 @@ func (a *API) serveStream(w http.ResponseWriter, r *http.Request) {
 }
 
 // servePosted answers one call that came as a request of its own.
-func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
-	cluster := a.Node.Map().Cluster.String()
+func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
+	cluster := a.node.Map().Cluster.String()
 	call, err := stream.ReadPosted(r, cluster)
-	if errors.Is(err, ErrOverloaded) {
-		ErrOverloaded.ServeHTTP(w, r)
+	if errors.Is(err, errOverloaded) {
+		errOverloaded.ServeHTTP(w, r)
 		return
 	}
 	if err != nil {
@@ -82,8 +82,8 @@ func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
-	s := &clientStream{API: a, from: x.caller, calls: x.memory, replies: x.memory, deliver: func(out stream.Reply) { replies <- out }}
-	burst := a.Gate.Burst()
+	s := &clientStream{api: a, from: x.caller, calls: x.memory, replies: x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	burst := a.gate.beginBurst()
 	s.serveCall(r.Context(), burst, &call)
 	burst.End()
 	select {
@@ -93,15 +93,15 @@ func (a *API) servePosted(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream.Call) {
+func (s *clientStream) serveCall(open context.Context, burst gateBurst, call *stream.Call) {
 	id := call.ID
 	switch {
 	case call.Kind == stream.GetMap:
-		m := s.Node.Map()
+		m := s.node.Map()
 		s.send(stream.Reply{ID: id, Outcome: stream.Decided, Value: string(m.Marshal()), MapVersion: m.Version})
 		return
 	case call.Kind == stream.Ping.Kind && call.Slot == stream.Ping.Slot:
-		s.send(stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.Node.Map().Version})
+		s.send(stream.Reply{ID: id, Outcome: stream.Undecided, MapVersion: s.node.Map().Version})
 		return
 	case call.Kind == stream.Cancel:
 		if cancel, waiting := s.waits.Load(id); waiting {
@@ -123,13 +123,13 @@ func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream
 		req.Wait, size = call.Wait, size+waitBytes
 	}
 	if !s.calls.grow(size) {
-		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.Node.Map().Version})
+		s.send(stream.Reply{ID: id, Outcome: stream.Overloaded, MapVersion: s.node.Map().Version})
 		return
 	}
 	answer := func(result node.Result, p *Problem) {
 		s.calls.shrink(size)
 		out := toReply(result, p)
-		out.ID, out.MapVersion = id, s.Node.Map().Version
+		out.ID, out.MapVersion = id, s.node.Map().Version
 		s.send(out)
 	}
 	switch {
@@ -141,7 +141,7 @@ func (s *clientStream) serveCall(open context.Context, burst Burst, call *stream
 		go func(req node.Request) {
 			defer cancel()
 			defer s.waits.Delete(id)
-			answer(s.Gate.ask(ctx, s.from, req))
+			answer(s.gate.ask(ctx, s.from, req))
 		}(req)
 	default:
 		burst.Submit(s.from, req, answer)

@@ -18,7 +18,7 @@ func FuzzEverySpellingOfANameIsOneSlot(f *testing.F) {
 		for _, target := range []string{"/v1/slots/" + most, "/v1/slots/" + least + "?wait=1s", "http://host/v1/slots/" + least} {
 			var req node.Request
 			sent, query, ok := cutSlotTarget(target)
-			if p := decodeTarget(&req, sent, query); !ok || p != nil && Check(req) == nil || req.Slot != name {
+			if p := decodeTarget(&req, sent, query); !ok || p != nil && checkLimits(req) == nil || req.Slot != name {
 				t.Fatalf("%q is the slot %q (%v), want %q", target, req.Slot, p, name)
 			}
 		}
@@ -33,7 +33,7 @@ func FuzzATargetMeansWhatAURLMeans(f *testing.F) {
 	f.Fuzz(func(t *testing.T, target string) {
 		var req node.Request
 		name, query, ok := cutSlotTarget(target)
-		if !ok || decodeTarget(&req, name, query) != nil || Check(req) != nil {
+		if !ok || decodeTarget(&req, name, query) != nil || checkLimits(req) != nil {
 			return
 		}
 		if u, err := url.ParseRequestURI(target); err == nil && u.Path != "/v1/slots/"+req.Slot {

@@ -17,13 +17,14 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-// An identity's rate limit follows the node's own rule of admission: a call waits for its turn,
-// and a refusal comes late. Refusing costs the node nearly as much as answering, so a flood that
-// was refused at once would come back at once, and take as much of the processor as before.
-// A caller with thousands of requests open outruns even that, and meets [backpressure].
+// An identity's rate limit works like the node's admission control: a call over the rate is delayed, and one that
+// would wait too long is refused, but only after a delay. A refusal costs the node nearly as much as an answer,
+// and callers that were refused at once would retry at once. A caller with thousands of requests in flight is not
+// slowed enough by that, so [backpressure] stops reading its connection.
 const (
-	// maxTurnWait is the longest that a call waits for its turn. It is also how much of its rate an idle identity saves up.
-	maxTurnWait = 250 * time.Millisecond
+	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
+	// up this much of its rate.
+	maxRateWait = 250 * time.Millisecond
 	// A refusal is held for a random time up to maxRefusalHold, so that refused callers do not return in waves.
 	maxRefusalHold = 1800 * time.Millisecond
 
@@ -100,13 +101,13 @@ func newTenant(name string) *tenant {
 	return t
 }
 
-// turn returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
-func (t *tenant) turn(id *access.Identity, cost int) (time.Duration, *Problem) {
+// reserve returns how long to hold a call of the given cost, and the problem to refuse it with after that, if any.
+func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *Problem) {
 	if t == nil || id.Rate == 0 {
 		return 0, nil
 	}
 	now, limit := time.Now(), rate.Limit(id.Rate)
-	backlog := float64(id.Rate) * maxTurnWait.Seconds()
+	backlog := float64(id.Rate) * maxRateWait.Seconds()
 	if t.limiter.Limit() != limit {
 		t.limiter.SetBurstAt(now, max(int(backlog), maxCost))
 		t.limiter.SetLimitAt(now, limit)
@@ -116,7 +117,8 @@ func (t *tenant) turn(id *access.Identity, cost int) (time.Duration, *Problem) {
 		t.limited.Inc()
 		return maxRefusalHold/2 + rand.N(maxRefusalHold/2), errRateLimited
 	}
-	// A call waits for what was owed before it, and leaves its own cost to the next. So the largest passes at any rate.
+	// A call waits for the debt of earlier calls, and its own cost delays the next one. So even the most expensive
+	// call gets through at any rate.
 	t.limiter.ReserveN(now, min(cost, maxCost))
 	return time.Duration(max(owed, 0) / float64(id.Rate) * float64(time.Second)), nil
 }
@@ -155,9 +157,10 @@ func (b *backpressure) pause(delay time.Duration) {
 	}
 }
 
-// await waits out a pause, and returns how many bytes may be read: so few that the requests come evenly.
-// It gives a connection up after requestTimeout of this, since by then it holds a backlog
-// that its callers have abandoned, and that would keep them waiting long after the flood.
+// await sleeps until the present pause ends, and returns how many bytes may then be read: few, so that the
+// requests arrive evenly. It returns false once a connection has been throttled for requestTimeout. Its socket
+// then holds a backlog of requests that their callers have abandoned, which would delay new ones long after the
+// flood.
 func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
 	const sip, calm = 1 << 10, time.Second
 	until := b.until.Load()

@@ -46,12 +46,12 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
 		for _, id.Rate = range []uint{1000, 100, 1} { // as after each reload
-			tenant.turn(id, 1)
+			tenant.reserve(id, 1)
 			time.Sleep(time.Minute)
 			var admitted uint
 			for range 100_000 { // for ten seconds
-				hold, p := tenant.turn(id, 2)
-				if p == nil && hold <= maxTurnWait {
+				hold, p := tenant.reserve(id, 2)
+				if p == nil && hold <= maxRateWait {
 					admitted += 2
 				} else if p == nil || hold < maxRefusalHold/2 || hold > maxRefusalHold {
 					t.Fatalf("held for %v, with the problem %v", hold, p)

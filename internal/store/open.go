@@ -142,9 +142,9 @@ const (
 // directory is a node's data directory:
 //
 //	verdict.lock
-//	store-v2-CLUSTER-NODE-NAME/             the live database
-//	new.store-v2-CLUSTER-NODE-NAME/         one that is being built
-//	damaged-N.store-v2-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
+//	store-v4-CLUSTER-NODE-NAME/             the live database
+//	new.store-v4-CLUSTER-NODE-NAME/         one that is being built
+//	damaged-N.store-v4-CLUSTER-NODE-NAME/   files set aside, for an operator to remove
 //
 // Format and owner are in the name rather than in a file, where a flipped bit
 // would leave a choice between refusing our own data and taking another's.

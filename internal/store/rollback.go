@@ -112,6 +112,7 @@ func openRollbackCounter(opts RollbackOptions) (*rollbackCounter, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The file's name must never change, or an upgraded node would miss its counter.
 	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
 	m := &rollbackCounter{path: path, own: counterValue{format: opts.Format, boot: hashOf(opts.Boot), dataDir: hashOf(dataDir)}}
 	if opts.Sync {

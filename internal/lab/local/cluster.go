@@ -101,6 +101,7 @@ func (c *Cluster) grow(size int) error {
 func (c *Cluster) Add() (*Node, error) {
 	name := "n" + strconv.Itoa(len(c.Nodes))
 	path := filepath.Join(c.cfg.Dir, name)
+	// The directory keeps its old suffix, so that a cluster kept by an earlier build finds its counters.
 	n := &Node{Name: name, Data: path, CounterDir: path + ".mark", Log: path + ".log"}
 	// --mark-dir is the name for --rollback-counter-dir that earlier builds know too.
 	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.CounterDir}

@@ -5,24 +5,25 @@ import (
 	"time"
 )
 
-// The failure detector. Every frame echoes the other end's latest, so traffic measures each link's
-// round trip for nothing, and shows that messages pass both ways. A node whose echo is overdue is
-// sent a probe, which it answers at once without its disk. It is suspected from when a probe has
-// taken longer than the link's timeout until a round trip is within that timeout again.
+// The failure detector. Every frame carries a timestamp, and echoes the latest one received, as TCP timestamps do.
+// So ordinary traffic measures each link's round trip, and shows that messages pass both ways. If a node's echo is
+// overdue it is sent a probe, which it answers at once without touching its disk. The node is suspected from when
+// a probe has taken longer than the link's timeout until a round trip is within that timeout again.
 //
-// So neither distance nor a slow disk raises suspicion, and a node that is frozen, deaf or far
-// behind with its input does within a few round trips. Suspicion only reorders work. That a node
-// is Down is a different statement, about its connection, and takes a second to establish.
+// Neither distance nor a slow disk raises suspicion, but a node that is frozen, cut off in one direction or far
+// behind with its input is suspected within a few round trips. Suspicion only changes which replica is asked
+// first. Down is a different statement: it means that the connection has failed, and takes a second to establish.
 
 const (
 	// schedulingSlack is the part of a timeout that allows for either process's waiting for a core.
 	schedulingSlack = 8 * time.Millisecond
 	// firstGuess stands in for the round trip until one has been measured.
 	firstGuess = 50 * time.Millisecond
-	// sampleGap is the least time between two samples of the smoothed round trip. A node that
-	// wakes sends a thousand late echoes at once, and they are one piece of news.
+	// sampleGap is the least time between two samples of the smoothed round trip. A node that wakes from a pause
+	// sends a thousand late echoes at once, and those should count as one sample.
 	sampleGap = 10 * time.Millisecond
-	// leastLasts is how long the least round trip stands, before a route that has grown longer shows.
+	// leastLasts is how long the minimum round trip is remembered. It must expire, or a route that has become
+	// longer would never be noticed.
 	leastLasts = 5 * time.Second
 )
 
@@ -48,7 +49,7 @@ func (d *detector) timeout() time.Duration { return timeoutFor(time.Duration(d.s
 // await notes that something has been sent that the node must echo.
 func (d *detector) await(now instant) { d.awaited.CompareAndSwap(0, int64(now)) }
 
-// echoed takes in an echo that has advanced, and whether a later one is still to come.
+// echoed records an echo of a later timestamp than before. more says that a still later one awaits its echo.
 func (d *detector) echoed(s stamps, now instant, more bool) {
 	if d.awaited.Store(0); more {
 		d.await(now)
@@ -67,7 +68,8 @@ func (d *detector) echoed(s stamps, now instant, more bool) {
 	if smoothed := time.Duration(d.smoothed.Load()); smoothed == 0 {
 		d.smoothed.Store(int64(min(roundTrip, timeout)))
 	} else if time.Duration(now-d.sampled) >= sampleGap {
-		// TCP's average, but one long pause must not hide the next failure.
+		// TCP's moving average, with each sample capped: one long pause must not raise the timeout so far that it
+		// hides the next failure.
 		d.smoothed.Store(int64(smoothed + (min(roundTrip, 2*timeout)-smoothed)/8))
 		d.sampled = now
 	}
@@ -83,8 +85,9 @@ func (d *detector) judge(now instant) (late time.Duration, probe bool) {
 	return late, late > 0 || awaited != 0 && time.Duration(now-awaited) > d.timeout()/2
 }
 
-// Suspects reports whether the node is late by more than it costs to give its work to another.
-// Whoever waits for a node should ask again every Timeout, since asking is also what sends it a probe.
+// Suspects reports whether the node is late by more than cost, which is the time that it would take to move its
+// work to another node. A caller that waits for a node should call Suspects once in every Timeout, since the call
+// is also what sends probes.
 func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 	r := n.find(node)
 	if r == nil {
@@ -108,8 +111,8 @@ func (n *Network) Timeout(node uint32) time.Duration {
 	return timeoutFor(0)
 }
 
-// RoundTrip returns the least recent round trip to the node, which load does not
-// lengthen as distance does. It is zero if none has been measured.
+// RoundTrip returns the minimum of the recent round trips to the node. A minimum shows distance, and is not
+// inflated by load. It is zero if none has been measured.
 func (n *Network) RoundTrip(node uint32) time.Duration {
 	if r := n.find(node); r != nil {
 		return time.Duration(r.detector.least.Load())
@@ -135,4 +138,65 @@ func (n *Network) survey(remotes []*remote) {
 	}
 	n.nearest.Store(nearest)
 	n.farthest.Store(farthest)
+}
+
+// instant is a reading of the monotonic clock, so jumps of the time of day do
+// not matter. Zero is none.
+type instant time.Duration
+
+func (n *Network) now() instant { return instant(time.Since(n.start)) }
+
+// stamps ride on every frame, so that traffic is its own heartbeat.
+type stamps struct {
+	// Sent is the sender's clock, which the receiver must echo within a beat, or at once if
+	// Probe is set. It is zero on a frame that is only an echo, so that idle links fall quiet.
+	Sent  instant
+	Probe bool
+	// Echo is the latest Sent that the sender received, and Held how long ago it did.
+	Echo instant
+	Held time.Duration
+}
+
+func (s stamps) asks() bool { return s.Sent != 0 }
+
+// pulse is one connection's heartbeat. Only the echo of a newer timestamp shows that the other end is alive: that
+// takes a frame out and a frame back, so a cut in either direction stops it.
+type pulse struct {
+	asked  instant // our latest Sent
+	proven instant // the latest of ours that was echoed
+	missed int     // beats spent waiting for proven to advance
+
+	theirs  instant // their latest Sent
+	arrived instant // when it came
+	owes    bool    // it has not been echoed yet
+}
+
+func (p *pulse) send(now instant, ask bool) stamps {
+	s := stamps{Echo: p.theirs, Held: time.Duration(now - p.arrived)}
+	if ask {
+		s.Sent, p.asked = now, now
+	}
+	p.owes = false
+	return s
+}
+
+// receive reports whether the frame's echo advances.
+func (p *pulse) receive(s stamps, now instant) (advances bool) {
+	if s.asks() {
+		p.theirs, p.arrived, p.owes = s.Sent, now, true
+	}
+	if advances = p.proven < s.Echo && s.Echo <= p.asked; advances {
+		p.proven, p.missed = s.Echo, 0
+	}
+	return advances
+}
+
+func (p *pulse) waiting() bool { return p.asked > p.proven }
+
+// beat returns the number of beats for which an echo has now been awaited.
+func (p *pulse) beat() int {
+	if p.waiting() {
+		p.missed++
+	}
+	return p.missed
 }

@@ -1,11 +1,73 @@
 package peer
 
 import (
+	"bytes"
 	"cmp"
+	"context"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
 	"net"
+	"sync"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
+
+const (
+	// dialTimeout bounds connecting, and again the hellos. It is short so that a
+	// healed cut is found by a fresh attempt, not by a retransmission.
+	dialTimeout = time.Second
+	// acceptTimeout bounds how long a stranger can hold a connection open.
+	acceptTimeout = 5 * time.Second
+	// maxStrangers bounds how many can at once, so that the store is left its descriptors.
+	maxStrangers = 1024
+)
+
+var errNoAddress = errors.New("its address is not in this node's map")
+
+// conn is one TCP connection.
+type conn struct {
+	outlet *socket.Outlet
+	// stream carries the hellos and frames. It is the outlet, or TLS on top of it.
+	stream net.Conn
+	chain  *access.Chain // the other end's, with TLS
+	frames *frameReader
+	close  func()
+
+	dialler uint32
+	opened  instant
+	pulse   pulse // guarded by the link's lock
+}
+
+// newConn wraps a TCP connection, which has until the timeout to be established.
+func (n *Network) newConn(tcp net.Conn, timeout time.Duration) *conn {
+	c := &conn{outlet: socket.NewOutlet(tcp)}
+	c.stream = c.outlet
+	c.frames = newFrameReader(c.stream)
+	c.stream.SetReadDeadline(time.Now().Add(timeout))
+	n.metrics.connections.Inc()
+	shut := sync.OnceFunc(func() {
+		c.outlet.Close()
+		n.metrics.connections.Dec()
+	})
+	release := context.AfterFunc(n.ctx, shut)
+	c.close = func() { release(); shut() }
+	return c
+}
+
+func (c *conn) establish(dialler uint32, now instant) {
+	c.dialler, c.opened = dialler, now
+	c.stream.SetReadDeadline(time.Time{})
+}
+
+// retire closes a connection that another has replaced, after just long enough to read what the other end has
+// already sent on it.
+func (c *conn) retire() { c.stream.SetReadDeadline(time.Now().Add(dialTimeout)) }
 
 // How a connection begins, at the end that dials and at the end that accepts.
 
@@ -70,7 +132,7 @@ func (n *Network) serve(tcp net.Conn, strangers <-chan struct{}) {
 	theirs, first, err := n.welcome(c)
 	if err != nil {
 		n.reports.refused(tcp.RemoteAddr(), err)
-		c.close() // before another stranger takes its place
+		c.close() // before its place among maxStrangers is given to another connection
 		<-strangers
 		return
 	}
@@ -94,7 +156,7 @@ func (n *Network) welcome(c *conn) (theirs hello, first *received, err error) {
 	ours := n.hello(theirs.From, theirs.Lane)
 	if err == nil {
 		if err := n.checkCertificate(c, theirs.From); err != nil {
-			return theirs, nil, err // unanswered, or it would take this node to be up
+			return theirs, nil, err // send no hello, or the dialler would take this node to be up
 		}
 		err = agree(ours, theirs)
 	}
@@ -108,3 +170,129 @@ func (n *Network) welcome(c *conn) (theirs hello, first *received, err error) {
 	}
 	return theirs, first, err
 }
+
+// Each end of a connection opens with a hello, the dialler first:
+//
+//	8  magic
+//	2  protocol version
+//	2  length of the body
+//	   body
+//	4  CRC-32C of all the above
+//
+// Only the body may differ in later versions, so that any two releases can
+// tell each other why they will not talk.
+const (
+	magic    = "VERDICT\x00"
+	preamble = len(magic) + 4
+)
+
+// Protocol is the version of all that nodes say to each other: see docs/upgrading.md.
+const Protocol = 4
+
+var errGarbage = &refusal{"garbage", "the other end does not speak Verdict's peer protocol; clients use a node's PORT, and only other nodes PORT+1"}
+
+type hello struct {
+	Cluster     [16]byte
+	Fingerprint uint64
+	From, To    uint32
+	Lane        Lane
+	Address     string // where From listens
+}
+
+func (h hello) encode() []byte {
+	body := wire.AppendString(nil, string(h.Cluster[:]))
+	body = wire.AppendWord(body, h.Fingerprint)
+	body = wire.AppendUint(body, uint64(h.From))
+	body = wire.AppendUint(body, uint64(h.To))
+	body = wire.AppendUint(body, uint64(h.Lane))
+	return envelope(Protocol, wire.AppendString(body, h.Address))
+}
+
+func envelope(version uint16, body []byte) []byte {
+	b := little.AppendUint16([]byte(magic), version)
+	b = append(little.AppendUint16(b, uint16(len(body))), body...)
+	return little.AppendUint32(b, crc32.Checksum(b, castagnoli))
+}
+
+// readHello reads a hello and not a byte more.
+func readHello(in io.Reader) (hello, error) {
+	b := make([]byte, preamble)
+	if n, err := io.ReadFull(in, b); b[0] == handshakeRecord {
+		return hello{}, errMixed
+	} else if !bytes.HasPrefix([]byte(magic), b[:min(n, len(magic))]) {
+		return hello{}, errGarbage
+	} else if err != nil {
+		return hello{}, err
+	}
+	version, end := little.Uint16(b[len(magic):]), preamble+int(little.Uint16(b[len(magic)+2:]))
+	b = append(b, make([]byte, end+4-preamble)...)
+	if _, err := io.ReadFull(in, b[preamble:]); err != nil {
+		return hello{}, err
+	}
+	if little.Uint32(b[end:]) != crc32.Checksum(b[:end], castagnoli) {
+		return hello{}, errGarbage
+	}
+	if version != Protocol {
+		return hello{}, &refusal{"version", fmt.Sprintf("the other node speaks peer protocol %d and this one %d; upgrade the older of the two", version, Protocol)}
+	}
+	return decodeHello(b[preamble:end])
+}
+
+func decodeHello(body []byte) (hello, error) {
+	r := wire.NewReader(body)
+	cluster := r.Text()
+	h := hello{Fingerprint: r.Word(), From: r.Uint32(), To: r.Uint32(), Lane: Lane(r.UpTo(uint64(lanes - 1))), Address: r.Text()}
+	if r.Finish() != nil || len(cluster) != len(h.Cluster) || h.From == 0 {
+		return hello{}, errGarbage
+	}
+	copy(h.Cluster[:], cluster)
+	return h, nil
+}
+
+// agree says why the sender of ours must not talk to the sender of theirs.
+func agree(ours, theirs hello) error {
+	const addresses = "; check the addresses in both nodes' cluster files"
+	switch {
+	case theirs.Cluster != ours.Cluster:
+		return &refusal{"cluster", fmt.Sprintf("the other node belongs to another cluster, %x, and this one to %x; give every node the file from one run of `verdict init`", theirs.Cluster, ours.Cluster)}
+	case theirs.Fingerprint != ours.Fingerprint:
+		return &refusal{"placement", fmt.Sprintf("node %d has another placement of groups; one of the two cluster files was edited, so restore it from a third node", theirs.From)}
+	case theirs.From == ours.From:
+		return &refusal{"node", fmt.Sprintf("the other end is node %d too; run each node once, under its own --node", ours.From)}
+	case theirs.From != ours.To:
+		return &refusal{"node", fmt.Sprintf("wrong node: dialled node %d and reached node %d", ours.To, theirs.From) + addresses}
+	case theirs.To != ours.From:
+		return &refusal{"node", fmt.Sprintf("wrong node: node %d dialled node %d and reached this one, node %d", theirs.From, theirs.To, ours.From) + addresses}
+	}
+	return nil
+}
+
+// The rest of this file is not used by nodes. It lets the fault-injecting proxies of internal/lab cut the links of
+// one node.
+
+// ReadDialler reads the start of an accepted connection and says which node
+// claims to have dialled it. It is for a proxy, which must pass on the bytes read.
+func ReadDialler(conn io.Reader) (node uint32, read []byte, err error) {
+	var seen bytes.Buffer
+	conn = io.TeeReader(conn, &seen)
+	h, err := readHello(conn)
+	if !errors.Is(err, errMixed) {
+		return h.From, seen.Bytes(), err
+	}
+	overheard := eavesdropper{in: io.MultiReader(bytes.NewReader(bytes.Clone(seen.Bytes())), conn)}
+	_ = tls.Server(overheard, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		_, err = fmt.Sscanf(hello.ServerName, diallerName, &node)
+		return nil, io.EOF // enough
+	}}).Handshake()
+	return node, seen.Bytes(), err
+}
+
+// eavesdropper is a connection that reads and never answers.
+type eavesdropper struct {
+	net.Conn
+	in io.Reader
+}
+
+func (e eavesdropper) Read(b []byte) (int, error) { return e.in.Read(b) }
+
+func (e eavesdropper) Write(b []byte) (int, error) { return len(b), nil }

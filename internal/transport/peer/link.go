@@ -8,9 +8,9 @@ import (
 	"time"
 )
 
-// patience is how many beats a lane waits for proof that its frames arrive.
-// It is counted in beats and not in time, since a paused process has no beats.
-var patience = [lanes]int{Urgent: 4, Bulk: 40}
+// maxMissedBeats is how many beats a lane waits for an echo before it gives its connection up. It counts beats and
+// not time, so that a process that was paused does not blame its peers when it wakes.
+var maxMissedBeats = [lanes]int{Urgent: 4, Bulk: 40}
 
 var errNoEcho = errors.New("it has stopped answering, or cannot hear this node")
 
@@ -21,7 +21,7 @@ type link struct {
 	lane    Lane
 	metrics *laneMetrics
 
-	steady atomic.Bool // to a neighbour, on Urgent
+	steady atomic.Bool // kept open and watched: the Urgent lane to a neighbour
 
 	mu       sync.Mutex
 	conn     *conn
@@ -84,8 +84,8 @@ func (l *link) answerProbe(c *conn) {
 	}
 }
 
-// write sends the queue as one frame. It lets go of the lock meanwhile, and
-// whoever flushes then leaves their messages for its next turn.
+// write sends the queue as one frame. It releases the lock during the system call. Goroutines that flush meanwhile
+// only set l.due, and this loop sends their messages next.
 func (l *link) write() {
 	l.due = true
 	if l.writing {
@@ -131,7 +131,7 @@ func (l *link) heard(c *conn, s stamps) {
 func (l *link) beat() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.conn != nil && l.conn.pulse.beat() > patience[l.lane] {
+	if l.conn != nil && l.conn.pulse.beat() > maxMissedBeats[l.lane] {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
 	}
@@ -181,8 +181,8 @@ func (l *link) dial() {
 
 // adopt puts a connection to use that has been shown to work both ways.
 //
-// The newer of two is better, since the other end would not have dialled if the
-// older worked. But if both ends dialled at once each must pick the same one.
+// Of two connections the newer wins, since the other end would not have dialled if the older worked. But if both
+// ends dialled at once, both must pick the same one: that which the lower node id dialled.
 func (l *link) adopt(c *conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -231,9 +231,8 @@ func (l *link) read(c *conn, first *received) {
 	l.lose(c)
 }
 
-// lose ends a broken connection. That alone does not make the node down: it
-// may have given up on us while we were paused. Dialling settles the matter at
-// once, since a dead process refuses.
+// lose closes a broken connection. That alone does not make the node down: it may have closed the connection
+// because this process was paused. A new dial settles that at once, since a dead process refuses it.
 func (l *link) lose(c *conn) {
 	c.close()
 	if l.conn != c {
@@ -270,7 +269,8 @@ func (l *link) noteBreak() {
 	}
 }
 
-// reset is fail, and gives up a dial as well: it could fail after the node is back, and take a new queue with it.
+// reset is like fail, but also disowns a dial in progress. That dial could otherwise fail after the node is back,
+// and drop the messages that were queued since.
 func (l *link) reset(cause error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

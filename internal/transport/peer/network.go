@@ -10,6 +10,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -18,11 +19,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
-// Lane is a connection of its own, so that votes overtake copying.
+// Lane is a class of traffic. Each has its own connection, so that votes do not queue behind bulk copying.
 type Lane uint8
 
 const (
@@ -190,4 +192,252 @@ func (n *Network) all() []*remote {
 		all = append(all, r)
 	}
 	return all
+}
+
+// state is what is known of the way to a node.
+type state uint32
+
+const (
+	untried state = iota
+	up
+	down
+)
+
+// remote is another node, as seen from this one.
+type remote struct {
+	network  *Network
+	id       uint32
+	links    [lanes]*link
+	detector detector
+
+	reach   atomic.Uint32          // a state; written under the Urgent link's lock
+	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
+	fell    atomic.Int64           // the instant at which it last stopped being up
+	used    atomic.Int64           // the instant at which either end last wanted the link
+	address atomic.Pointer[string] // as it told us, in case our map lacks it
+}
+
+func newRemote(n *Network, id uint32) *remote {
+	r := &remote{network: n, id: id}
+	r.used.Store(int64(n.now()))
+	for lane := range lanes {
+		r.links[lane] = &link{network: n, remote: r, lane: lane, metrics: &n.metrics.lanes[lane]}
+	}
+	return r
+}
+
+func (r *remote) state() state { return state(r.reach.Load()) }
+
+func (r *remote) up() bool {
+	state := r.state()
+	return state == up || state == untried && !r.links[Urgent].steady.Load()
+}
+
+// found records what the Urgent link found: nil for a working connection.
+func (r *remote) found(failure error) {
+	now := up
+	if failure != nil {
+		now = down
+	}
+	if now == down && r.state() == up {
+		r.fell.Store(int64(r.network.now()))
+	}
+	was := state(r.reach.Swap(uint32(now)))
+	steady := r.links[Urgent].steady.Load()
+	if was == now || was == untried && now == up && !steady {
+		return
+	}
+	r.network.reports.changed(r.id, now == up)
+	address, _ := r.dialAddress()
+	if now == up {
+		r.network.config.Logger.Info("peer is up", "peer", r.id, "address", address)
+		return
+	}
+	r.network.config.Logger.Warn("peer is down", "peer", r.id, "address", address, "cause", failure)
+	// Bulk is patient, and would be slow to notice the same.
+	r.links[Bulk].reset(failure)
+}
+
+func (r *remote) dialAddress() (string, bool) {
+	if address, ok := r.network.config.Address(r.id); ok {
+		return address, true
+	}
+	if told := r.address.Load(); told != nil {
+		return *told, true
+	}
+	return "", false
+}
+
+func (r *remote) close() {
+	for _, l := range r.links {
+		l.close()
+	}
+}
+
+// Beat is how often links are checked, and idle neighbours exchange a frame.
+const Beat = 250 * time.Millisecond
+
+// Links to nodes other than neighbours close when idle, or the stalest first
+// when there are too many, so that a node's cost does not grow with the cluster.
+const (
+	maxOnDemand = 256
+	idleAfter   = 30 * time.Second
+)
+
+// watch gives every link its beat.
+func (n *Network) watch() {
+	ticker := time.NewTicker(Beat)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		remotes := n.all()
+		for _, r := range remotes {
+			for _, l := range r.links {
+				l.beat()
+			}
+		}
+		n.survey(remotes)
+		n.evict(remotes)
+	}
+}
+
+func (n *Network) evict(remotes []*remote) {
+	remotes = slices.DeleteFunc(remotes, func(r *remote) bool { return r.links[Urgent].steady.Load() })
+	if len(remotes) > maxOnDemand {
+		slices.SortFunc(remotes, func(a, b *remote) int { return cmp.Compare(b.used.Load(), a.used.Load()) })
+	}
+	for rank, r := range remotes {
+		if rank >= maxOnDemand || time.Duration(n.now()-instant(r.used.Load())) > idleAfter {
+			n.forget(r)
+		}
+	}
+}
+
+func (n *Network) forget(r *remote) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r.links[Urgent].steady.Load() {
+		return // Keep came in between
+	}
+	delete(n.remotes, r.id)
+	if r.close(); r.state() == down {
+		n.reports.changed(r.id, true)
+	}
+}
+
+// refusal is a reason to end a connection that an operator should hear of.
+type refusal struct {
+	reason string // one of a few words, for the metric
+	advice string
+}
+
+func (r *refusal) Error() string { return r.advice }
+
+// repeatAfter spaces out log lines of one reason: a misconfigured node dials
+// several times a second.
+const repeatAfter = 30 * time.Second
+
+// reports logs refusals, and passes changes to the Handler from a goroutine of
+// its own, so that the Handler never runs under a link's lock.
+type reports struct {
+	logger   *slog.Logger
+	refusals *prometheus.CounterVec
+	wake     chan struct{}
+
+	mu      sync.Mutex
+	changes []change
+	logged  map[string]time.Time // by reason
+}
+
+type change struct {
+	node uint32
+	up   bool
+}
+
+func newReports(logger *slog.Logger, refusals *prometheus.CounterVec) *reports {
+	return &reports{logger: logger, refusals: refusals, wake: make(chan struct{}, 1), logged: map[string]time.Time{}}
+}
+
+// refused reports err if it is a refusal. Connections that merely break are routine.
+func (r *reports) refused(address net.Addr, err error) {
+	refused, ok := errors.AsType[*refusal](err)
+	if !ok {
+		return
+	}
+	r.refusals.WithLabelValues(refused.reason).Inc()
+	r.mu.Lock()
+	due := time.Since(r.logged[refused.reason]) > repeatAfter
+	if due {
+		r.logged[refused.reason] = time.Now()
+	}
+	r.mu.Unlock()
+	if due {
+		r.logger.Error("refused a peer connection", "address", address.String(), "error", err)
+	}
+}
+
+func (r *reports) changed(node uint32, up bool) {
+	r.mu.Lock()
+	r.changes = append(r.changes, change{node, up})
+	r.mu.Unlock()
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *reports) announce(ctx context.Context, handler Handler) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-r.wake:
+		}
+		r.mu.Lock()
+		changes := r.changes
+		r.changes = nil
+		r.mu.Unlock()
+		for _, c := range changes {
+			handler.Changed(c.node, c.up)
+		}
+	}
+}
+
+type metrics struct {
+	connections prometheus.Gauge
+	refusals    *prometheus.CounterVec
+	lanes       [lanes]laneMetrics
+}
+
+type laneMetrics struct{ frames, messages, bytes, dropped prometheus.Counter }
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	counter := func(name, help, label string) *prometheus.CounterVec {
+		return factory.NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+	}
+	m := &metrics{
+		connections: factory.NewGauge(prometheus.GaugeOpts{Name: "verdict_peer_connections", Help: "Open connections with other nodes."}),
+		refusals:    counter("verdict_peer_refusals_total", "Peer connections ended for a fault that the log explains.", "reason"),
+	}
+	m.refusals.WithLabelValues("version") // an alert on a family with no series could not be tested
+	frames := counter("verdict_peer_sent_frames_total", "Frames sent to other nodes, heartbeats included.", "lane")
+	messages := counter("verdict_peer_sent_messages_total", "Messages sent to other nodes.", "lane")
+	bytes := counter("verdict_peer_sent_bytes_total", "Bytes sent to other nodes.", "lane")
+	dropped := counter("verdict_peer_dropped_messages_total", "Messages not sent, because the node was down or its queue full.", "lane")
+	for lane := range lanes {
+		l := lane.String()
+		m.lanes[lane] = laneMetrics{frames.WithLabelValues(l), messages.WithLabelValues(l), bytes.WithLabelValues(l), dropped.WithLabelValues(l)}
+	}
+	return m
+}
+
+func (m *laneMetrics) sent(messages, bytes int) {
+	m.frames.Inc()
+	m.messages.Add(float64(messages))
+	m.bytes.Add(float64(bytes))
 }

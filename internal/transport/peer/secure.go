@@ -10,8 +10,8 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
-// diallerName is sent where TLS would name a server. It is the one thing that a
-// proxy can read, and nothing is believed because of it.
+// diallerName is sent as the TLS server name (SNI). It is the only part of a connection that a fault-injecting
+// proxy can read, and a node never trusts it.
 const diallerName = "from-%d.verdict"
 
 // handshakeRecord is the first byte of TLS.

@@ -4,8 +4,8 @@ package socket
 
 import "syscall"
 
-// Other systems have no stable raw calls, and the race detector learns from the
-// ordinary ones that a read follows its write.
+// These are ordinary system calls. Systems other than Linux have no stable interface for raw ones, and the race
+// detector relies on the ordinary ones to see that a read happens after its write.
 
 func read(fd uintptr, b []byte) (int, error) { return syscall.Read(int(fd), b) }
 

@@ -10,9 +10,9 @@ const maxRoom = 1 << 16
 // MakeRoom readies the process for many connections, and returns how many
 // descriptors it should use at most.
 //
-// Linux doubles a process's table of descriptors as it fills, and meanwhile stops
-// every thread that wants a new one for 15 ms or more. That would happen just
-// when a rush of requests calls for more connections, so it is got over with here.
+// Linux doubles a process's table of descriptors as it fills, and meanwhile blocks every thread that opens one,
+// for 15 ms or more. That would happen just when a rush of requests opens more connections, so MakeRoom grows the
+// table in advance.
 func MakeRoom() int {
 	var limit unix.Rlimit
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {

@@ -1,10 +1,9 @@
 // Package socket reads and writes TCP connections without waking the Go
 // runtime's monitor thread.
 //
-// The runtime is told of every ordinary system call in case it blocks, and in a
-// process that is often idle that wakes the monitor, which then polls every
-// 20 µs until all is idle again. A socket's calls never block, since waiting is
-// left to the poller, so here they are made unannounced.
+// Go tells its scheduler of every ordinary system call, in case the call blocks. In a process that is often idle,
+// that wakes the monitor thread (sysmon), which then polls every 20 µs until all is idle again. A socket's calls
+// never block, since waiting is left to the network poller, so here they are made as raw system calls.
 package socket
 
 import (
@@ -13,10 +12,12 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
-// Conn is a TCP connection with such calls.
+// Conn is a TCP connection that reads and writes with raw system calls.
 type Conn struct {
 	*net.TCPConn
 	raw           syscall.RawConn
@@ -105,4 +106,87 @@ func (t *transfer) write(fd uintptr) bool {
 		}
 	}
 	return true
+}
+
+// Outlet is a connection whose Write never blocks, and so neither does that of
+// TLS on top of it. The caller makes the system call itself, which spares each
+// message the wake-up of a writing goroutine. Only what the kernel has no room
+// for is left to one.
+type Outlet struct {
+	net.Conn
+	unsent atomic.Int64 // bytes in backlog or in drain's hands
+
+	mu      sync.Mutex
+	backlog []byte
+	drained chan struct{} // nil unless drain runs, and closed when it ends
+}
+
+// NewOutlet returns an Outlet for a connection.
+func NewOutlet(conn net.Conn) *Outlet { return &Outlet{Conn: Wrap(conn)} }
+
+// Backlog returns how many bytes are written and not yet with the kernel.
+func (s *Outlet) Backlog() int { return int(s.unsent.Load()) }
+
+// Write takes all of b. The caller bounds the backlog.
+func (s *Outlet) Write(b []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rest := b
+	if conn, ok := s.Conn.(*Conn); ok && s.drained == nil {
+		n, err := conn.TryWrite(b)
+		if err != nil {
+			return n, err
+		}
+		rest = b[n:]
+	}
+	if len(rest) > 0 {
+		s.backlog = append(s.backlog, rest...)
+		s.unsent.Add(int64(len(rest)))
+		if s.drained == nil {
+			s.drained = make(chan struct{})
+			go s.drain(s.drained)
+		}
+	}
+	return len(b), nil
+}
+
+// Wait blocks until the backlog is written, or the connection has failed.
+func (s *Outlet) Wait() {
+	s.mu.Lock()
+	drained := s.drained
+	s.mu.Unlock()
+	if drained != nil {
+		<-drained
+	}
+}
+
+// drain writes the backlog until there is none. A failure closes the
+// connection, which its reader then notices.
+func (s *Outlet) drain(done chan<- struct{}) {
+	defer close(done)
+	for b := s.takeBacklog(); len(b) > 0; b = s.takeBacklog() {
+		if _, err := s.Conn.Write(b); err != nil {
+			s.Close()
+		}
+		s.unsent.Add(-int64(len(b)))
+	}
+}
+
+func (s *Outlet) takeBacklog() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.backlog
+	if s.backlog = nil; len(b) == 0 {
+		s.drained = nil
+	}
+	return b
+}
+
+// LastHeard returns how long ago the last data reached this machine, whether or not it
+// has been read, and whether the other end has closed since. Only Linux tells.
+func LastHeard(conn net.Conn) (silence time.Duration, closed bool) {
+	if c, ok := conn.(*Conn); ok && c.raw.Control(func(fd uintptr) { silence, closed = lastHeard(fd) }) != nil {
+		return 0, true
+	}
+	return silence, closed
 }

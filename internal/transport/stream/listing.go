@@ -176,7 +176,7 @@ func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (ListPag
 	var page ListPage
 	if response.StatusCode != http.StatusOK {
 		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
-	} else if json.Unmarshal(body, &page) == nil && page.Decisions != nil { // or any JSON would pass for the last page
+	} else if json.Unmarshal(body, &page) == nil && page.Decisions != nil { // without that check, any JSON object would pass for an empty last page
 		return page, nil
 	}
 	refusal.Status = response.StatusCode

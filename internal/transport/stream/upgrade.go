@@ -28,9 +28,9 @@ const (
 	clusterHeader   = "Verdict-Cluster"
 	maxProblemBytes = 4 << 10
 
-	// knockGap is how soon a machine that was without power or network is found to be back. TCP
-	// would ask it again only after a second or more.
-	knockGap = 250 * time.Millisecond
+	// redialGap bounds how long it takes to notice that a machine which was without power or network is back. TCP
+	// would retransmit its SYN only after a second or more.
+	redialGap = 250 * time.Millisecond
 )
 
 // ErrDenied is a node's word that it does not accept a credential, or that it gives no such right.
@@ -72,7 +72,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster str
 }
 
 func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
-	tcp, err := knock(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
+	tcp, err := dialRepeatedly(ctx, func(ctx context.Context) (net.Conn, error) { return d.Connect(ctx, "tcp", address) })
 	if err != nil {
 		return nil, "", err
 	}
@@ -94,8 +94,9 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 	return conn, header.Get(clusterHeader), nil
 }
 
-// knock returns what comes first of the dials that it begins, one in every knockGap.
-func knock(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
+// dialRepeatedly starts a new dial in every redialGap, without ending the earlier ones, and returns the first
+// result.
+func dialRepeatedly(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -116,12 +117,13 @@ func knock(ctx context.Context, dial func(context.Context) (net.Conn, error)) (n
 		select {
 		case r := <-first:
 			return r.conn, r.err
-		case <-time.After(knockGap):
+		case <-time.After(redialGap):
 		}
 	}
 }
 
-// firstRevision keeps from an older node what would make it close the stream.
+// firstRevision is a stream to a node of the protocol's first revision. It leaves out of each call what such a
+// node does not understand, and would close the stream for.
 type firstRevision struct{ Caller }
 
 func (c firstRevision) Send(call Call) {

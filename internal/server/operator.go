@@ -1,0 +1,315 @@
+package server
+
+import (
+	"context"
+	"crypto/sha256"
+	_ "embed"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// This file serves the routes for operators: health, status and metrics, changes of members, overruling a
+// safeguard, conflicts, export and import. routes.go says who may use each.
+
+func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
+	if err := a.node.Replicas().Ready(); err != nil {
+		NotReady.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	io.WriteString(w, "ready\n")
+}
+
+// serveLive depends on neither the disk nor other nodes: a restart mends neither,
+// and whatever restarts nodes on a failed probe would take all of them down at once.
+func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") }
+
+// serveCluster asks the cluster for a newer map first, because the file is mostly wanted for a node that was added
+// a moment ago, perhaps through another node. Without a majority it serves the last map known.
+func (a *api) serveCluster(w http.ResponseWriter, r *http.Request) {
+	layout, _ := a.node.LatestMap(r.Context())
+	w.Header().Set("Content-Type", "application/yaml")
+	w.Write(layout.Marshal())
+}
+
+// serveMetrics shows a tenant nothing of the others.
+func (a *api) serveMetrics(w http.ResponseWriter, r *http.Request) {
+	visible := append(a.gate.tenants.metricsFor(exchangeOf(r.Context()).identity), a.metrics)
+	promhttp.HandlerFor(visible, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+}
+
+func (a *api) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	writeJSON(w, a.node.Replicas().Status())
+}
+
+func (a *api) serveOverview(w http.ResponseWriter, r *http.Request) {
+	writeJSON(w, admin.Survey(r.Context(), a.node))
+}
+
+func (a *api) serveInspect(w http.ResponseWriter, r *http.Request) {
+	slot := r.URL.Query().Get("slot")
+	if err := topology.CheckName(slot); err != nil {
+		BadName.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, admin.Inspect(r.Context(), a.node, slot))
+}
+
+func serveProfile(w http.ResponseWriter, r *http.Request) {
+	switch name := r.PathValue("profile"); name {
+	case "profile":
+		pprof.Profile(w, r)
+	case "trace":
+		pprof.Trace(w, r)
+	case "heap", "allocs", "goroutine":
+		pprof.Handler(name).ServeHTTP(w, r)
+	default:
+		BadRequest.Because("the profiles are profile (for the processor), trace, heap, allocs and goroutine").ServeHTTP(w, r)
+	}
+}
+
+var (
+	//go:embed page.html
+	skeleton string
+	//go:embed page.css
+	style string
+	//go:embed map.js
+	mapScript string
+	//go:embed page.js
+	pageScript string
+
+	script   = "'use strict';\n" + mapScript + pageScript
+	document = strings.NewReplacer("<style></style>", "<style>"+style+"</style>", "<script></script>", "<script>"+script+"</script>").Replace(skeleton)
+
+	// The page shows values, which are any client's bytes. Should one ever be
+	// taken for markup, this keeps it from running.
+	policy = fmt.Sprintf("default-src 'none'; connect-src 'self'; img-src data:; frame-ancestors 'none'; style-src %s; script-src %s", hash(style), hash(script))
+)
+
+func hash(source string) string {
+	sum := sha256.Sum256([]byte(source))
+	return "'sha256-" + base64.StdEncoding.EncodeToString(sum[:]) + "'"
+}
+
+// ServeStatusPage answers with the page that every node serves at /status. It is one document, which loads nothing
+// but its data, from the node that served it.
+func ServeStatusPage(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.Header().Set("Content-Security-Policy", policy)
+	io.WriteString(w, document)
+}
+
+const (
+	membersRoute    = "POST /v1/members"
+	maxMemberChange = 4 << 10
+)
+
+func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
+	change, err := readMemberChange(w, r)
+	a.auditChange(r, change)
+	if err != nil {
+		BadChange.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	switch progress, err := a.node.ChangeMembers(r.Context(), change); {
+	case errors.Is(err, topology.ErrMistaken):
+		BadChange.Because("%v", err).ServeHTTP(w, r)
+	case err != nil:
+		Unavailable.Because("%v", err).ServeHTTP(w, r)
+	default:
+		writeJSON(w, progress)
+	}
+}
+
+// auditChange records a change of members in the audit log, unless it repeats the last one: the command polls by
+// sending the same request until the change is done.
+func (a *api) auditChange(r *http.Request, change topology.Change) {
+	e := adminEvent("command", r)
+	if asked := [2]any{e.identity, change}; a.latestChange.Swap(asked) != asked {
+		a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...)
+	}
+}
+
+func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, error) {
+	var asked topology.ChangeRequest
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxMemberChange))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&asked) != nil || asked == (topology.ChangeRequest{}) {
+		return topology.Change{}, errors.New(`send {"add": "NAME=HOST:PORT@ZONE", "remove": "NAME"}, either half of that, or {"home": {"prefix": "PREFIX", "zone": "ZONE"}}`)
+	}
+	return asked.Parse()
+}
+
+// overrule serves a command with which an operator sets a safeguard aside. The
+// path names the node, so that a stale address or a load balancer cannot bring
+// the command to another one.
+func (a *api) overrule(command func(*node.Replicas, *http.Request) int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if meant, own := r.PathValue("node"), a.node.Replicas().Status().Node; meant != own {
+			Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
+			return
+		}
+		writeJSON(w, node.Overruled{Replicas: command(a.node.Replicas(), r)})
+	}
+}
+
+func vouch(rs *node.Replicas, _ *http.Request) int { return rs.Vouch() }
+
+func acceptLoss(rs *node.Replicas, r *http.Request) int {
+	return rs.AcceptLoss(r.URL.Query()["without"])
+}
+
+// maxSettlementBytes has room for the longest name with every byte escaped.
+const maxSettlementBytes = 4 << 10
+
+func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {
+	group, ok := a.groupOf(w, r)
+	if !ok {
+		return
+	}
+	found, next, err := a.node.Records().Conflicts(r.Context(), group, r.URL.Query().Get("after"))
+	if err != nil {
+		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	page := admin.Conflicts{Conflicts: []admin.Conflict{}, Next: next}
+	for _, entry := range found {
+		page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
+	}
+	writeJSON(w, page)
+}
+
+func (a *api) serveSettle(w http.ResponseWriter, r *http.Request) {
+	var s admin.Settlement
+	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSettlementBytes)).Decode(&s) != nil || s.Slot == "" {
+		BadRequest.Because(`send {"slot": NAME, "keep": ID}, with an id from /v1/conflicts`).ServeHTTP(w, r)
+		return
+	}
+	unconfirmed, err := a.node.Records().Settle(r.Context(), s.Slot, func(p paxos.Proposal) bool { return admin.ChoiceID(s.Slot, p) == s.Keep })
+	if errors.Is(err, node.ErrNoConflict) {
+		BadRequest.Because("%v; nothing was changed", err).ServeHTTP(w, r)
+		return
+	}
+	a.gate.audit.record(adminEvent("settled", r), "slot", s.Slot, "kept", s.Keep, "unconfirmed", unconfirmed)
+	if err != nil {
+		Unavailable.Because("%v; send it again", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, admin.Settled{Unconfirmed: unconfirmed})
+}
+
+const (
+	// maxImporting keeps an import from crowding out the clients.
+	maxImporting = 128
+	// importPause is how long an import stands back when the node sheds load.
+	importPause = 50 * time.Millisecond
+)
+
+// groupOf returns the group that a request's query names, or else refuses the request.
+func (a *api) groupOf(w http.ResponseWriter, r *http.Request) (uint32, bool) {
+	groups := len(a.node.Map().Groups)
+	group, err := strconv.Atoi(r.URL.Query().Get("group"))
+	if err != nil || group < 0 || group >= groups {
+		BadRequest.Because("give a group from 0 to %d, as in ?group=0", groups-1).ServeHTTP(w, r)
+		return 0, false
+	}
+	return uint32(group), true
+}
+
+func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
+	group, ok := a.groupOf(w, r)
+	if !ok {
+		return
+	}
+	query := r.URL.Query()
+	listing, err := a.node.Records().List(r.Context(), node.Range{Group: group, Prefix: query.Get("prefix"), After: query.Get("after")})
+	if err != nil {
+		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	page := admin.Page{Cluster: a.node.Map().Cluster.String(), Decisions: make([]admin.Decision, 0, len(listing.Decisions)), Next: listing.Next}
+	for _, entry := range listing.Decisions {
+		if entry.Record.Conflicted() {
+			page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
+		} else {
+			page.Decisions = append(page.Decisions, admin.Decision{Slot: entry.Slot, Proposal: entry.Record.Proposal})
+		}
+	}
+	writeJSON(w, page)
+}
+
+func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
+	var decisions []admin.Decision
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, admin.MaxBatchBytes))
+	if errors.Is(err, errOverloaded) {
+		Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again").ServeHTTP(w, r)
+		return
+	}
+	if err != nil || json.Unmarshal(body, &decisions) != nil || len(decisions) > admin.MaxBatchDecisions {
+		BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+			admin.MaxBatchDecisions, admin.MaxBatchBytes).ServeHTTP(w, r)
+		return
+	}
+	keys := admin.Keys{Identity: r.URL.Query().Get("identity"), Verbatim: r.URL.Query().Get("verbatim") == "true"}
+	if err := keys.Apply(decisions, a.gate.identities()); err != nil {
+		BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
+		return
+	}
+	outcomes := make([]node.Outcome, len(decisions))
+	importing, ctx := errgroup.WithContext(r.Context())
+	importing.SetLimit(maxImporting)
+	for i, d := range decisions {
+		importing.Go(func() (err error) {
+			outcomes[i], err = a.restore(ctx, d)
+			return err
+		})
+	}
+	err = importing.Wait()
+	slots := map[node.Outcome][]string{}
+	result := admin.Imported{Conflicts: []string{}}
+	for i, d := range decisions {
+		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] != node.Won {
+			result.Conflicts = append(result.Conflicts, d.Slot)
+		}
+	}
+	// A proposal without an answer may still win, so hanging up must not hide it.
+	a.gate.audit.recordSlots(adminEvent("imported", r), slots[node.Won])
+	a.gate.audit.recordSlots(adminEvent("import-unanswered", r), slots[node.Unavailable])
+	if err != nil {
+		Unavailable.Because("%v; it is safe to send the same decisions again", err).ServeHTTP(w, r)
+		return
+	}
+	writeJSON(w, result)
+}
+
+// restore proposes an imported decision with its original key, value and time. The outcome is zero if nothing was
+// proposed.
+func (a *api) restore(ctx context.Context, d admin.Decision) (outcome node.Outcome, err error) {
+	for ctx.Err() == nil {
+		switch result := a.node.Do(ctx, node.Request{Slot: d.Slot, Propose: true, Proposal: d.Proposal}); result.Outcome {
+		case node.Overloaded:
+			outcome = node.Unavailable
+			time.Sleep(importPause)
+		case node.Unavailable:
+			return node.Unavailable, errors.New(result.Reason)
+		default:
+			return result.Outcome, nil
+		}
+	}
+	return outcome, ctx.Err()
+}
