@@ -533,3 +533,30 @@ constant, and otherwise takes their word, as it did before. After a reboot of al
 
 **What was left alone.** `verdict bench` still checks answers as they arrive, with `ledger.go`. It keeps two hashes for each slot and no requests,
 which lets it run to tens of millions of slots and against other systems. It judges no history, so it is not a second judge of them.
+
+## A hostile reading
+
+No run under load had held a wrong answer, and reading had found two. So somebody who had written none of it read the
+core, the node, the store, the Go client and the proxy against the claims of the pages, at `04cfc63`. Each finding has a
+test that fails without its fix.
+
+| the claim | what happened | now |
+|---|---|---|
+| `accept-loss` copies every replica in reach to its end | It counted copies that had ended **before** the command. Two disks were emptied and a third damaged, with 400,000 slots on only those three. One node copied the third while that was still empty, and was paused while it salvaged. The operator waited for "salvaged records", as told, and was promised that the node would "do without none". A rival then won a decided slot, on real processes. A survivor that was copied on a wrong `--data` and then stopped was passed over too, and not named. | The command begins a new incarnation, so only later pages count. It names every node out of reach, and the log line waits for the flush. |
+| a node that finds its rollback counter never takes an empty directory for a new cluster | Three empty disks without counters outvoted two with them. A node that had just logged "it is empty, and was not before" gave a second `201`, on real processes. | A group forms only if no seat is known to have forgotten. The price is `accept-loss` for a disk that is lost before the group first forms. |
+| `ErrDenied`, and the proxy's `403`, mean that nothing has changed | With the proposal at a frozen home and new connections denied, the call tested "was it sent?" before it had counted the attempt in flight. | The outcome is unknown. |
+| after an error of `Propose`, `Once` has not run the action | A superseded owner whose context had ended got an error that wrapped `ErrUnavailable`. | It wraps only the context's error. |
+| conflicting decisions meet within some ten seconds | By repair's budgets, only if the replicas differ in little else. We did not measure this. | The page says so. |
+
+**Nothing was found** in the store's write cache, filter and pins, in cursors and sketches, in how "unreachable" reaches a
+catch-up, in changes of home, in merging and settling conflicts, in forwarding's and the client's ids, in the notice of a
+dropped round, or in the completeness of listings and exports. That is a reading, not a proof. The Node and Java packages
+were not read.
+
+**Left.** A node that has not been given `accept-loss` goes on advising it while another's is taking effect, though waiting
+would do. `import` and the Go client's `List` do not notice endpoints of two clusters, as `export` does.
+
+**Wrong guesses.** The first two attempts to show the early copy failed: unpaused, the copy kept up with the salvage, and a
+node that starts meanwhile makes all copies begin again. The first fix began anew at every command, so a script that repeated
+it starved the copy; two existing tests showed that. As before, the holes were not in the clever parts. Both were evidence
+that was true once, or of most, and was taken to be true now, or of all.

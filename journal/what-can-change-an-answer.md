@@ -44,6 +44,7 @@ stopped. Each now has a test.
   complete while that one is still reading its own. A slot that only those files held can then be decided again. That is
   within the loss which the operator accepted, and shows as a conflict if the files held the decision. Holding back that
   node's pages would also hold up every ordinary catch-up beside a damaged disk, so the page on failures says to wait instead.
+  Waiting [was not enough at first](auditing.md#a-hostile-reading).
 - **A digest is a sum of 128-bit hashes.** That is safe against chance, but colliding sets can be computed. An attacker
   would have to know the times that nodes stamped on the records, and to choose which replicas miss which of them.
 - **A cluster file with a later version is believed,** if its fingerprint and number of groups fit. A store from an earlier

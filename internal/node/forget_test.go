@@ -208,6 +208,26 @@ func TestAnAcceptedLossCountsNoCopyThatEndedBeforeIt(t *testing.T) {
 	c.challenge(3, "slot/", 50)
 }
 
+// No volume is mounted, and only one node has not rebooted. Its rollback counter is all that shows a past.
+func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 50)
+	c.stop(c.all()...)
+	c.reboot(0, 1, 2, 3)
+	for _, i := range c.all() {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(c.all()...)
+	c.keepsRefusing(0, "slot/1")
+	c.refuses(0, read("slot/1"), "Check their --data")
+
+	for i := range 3 {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.ready(c.all()...)
+	c.decide(0, "fresh/", 50)
+}
+
 func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.stop(0, 1)

@@ -141,7 +141,7 @@ func (g *group) explain(c census, m missing) string {
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
 	list := func(names []string) string { return strings.Join(names, ", ") }
 	switch {
-	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0, len(c[Blank]) >= majority && voting+unknown == 0 && len(lost) < size:
+	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0:
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"

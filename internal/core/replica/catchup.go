@@ -7,7 +7,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 //   - a majority of current disks (progress);
 //   - one more than a majority, counting disks of unknown standing and its own (Settle);
-//   - every seat, if none has ever joined or changed hands: then the group is formed (found);
+//   - every seat, if none has ever joined, forgotten or changed hands: then the group is formed (found);
 //   - any majority, on an operator's word (Vouch, AcceptLoss).
 //
 // All those copies must end in one epoch. A page of another epoch may come from an
@@ -38,7 +38,6 @@ type source struct {
 // tally counts sources, this replica included.
 type tally struct {
 	copied  int
-	joined  int // have been part of the group
 	current int // joined, and known to hold all that they ever said
 	known   int // joined, and not known to have forgotten
 	blank   int // never joined, and not known to have forgotten
@@ -52,9 +51,6 @@ func (r *Replica) tally() (t tally) {
 			continue
 		}
 		t.copied++
-		if s.joined {
-			t.joined++
-		}
 		switch {
 		case s.standing == Behind:
 		case !s.joined:
@@ -111,7 +107,7 @@ func (r *Replica) progress(m *Message) {
 	case t.current >= majority:
 		r.caughtUp()
 	case t.copied < r.size():
-	case t.joined > 0 || t.blank < majority:
+	case t.blank < r.size():
 		r.Settle()
 	case r.header.Term == 0 && !r.header.Epoch.changedHands():
 		// Otherwise a seat has an earlier holder, who was not asked and may have joined.
