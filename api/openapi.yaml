@@ -357,8 +357,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [conflicts]
+                required: [cluster, conflicts]
                 properties:
+                  cluster: {type: string, description: The id of the node's cluster.}
                   conflicts:
                     type: array
                     description: Slots that had decided another key or value.

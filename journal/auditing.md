@@ -546,6 +546,7 @@ test that fails without its fix.
 | a node that finds its rollback counter never takes an empty directory for a new cluster | Three empty disks without counters outvoted two with them. A node that had just logged "it is empty, and was not before" gave a second `201`, on real processes. | A group forms only if no seat is known to have forgotten. The price is `accept-loss` for a disk that is lost before the group first forms. |
 | `ErrDenied`, and the proxy's `403`, mean that nothing has changed | With the proposal at a frozen home and new connections denied, the call tested "was it sent?" before it had counted the attempt in flight. | The outcome is unknown. |
 | after an error of `Propose`, `Once` has not run the action | A superseded owner whose context had ended got an error that wrapped `ErrUnavailable`. | It wraps only the context's error. |
+| an import that exits 0 has decided every line | With endpoints of two clusters, as during a move, a batch that failed over was confirmed by the old one. | It stops, as an export does. |
 | conflicting decisions meet within some ten seconds | By repair's budgets, only if the replicas differ in little else. We did not measure this. | The page says so. |
 
 **Nothing was found** in the store's write cache, filter and pins, in cursors and sketches, in how "unreachable" reaches a
@@ -554,7 +555,7 @@ dropped round, or in the completeness of listings and exports. That is a reading
 were not read.
 
 **Left.** A node that has not been given `accept-loss` goes on advising it while another's is taking effect, though waiting
-would do. `import` and the Go client's `List` do not notice endpoints of two clusters, as `export` does.
+would do. The Go client's `List` does not check that its endpoint is of the cluster that its other calls reach.
 
 **Wrong guesses.** The first two attempts to show the early copy failed: unpaused, the copy kept up with the salvage, and a
 node that starts meanwhile makes all copies begin again. The first fix began anew at every command, so a script that repeated

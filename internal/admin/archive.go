@@ -283,6 +283,7 @@ const maxLine = 1 << 20
 
 // Imported is a node's answer to a batch, all of whose slots are now decided.
 type Imported struct {
+	Cluster   string   `json:"cluster"`   // the id of the node's
 	Conflicts []string `json:"conflicts"` // slots that had decided something else
 }
 
@@ -338,11 +339,15 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	in.Buffer(nil, maxLine)
 	var batch [][]byte
 	var size int
+	var cluster string // that took the first batch
 	send := func() error {
 		if len(batch) == 0 {
 			return nil
 		}
 		result, err := im.Send(ctx, fmt.Appendf(nil, "[%s]", bytes.Join(batch, []byte(","))))
+		if cluster = cmp.Or(cluster, result.Cluster); err == nil && result.Cluster != cluster {
+			return fmt.Errorf("the endpoints belong to two clusters, %s and %s: give those of one, and import all lines again", cluster, result.Cluster)
+		}
 		if err == nil {
 			done, batch, size = done+len(batch), nil, 0
 			im.Progress(done, result)

@@ -137,6 +137,17 @@ func TestAnInterruptedImportGoesOnWhereItSaysItStopped(t *testing.T) {
 	}
 }
 
+// The cluster that the lines came from would confirm each, and the new one would never have them.
+func TestAnImportThatFailsOverToAnotherClusterStops(t *testing.T) {
+	cluster := "new"
+	importer := admin.Importer{Progress: func(int, admin.Imported) { cluster = "old" }}
+	importer.Send = func(context.Context, []byte) (admin.Imported, error) { return admin.Imported{Cluster: cluster}, nil }
+	file := strings.Repeat(`{"slot": "s", "value": "v", "key": "k"}`+"\n", 2*admin.MaxBatchDecisions)
+	if done, err := importer.Import(t.Context(), strings.NewReader(file), 0); err == nil || done != admin.MaxBatchDecisions {
+		t.Errorf("it says that %d lines are done: %v", done, err)
+	}
+}
+
 func TestAnExportThatFailsOverToAnotherClusterStops(t *testing.T) {
 	e, other := exporter(t), exporter(t)
 	own := e.Fetch

@@ -281,7 +281,7 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 	}
 	err = importing.Wait()
 	slots := map[node.Outcome][]string{}
-	result := admin.Imported{Conflicts: []string{}}
+	result := admin.Imported{Cluster: a.node.Map().Cluster.String(), Conflicts: []string{}}
 	for i, d := range decisions {
 		if slots[outcomes[i]] = append(slots[outcomes[i]], d.Slot); outcomes[i] != node.Won {
 			result.Conflicts = append(result.Conflicts, d.Slot)
