@@ -78,6 +78,11 @@ func (c *comparison) run(cmd *cobra.Command) error {
 		for _, workload := range c.workloads {
 			for _, who := range contenders {
 				output, err := c.measure(ctx, who, workload)
+				if err != nil && who.name == results.Etcd && ctx.Err() == nil {
+					// On one core it may be so far behind that it has no leader to kill. The table counts its runs.
+					cmd.PrintErrf("round %d of %d, %s on %s FAILED, and is left out: %v\n", round, c.rounds, workload, who.name, err)
+					continue
+				}
 				if err != nil {
 					return fmt.Errorf("%s on %s: %w", workload, who.name, err)
 				}
