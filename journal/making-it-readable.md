@@ -49,6 +49,18 @@ first split. The test of imports holds only between packages.
 The code had words of its own, each defined somewhere, and a reader who knew the field still needed a glossary. Most went
 with their mechanisms. The rest were renamed (`dc60d0a`, `e323cc7`); [the index](README.md#words) has both forms. Slot, ballot,
 promise, vote, group, replica, home and seat stayed. Two flags were renamed too, and their old names still work.
+The rollback counter's file still ends in `.mark`: under another name, an upgraded node would not find it.
+
+An engineer new to the project then read the comments of the core, the store, the node, the links, the server, the map, the
+Go client and the commands, and rewrote some 300 that could not be followed at first reading. Most named no subject, or gave a
+figure of speech in place of the field's term: "edits wait for company" meant that they are buffered.
+
+The merge had left the node's replicas reaching the node through a struct of 20 fields, 13 of them callbacks. They now hold
+the node itself, and one interface remains, for tests to replace the failure detector (`06fc70f`).
+
+The [simulator](simulating-whole-nodes.md) checked that these commits changed nothing. On three seeds the hash of the whole history was
+the same before and after the store's commit (`b4cc87f`) and the server's (`eae8b1a`). After the node's it differed, because the simulator
+counts function calls to choose where to preempt. With two empty calls put back and one wrapper taken out, it was the same again.
 
 ## Earlier: splitting by role
 

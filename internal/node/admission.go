@@ -10,14 +10,16 @@ import (
 // Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
 // place in order of arrival, and one that has waited for maxQueueWait is refused as overloaded.
 //
-// All but baseCalls of the places are for calls that wait on disks or distance. On a node that is short
-// of processor they would only make every call late, so they are handed out as it has time to spare.
+// The first baseCalls places are given out at once. The rest exist for when calls are slow because of disks or
+// distance. On a node that is short of processor time, more calls at once would only make every one late, so those
+// places are given out only as fast as the scheduler has time to spare (see fill).
 //
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or
 // disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
 // answer, and a caller that is refused at once asks again at once.
 const (
-	// baseCalls is few enough that a core gets through them in time, with most of it taken by a crowd of new callers.
+	// baseCalls is few enough that one core finishes them within Deadline, even while it spends most of its time
+	// on new connections.
 	baseCalls = 512
 	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms.
 	maxCalls = 2048
@@ -55,8 +57,8 @@ func (a *admission) startFilling() {
 	}
 }
 
-// fill gives the free places to queued calls, and before each lets the goroutines run that are ready.
-// With a core idle that takes no time. On a saturated node calls end faster than it lets them in.
+// fill gives the free places to queued calls. Before each it yields to the other runnable goroutines. With a core
+// idle that takes no time. On a saturated node it takes so long that calls end faster than fill admits them.
 func (a *admission) fill() {
 	for {
 		runtime.Gosched()

@@ -68,7 +68,8 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
 	for {
-		// The work in hand goes first. A crowd that a saturated node has no time for stays with the kernel.
+		// Yield to the requests in progress. On a saturated node, new connections then wait in the kernel's accept
+		// queue, where they cost nothing.
 		runtime.Gosched()
 		a.handshakes.awaitRoom()
 		tcp, err := a.Listener.Accept()

@@ -36,29 +36,31 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 	return secure, err
 }
 
-// handshakeLimit is the defence against callers that speak only HTTP/1.1. Their pools dial once for each
-// request that finds no idle connection, so a node that falls behind gets thousands of handshakes, and falls
-// further behind. Yet if it is short of processor, more connections get no more requests served.
+// handshakeLimit defends against clients that speak only HTTP/1.1. Their connection pools dial once for each
+// request that finds no idle connection, so a node that falls behind gets thousands of TLS handshakes, and falls
+// further behind. And if it is short of processor time, the extra connections get no more requests served.
 //
-// So handshakes compute a few at a time, in order of arrival, and on a saturated processor they all but
-// stop after a first burst. Otherwise they are never held back: after a hiccup, or on a slow disk,
-// a pool does need its new connections, and many clients wait for the very one that they dialled.
+// So only a few handshakes do their cryptography at once, in order of arrival, and on a saturated processor they
+// are limited to a trickle after a first burst. Otherwise their rate is not limited: after a short stall, or on a
+// slow disk, a pool does need its new connections, and many clients wait for the very one that they dialled.
 type handshakeLimit struct {
-	// Clients that need only one connection have a queue of their own, so that no pool keeps them out.
-	// Each holds the free tokens. A token is the time by which its handshakes so far are paid for.
+	// pools holds the free tokens for HTTP/1.1 clients, and others those for clients that need only one
+	// connection, so that a flood of the first cannot keep the second out. Each token is also a rate limiter: its
+	// value is the time until which its earlier handshakes have used up the allowed rate.
 	pools, others chan time.Time
 	cpuShare      func() float64
 	waiting       chan struct{} // an element for each handshake that waits, as far as there is room
 }
 
 const (
-	// While the processor is saturated a token allows stormBurst handshakes, which is enough
-	// for a hiccup at the peak, and then one each stormGap: some fortieth of a core.
+	// While the processor is saturated, each token allows a burst of stormBurst handshakes, which covers a short
+	// stall at the planned peak. After that it allows one in each stormGap, which takes about a fortieth of a
+	// core.
 	saturatedShare = 0.9
 	stormBurst     = 300
 	stormGap       = 20 * time.Millisecond
-	// maxHandshakeWait is how long clients are told to wait for a node. A crowd that is too large to
-	// serve is closed after it, and so asks elsewhere before promise 4 falls due.
+	// maxHandshakeWait bounds the wait for a token, and matches how long clients are told to wait for a node. A
+	// connection is closed after it, so that its client asks another node before an answer is due under promise 4.
 	maxHandshakeWait = 3 * time.Second
 	// maxWaiting is how many may wait before the node stops accepting. In the kernel's backlog a client costs
 	// nothing. Accepted and then closed, it costs a goroutine and a hello, and it dials again.
