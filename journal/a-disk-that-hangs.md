@@ -57,7 +57,7 @@ hung disk stops its thread, and with the next collection all of them.
 
 Only the last was built. The core did not change. Its `Disk` may fail, and a failed read has no effect, so "not in
 memory" is such a failure, and a place that was overlooked would lose a message and not a vote. The node asks first, and
-puts the event aside if the answer is no (`node/lookup.go`, `lookup.go`).
+puts the event aside if the answer is no (`node/lookup.go`).
 
 The one new danger is a read that a flush overtakes, which would bring back an older record. So the slot is *pinned*
 before the read begins, each flush that ends overwrites the pin, and the read counts only if none has. A page is made

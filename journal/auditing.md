@@ -39,7 +39,7 @@ busy machine.
 
 **Gaps in the ladder.** No rung combined a read error with a copy, a repair with rival votes, or a cancelled round with
 a proposer other than the home, and the one with a renewal was too broad to hit. Each now has a rung and a planted bug.
-The fifth, in founding, is caught by `lives_test.go` only.
+The fifth, in founding, is caught by `incarnations_test.go` only.
 
 ### Wrong guesses
 

@@ -1,17 +1,17 @@
 # Fences instead of sealed epochs
 
-[docs/concepts.md](../docs/concepts.md#disks-that-forget) explains *seat*, *life*, *epoch* and *fence*. Here a *page* is
+[docs/concepts.md](../docs/concepts.md#disks-that-forget) explains *seat*, *incarnation*, *epoch* and *fence*. Here a *page* is
 one batch of the records that a replica copies from another, a *pull* asks for one, and a *blank* is a replica that has
 never joined its group.
 
 ## The problem
 
 A replica that has lost its disk, or got an old one back, must do two things before it votes: copy what it may have
-promised, and stop the replies of its old life from counting. The second is easy to miss.
+promised, and stop the replies of its old incarnation from counting. The second is easy to miss.
 `internal/core/replica/testdata/a_forgotten_vote_does_not_count` is the race: c's vote is in flight when c forgets, c
 copies from three replicas that have not voted yet, and then two different values each have three votes.
 
-A replaced machine has the same problem, with the difference that its old life may still be running.
+A replaced machine has the same problem, with the difference that its old incarnation may still be running.
 
 ## Options
 
@@ -22,8 +22,8 @@ rule for who votes on the epoch. Worse, **the group stops deciding between the s
 flushes and round trips, and longer if the newcomer dies just then. A node holds 200 replicas, so every return of a
 disk would show in the tail, which is the one number that Verdict is judged by.
 
-**B. A vector of lives, merged by maximum** (the crash vectors of Michael et al., DISC 2017). Every message carries the
-greatest life known in each seat. A reply counts only while its sender's life is the greatest known. Nothing is agreed
+**B. A vector of incarnations, merged by maximum** (the crash vectors of Michael et al., DISC 2017). Every message carries the
+greatest incarnation known in each seat. A reply counts only while its sender's incarnation is the greatest known. Nothing is agreed
 and nothing is sealed.
 
 B was chosen. The argument is five lines (top of `fence.go`), the group never pauses, and it costs about 55 bytes a
@@ -31,8 +31,8 @@ message.
 
 ## What was added to the published scheme
 
-- **A life is (term, holder, count, boot).** Seats are the acceptors, and machines only hold them, so a change of
-  members is just a new life with another holder. The term is the version of the cluster map and is compared first.
+- **An incarnation is (term, holder, count, boot).** Seats are the acceptors, and machines only hold them, so a change of
+  members is just a new incarnation with another holder. The term is the version of the cluster map and is compared first.
   Without it a replaced machine could reboot, claim a higher count and win its seat back, with none of its successor's
   votes.
 - **A random boot id, not a boot count.** A count is on the disk, and is rolled back with it. The id also makes a claim
@@ -66,31 +66,31 @@ it is usually dead, and then nothing can be known. The price is that replacing a
 
 - *"A group may form as soon as every other seat has said that it is blank."* Not if those pages are of different
   epochs: b and c say blank to a, then form the group with r and choose a value, r is wiped and says blank too, and a
-  founds a second history with r's new life. All pages must be of one epoch.
-- *"A blank that finds three current replicas can just copy from them."* A blank keeps its life across restarts, so that
-  the founders know it. Rolled back to before its first vote, it would rejoin with no fence. Catching up now requires a
-  life claimed by this very process.
+  founds a second history with r's new incarnation. All pages must be of one epoch.
+- *"A blank that finds three current replicas can just copy from them."* A blank keeps its incarnation across restarts, so that
+  the founders know it. Rolled back to before its first vote, it would rejoin with no fence. Catching up now requires an
+  incarnation claimed by this very process.
 - *"A page can be built whenever it is asked for."* It is read from the disk, so it may lack a vote that is still staged
   and whose reply bears the old epoch. A pull now waits for the flush of the epoch that it brought.
 
 ## A wrong guess that reached the code
 
-*"A restarted voter may claim a life like anyone else, and go on voting meanwhile."* It did so to regain the right to
+*"A restarted voter may claim an incarnation like anyone else, and go on voting meanwhile."* It did so to regain the right to
 skip phase one for its own slots ([the home ballot](one-flush.md)). The five-line argument quietly assumes that a new
-claim is greater than every life that has voted, which holds only if a majority had flushed each of those. No other
+claim is greater than every incarnation that has voted, which holds only if a majority had flushed each of those. No other
 replica had yet stored this one. If the disk was then lost, the next claim could be lower, the old vote was not struck
 out, and two proposals won (`testdata/a_restart_does_not_outrank_the_fence`).
 
 An audit found it by reading. No search had: it takes five replicas, a crash, a renewal and a lost disk, and three
-million random schedules of just that scenario miss it too. So `lives_test.go` tests the assumption itself rather than
+million random schedules of just that scenario miss it too. So `incarnations_test.go` tests the assumption itself rather than
 its consequence, and fails on the old code within milliseconds.
 
 | repair | why not, or why |
 |---|---|
 | Stop voting until a majority has the claim | Every restart would be followed by a second outage, and `/readyz` would flap. |
-| Count only replies of one epoch | Unsafe still: the third voter learns the old life and votes again, and the new life is none the wiser. |
+| Count only replies of one epoch | Unsafe still: the third voter learns the old incarnation and votes again, and the new incarnation is none the wiser. |
 | Claim again after hearing from a majority, two counts up | One more pass in every catch-up, and in every search of one. |
-| **Renew by the least step**: same count, boot plus one | Chosen. Whatever fences a life fences its renewals, and no format changes. |
+| **Renew by the least step**: same count, boot plus one | Chosen. Whatever fences an incarnation fences its renewals, and no format changes. |
 
 `verdict node vouch` had the same hole, since a rebooted replica claims at its start. It now takes effect once a
 majority has that claim.

@@ -2,7 +2,8 @@
 
 Everything had been built on five nodes. This is what broke at size. The machines were virtual, with two cores each, and
 their network ran through tunnels on those same cores. They differ in speed, so a single run is good to perhaps a fifth.
-[docs/performance.md](../docs/performance.md) has the final figures.
+These visits were before [HTTP/2](serving-http.md) and the present [flow control](../docs/flow-control.md).
+[docs/performance.md](../docs/performance.md) has the latest figures.
 
 ## Ten times the machines gave less than three times the decisions
 

@@ -6,6 +6,9 @@ generator, the clients' retry policy and the machine can each move the answer by
 "Quiet" below is an idle virtual machine, with five nodes and the generator pinned to the same 12 cores. "Busy" is a
 32-core development machine at a load average of 35 to 140, whose figures show only what survives a bad day.
 
+The figures here are without TLS, on shared cores. That hid what users meet, so since `ab63435` the comparison runs both systems
+[as deployed](../bench/README.md): mutual TLS, a core for each node, and callers that wait 3 s for one. `--plain` gives the conditions below.
+
 ## The rules
 
 - **A wait counts from the planned start**, and requests start whatever became of the others. A closed loop stops asking

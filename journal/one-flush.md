@@ -50,7 +50,7 @@ The plan let the home use a ballot of its boot count, provided that its own flus
 one particular disk on the path of every decision, so a disk that slows to 200 ms must first be noticed and routed
 round.
 
-Here the ballot belongs to a *life*, and catching up is its phase one for all slots at once
+Here the ballot belongs to an *incarnation*, and catching up is its phase one for all slots at once
 (`internal/core/replica/home.go`). Any three votes do. The row with the slow disk shows the result, with no failure
 detector involved. The price: after a plain restart a node votes at once, but runs both phases for its own slots until
 it has copied what it missed.
@@ -64,7 +64,7 @@ it has copied what it missed.
   unflushed epoch holds all messages back, the one to itself included. Cancel the request then, propose another value,
   and both go out under one ballot. Found while writing the comment that claimed it. `begin` now writes the promise
   first.
-- *"A restarted voter may claim a new life and go on voting."* That let two proposals win; see the end of
+- *"A restarted voter may claim a new incarnation and go on voting."* That let two proposals win; see the end of
   [fences-instead-of-sealed-epochs.md](fences-instead-of-sealed-epochs.md).
 - A fast vote cannot simply be copied to another replica, since phase one counts them. The rival skips them when it
   copies, which is wrong for a replica that has forgotten its own. Mending that needs a tally across sources for each

@@ -45,7 +45,7 @@ on a node that is short of processor they pile up at the door, which cannot tell
 
 ## What was kept
 
-The last row (`node/wait.go`, `node/wait.go`). A waiter reads at the start and at the end of its wait, and has no
+The last row (`node/wait.go`). A waiter reads at the start and at the end of its wait, and has no
 timer in between. News of a decision causes one read, whose value goes to all who wait. To share it is safe, since a
 decision never changes. "Undecided" is never shared.
 
