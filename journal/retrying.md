@@ -38,6 +38,20 @@ took one; three tests' limits rose with that. A node that is cut off refuses aft
 [shorter deadline](#a-majority-that-is-known-to-be-missing). And the longer deadline for slow disks is gone, so two
 phases at 450 ms a flush are refused.
 
+### The bound on slow disks
+
+The docs' figures for [how slow is still up](../docs/failures.md#how-slow-is-still-up) were of the old rules, so we took them again at
+`41792d7`. The first row is `verdict bench far-slow-disks --patience 3s`, and the others are that workload without its `delay`, and
+with another `ms`. Each cluster had four cores, and the three ran side by side, three times. No answer was wrong.
+
+| a flush | each way | longest proposal, ms | missed, of 17,214 | with [the old rules](#two-phases-on-slow-disks) |
+|---|---|---|---|---|
+| 200 ms | 50 ms | 966, 974, 954 | 0 | 1,236 and 1,350 ms |
+| 250 ms | | 1,009, 1,012, 1,006 | 0 | 1,219 ms |
+| 450 ms | | | **398, 573, 520** | 1 or 2 refused |
+
+So within the bound there is more room than there was, and beyond it far more is refused.
+
 The rest is the record of the earlier rules. The cases that they found are still the tests.
 
 ## Earlier: a node that talks but does not hear
