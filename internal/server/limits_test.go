@@ -20,9 +20,10 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
+// The first two tests hold hundreds of MiB, and every node in this process watches the same memory. So they run alone.
+
 // A library would hold the last call back, so this client writes its own frames.
 func TestOneGRPCConnectionHoldsOnlySoManyCalls(t *testing.T) {
-	t.Parallel()
 	const limit = 16384
 	a := layOut(t)[0]
 	a.start()
@@ -63,7 +64,6 @@ func (m *member) reserved() float64 {
 }
 
 func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
-	t.Parallel()
 	a, _, _ := startCluster(t)
 	large := strings.Repeat("v", 64<<10)
 	a.propose("large", large).is(201, large)
@@ -99,7 +99,7 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 		conn.Send(stream.Call{Kind: stream.Read, Slot: "later", Wait: stream.MaxWait})
 	}
 	eventually(t, "the waits are counted", func() bool { return a.reserved() > 3000*(8<<10) })
-	eventually(t, "a proposal wins", func() bool { return a.propose("later", large, "Idempotency-Key: k").StatusCode == 201 })
+	a.propose("later", large).is(201, large)
 	eventually(t, "the replies are counted", func() bool { return a.reserved() > 100<<20 })
 	if held := a.reserved(); held > 128<<20 {
 		t.Errorf("one stream holds %.0f MiB", held/(1<<20))
