@@ -5,3 +5,5 @@ package socket
 import "time"
 
 func lastHeard(uintptr) (silence time.Duration, closed bool) { return 0, false }
+
+func setBacklog(uintptr, int) {}
