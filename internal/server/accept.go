@@ -67,11 +67,7 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
-	for backlog := socket.LongestBacklog; ; {
-		if wanted := a.handshakes.backlog(); wanted != backlog {
-			backlog = wanted
-			socket.SetBacklog(a.Listener, backlog)
-		}
+	for {
 		// Yield to the requests in progress. On a saturated node, new connections then wait in the kernel's accept
 		// queue, where they cost nothing.
 		runtime.Gosched()
@@ -120,7 +116,6 @@ func (a *acceptor) prepare(c *conn) (net.Conn, error) {
 		h.Conn = secure
 	}
 	c.http1 = h
-	c.joinPool()
 	// Pools open connections ahead of need, and net/http would close a silent one after requestTimeout.
 	c.SetReadDeadline(time.Now().Add(idleTimeout))
 	_, err := h.Conn.Read(h.unread)

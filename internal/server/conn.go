@@ -30,40 +30,21 @@ type connSet struct {
 	checking sync.Mutex
 	roomMade chan struct{} // nil unless makeRoom runs, and closed at its end
 
-	mu    sync.Mutex
-	open  map[*conn]struct{}
-	pools map[string]*pool // by host
+	mu   sync.Mutex
+	open map[*conn]struct{}
 }
 
 func newConnSet(log *slog.Logger) *connSet {
-	return &connSet{
-		log: log, budget: budget{callers: map[string]int{}}, memoryIsShort: processMemoryIsShort,
-		open: map[*conn]struct{}{}, pools: map[string]*pool{},
-	}
+	return &connSet{log: log, budget: budget{callers: map[string]int{}}, memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{}}
 }
 
 func (s *connSet) add(socket net.Conn) *conn {
 	s.unchecked.Add(connWeight)
 	c := &conn{Conn: socket, set: s, closed: make(chan struct{})}
-	c.host, _, _ = net.SplitHostPort(socket.RemoteAddr().String()) // empty if it has none
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if c.pool = s.pools[c.host]; c.pool == nil {
-		c.pool = new(pool)
-		s.pools[c.host] = c.pool
-	}
-	c.pool.members++
 	s.open[c] = struct{}{}
 	return c
-}
-
-// joinPool counts c among its host's HTTP/1.1 connections, unless it has been closed.
-func (c *conn) joinPool() {
-	c.set.mu.Lock()
-	defer c.set.mu.Unlock()
-	if _, c.pooled = c.set.open[c]; c.pooled {
-		c.pool.open.Add(1)
-	}
 }
 
 func (s *connSet) count() int {
@@ -88,9 +69,6 @@ func (s *connSet) closeAll() {
 type conn struct {
 	net.Conn
 	set    *connSet
-	host   string
-	pool   *pool
-	pooled bool // it counts as open in pool; under the set's lock
 	closed chan struct{}
 	chain  *access.Chain // nil if the client showed no certificate
 	http1  *http1Conn    // nil if TLS has agreed on HTTP/2
@@ -142,12 +120,6 @@ func (c *conn) Close() error {
 	if _, open := c.set.open[c]; open {
 		delete(c.set.open, c)
 		close(c.closed)
-		if c.pooled {
-			c.pool.open.Add(-1)
-		}
-		if c.pool.members--; c.pool.members == 0 {
-			delete(c.set.pools, c.host)
-		}
 	}
 	c.set.mu.Unlock()
 	return c.Conn.Close()

@@ -6,7 +6,6 @@ import (
 	"net"
 	"os"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -41,11 +40,9 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 // request that finds no idle connection, so a node that falls behind gets thousands of TLS handshakes, and falls
 // further behind. And if it is short of processor time, the extra connections get no more requests served.
 //
-// So only a few handshakes do their cryptography at once, in order of arrival, and in a storm they are limited to
-// a trickle after a first burst. It is a storm if the processor is saturated, or is half used while the client's
-// host leaves most of its connections idle: that host is then too busy dialling to use them. Otherwise the rate is
-// not limited: after a short stall, or on a slow disk, a pool does need its new connections, and many clients wait
-// for the very one that they dialled.
+// So only a few handshakes do their cryptography at once, in order of arrival, and on a saturated processor they
+// are limited to a trickle after a first burst. Otherwise their rate is not limited: after a short stall, or on a
+// slow disk, a pool does need its new connections, and many clients wait for the very one that they dialled.
 type handshakeLimit struct {
 	// pools holds the free tokens for HTTP/1.1 clients, and others those for clients that need only one
 	// connection, so that a flood of the first cannot keep the second out. Each token is also a rate limiter: its
@@ -53,12 +50,12 @@ type handshakeLimit struct {
 	pools, others chan time.Time
 	cpuShare      func() float64
 	waiting       chan struct{} // an element for each handshake that waits, as far as there is room
-	pacing        atomic.Bool   // the last handshake was part of a storm
 }
 
 const (
-	// In a storm each token allows a burst of stormBurst handshakes, which covers a short stall at the
-	// planned peak. After that it allows one in each stormGap, which takes about a fortieth of a core.
+	// While the processor is saturated, each token allows a burst of stormBurst handshakes, which covers a short
+	// stall at the planned peak. After that it allows one in each stormGap, which takes about a fortieth of a
+	// core.
 	saturatedShare = 0.9
 	stormBurst     = 300
 	stormGap       = 20 * time.Millisecond
@@ -72,10 +69,7 @@ const (
 
 func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
 	tokens := max(1, cores/2)
-	l := &handshakeLimit{
-		pools: make(chan time.Time, tokens), others: make(chan time.Time, tokens),
-		cpuShare: cpuShare, waiting: make(chan struct{}, maxWaiting),
-	}
+	l := &handshakeLimit{make(chan time.Time, tokens), make(chan time.Time, tokens), cpuShare, make(chan struct{}, maxWaiting)}
 	for range tokens {
 		l.pools <- time.Time{}
 		l.others <- time.Time{}
@@ -88,24 +82,6 @@ func (l *handshakeLimit) awaitRoom() {
 	l.waiting <- struct{}{}
 	<-l.waiting
 }
-
-// backlog returns how many connections the kernel should complete before they are accepted. A client
-// computes its key share as soon as it is connected, and thousands of those stall it for a second.
-// So in a storm the kernel drops most dials, which cost their clients next to nothing until they repeat.
-func (l *handshakeLimit) backlog() int {
-	if l.pacing.Load() && len(l.waiting) > maxWaiting/2 {
-		return maxWaiting / 2
-	}
-	return socket.LongestBacklog
-}
-
-// pool counts the HTTP/1.1 connections of one client host, from the end of their handshakes.
-type pool struct {
-	open, active atomic.Int64
-	members      int // all of the host's connections, under the connSet's lock
-}
-
-func (p *pool) mostlyIdle() bool { return p.open.Load() > 2*p.active.Load()+maxWaiting/4 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
 // connection gives back when it next reads, so none is held while a client is awaited.
@@ -135,9 +111,7 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	if heard := time.Now().Add(-silence); heard.Before(began) {
 		began = heard // the hello has waited in the kernel too
 	}
-	share := l.cpuShare()
-	storm := share > saturatedShare || share > 0.5 && tokens == l.pools && c.pool.mostlyIdle()
-	if l.pacing.Store(storm); storm {
+	if l.cpuShare() > saturatedShare {
 		debt := max(time.Until(paid), 0) + stormGap
 		paid = time.Now().Add(debt)
 		time.Sleep(debt - stormBurst*stormGap)

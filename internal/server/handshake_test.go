@@ -26,11 +26,7 @@ type crowd struct {
 }
 
 func sendHellos(t *testing.T, limit *handshakeLimit, count int, offer ...string) *crowd {
-	return sendHellosTo(t, newConnSet(slog.New(slog.DiscardHandler)), limit, count, offer...)
-}
-
-func sendHellosTo(t *testing.T, set *connSet, limit *handshakeLimit, count int, offer ...string) *crowd {
-	c, began := new(crowd), time.Now()
+	c, set, began := new(crowd), newConnSet(slog.New(slog.DiscardHandler)), time.Now()
 	for range count {
 		c.Go(func() {
 			conn := openConn(t, set)
@@ -220,43 +216,6 @@ func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) 
 				t.Errorf("after %d hellos, accepting paused for %v", hellos, paused)
 			}
 			crowd.Wait()
-		})
-	}
-}
-
-func TestAHostThatLeavesItsConnectionsIdleIsHeldBackSooner(t *testing.T) {
-	for _, c := range []struct {
-		name         string
-		open, active int
-		cpuShare     float64
-		held         bool
-	}{
-		{"a host too busy dialling", 400, 10, 0.7, true},
-		{"calls that wait for a slow disk", 400, 390, 0.7, false},
-		{"a small pool", 40, 0, 0.7, false},
-		{"many workers of one host, at an idle node", 400, 0, 0.3, false},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			limit, set := newHandshakeLimit(1, func() float64 { return c.cpuShare }), newConnSet(slog.New(slog.DiscardHandler))
-			for i := range c.open {
-				conn := openConn(t, set)
-				if conn.joinPool(); i < c.active {
-					conn.pool.active.Add(1)
-				}
-			}
-			crowd := sendHellosTo(t, set, limit, 2500, "http/1.1")
-			time.Sleep(time.Second)
-			more := sendHellosTo(t, set, limit, maxWaiting, "http/1.1") // as the node accepts them
-			synctest.Wait()
-			if served, short := crowd.served.Load(), limit.backlog() < maxWaiting; served < 400 != c.held || short != c.held {
-				t.Errorf("%s: %d were served in a second, and the backlog is %d", c.name, served, limit.backlog())
-			}
-			crowd.Wait()
-			more.Wait()
-			time.Sleep(stormGap)
-			if set.closeAll(); len(set.pools) > 0 || limit.backlog() != socket.LongestBacklog {
-				t.Errorf("%s: afterwards %d pools are left, and the backlog is %d", c.name, len(set.pools), limit.backlog())
-			}
 		})
 	}
 }

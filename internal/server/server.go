@@ -191,8 +191,6 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 		var stop func()
 		ctx, stop = outlastHalfClose(ctx, s.Node)
 		defer stop()
-		c.pool.active.Add(1)
-		defer c.pool.active.Add(-1)
 	}
 	r = r.WithContext(context.WithValue(ctx, exchangeKey{}, x))
 	r.Body = meteredBody{r.Body, x.memory}

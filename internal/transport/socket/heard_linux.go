@@ -18,5 +18,3 @@ func lastHeard(fd uintptr) (silence time.Duration, closed bool) {
 	}
 	return time.Duration(info.Last_data_recv) * time.Millisecond, info.State != unix.BPF_TCP_ESTABLISHED
 }
-
-func setBacklog(fd uintptr, n int) { _ = unix.Listen(int(fd), n) } // it fails only on a closed socket

@@ -5,5 +5,3 @@ package socket
 import "time"
 
 func lastHeard(uintptr) (silence time.Duration, closed bool) { return 0, false }
-
-func setBacklog(uintptr, int) {}

@@ -8,7 +8,6 @@ package socket
 
 import (
 	"io"
-	"math"
 	"net"
 	"os"
 	"runtime"
@@ -190,16 +189,4 @@ func LastHeard(conn net.Conn) (silence time.Duration, closed bool) {
 		return 0, true
 	}
 	return silence, closed
-}
-
-// LongestBacklog asks for as long a backlog as the system allows, which is what a new listener has.
-const LongestBacklog = math.MaxInt32
-
-// SetBacklog changes how many connections the kernel completes before they are accepted. It works only on Linux.
-func SetBacklog(listener net.Listener, n int) {
-	if l, ok := listener.(syscall.Conn); ok {
-		if raw, err := l.SyscallConn(); err == nil {
-			_ = raw.Control(func(fd uintptr) { setBacklog(fd, n) }) // it fails only on a closed socket
-		}
-	}
 }
