@@ -62,9 +62,32 @@ them, and at twice their capacity they decided 669 a second and did not recover.
 - *A node that uses 80% of its core is nearly full.* It uses that at the plain peak, and serves four times as much with
   the rest, since its batches grow.
 
+### Sparing the client its dials
+
+A log of one node's connections, four times a second, showed something else. For the first 1.25 s of the surge the node was
+partly idle, with a handful of requests at work: **the client was stalled by its own 17,500 dials.** It computes a key share as soon as
+TCP connects, whether or not the node ever reads it. And 1,700 handshakes went at full speed, since the core stayed under 90%.
+
+So `c16926e` held back a host that leaves most of its connections idle, and meanwhile cut the listen backlog to 128, so that the
+kernel dropped its dials.
+
+| | before | after |
+|---|---|---|
+| The short surge, a trial build: p99, ms | 2,144 and 2,101 | 1,476 and 1,281 |
+| late | 6,204 and 4,332 | 0 and 0; as committed, 0 and 39,479 |
+| The whole surge, in turn on a slower machine: p99, ms | 5,837, 2,533, 2,494 | 2,318, 1,992, 2,185 |
+| late | 101,683, 45,538, 70,302 | 29,312, 1,422, 25,449 |
+
+Holding back alone left 16 to 34,981 late, and the short backlog alone, once 128 waited, 112 and 10,995. One or two threads in
+place of four changed nothing. `c581ebf` removed it all. It met the target only on a quick machine, it was one more rule, and in its one run
+of `chaos slow-disks --tls --pin` 51 answers took just over 2 s, as a dropped dial would cause. A variant that dropped dials less
+readily had 0 and 1,516 there.
+
 ### What remains
 
-**Over HTTP/1.1 the surge is at the limit of one core.** The dials alone put a node about a second behind, and it cannot catch
+`.ci/run surge-http1` holds the node to the target, and fails. A plain `.ci/run` lists it as unmet.
+
+**Over HTTP/1.1 the surge is at the limit of one core.** The dials alone put the callers about a second behind, and the node cannot catch
 up until the surge ends. So a slightly slower machine is late. No rule tells a surge from a slow disk at once, since both begin
 as 1,500 dials in a second; the rate of requests might, and was not tried. At twice capacity, callers that give up after 1 s
 close their connections and dial again, and next to nothing is served until the load falls. HTTP/2 and
