@@ -209,14 +209,20 @@ func (g *group) canRunRound() bool {
 	if flusher.stalled() || g.replica.Gated() && flusher.flushTime() > Patience {
 		return false
 	}
-	header := g.replica.Header()
-	size, reached := header.Epoch.Size(), 0
-	for _, incarnation := range header.Epoch[:size] {
-		if incarnation.Holder == g.node.id || g.node.up(incarnation.Holder) {
+	return g.reachesMajority()
+}
+
+// reachesMajority reports whether a majority of the seats are in reach, leaving out those that said in their last
+// page that they do not vote. Such a seat is probed several times a second, so its return is soon known.
+func (g *group) reachesMajority() bool {
+	epoch, reached := g.replica.Header().Epoch, 0
+	for seat, incarnation := range epoch[:epoch.Size()] {
+		s := &g.copying.seats[seat]
+		if incarnation.Holder == g.node.id || g.node.up(incarnation.Holder) && (s.heard.IsZero() || s.voting()) {
 			reached++
 		}
 	}
-	return reached >= paxos.Majority(size)
+	return reached >= paxos.Majority(epoch.Size())
 }
 
 // ask is a request that the replica has not answered yet.

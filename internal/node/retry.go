@@ -130,7 +130,9 @@ func (g *group) look(slot string, s *openSlot) {
 		return // the timer fired just as the slot was closed
 	}
 	now := time.Now()
-	g.expire(slot, s, now)
+	if g.expire(slot, s, now); !g.reachesMajority() {
+		g.refuseWaiting(out, slot, s)
+	}
 	needsBallot, waited := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked)
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
@@ -201,6 +203,20 @@ func (g *group) expire(slot string, s *openSlot, now time.Time) {
 		g.replica.Cancel(id, slot)
 		return true
 	})
+}
+
+// refuseWaiting refuses the slot's requests, as a new one would be. Their callers can then ask elsewhere, and hold
+// neither a place nor a connection until their deadline.
+func (g *group) refuseWaiting(out *OutputBatch, slot string, s *openSlot) {
+	for _, p := range s.parked {
+		out.Answer(p.asker, replica.Refused, "")
+	}
+	for _, id := range s.asks {
+		out.Answer(g.asks[id].asker, replica.Refused, "")
+		delete(g.asks, id)
+		g.replica.Cancel(id, slot)
+	}
+	s.parked, s.asks = nil, nil
 }
 
 // rivals are the other replicas' rounds that have lately asked this one: the highest for each undecided slot.

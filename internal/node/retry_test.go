@@ -348,3 +348,40 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 		}
 	})
 }
+
+func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
+	losses := map[string]func(distantReplica){
+		"out of reach": func(r distantReplica) { r.fakeLinks().up = func(uint32) bool { return false } },
+		"not voting": func(r distantReplica) {
+			for i := range r.copying.seats {
+				r.copying.seats[i] = source{heard: time.Now(), joined: true, standing: replica.Behind}
+			}
+		},
+	}
+	for name, lose := range losses {
+		synctest.Test(t, func(t *testing.T) {
+			r, told := newDistantReplica(t), make(replicaOutcomes, 3)
+			take := func(propose bool) {
+				r.event(func(out *OutputBatch) { r.take(out, &replicaRequest{Slot: "slot", Propose: propose}, told) })
+			}
+			r.hear(replica.Message{Kind: replica.Prepare, Ballot: paxos.Ballot{Round: 1}})
+			take(true) // which is parked behind that round
+			take(false)
+			if r.roundAfter(aLook); len(told) > 0 {
+				t.Fatalf("%s: a request is refused while a majority is in reach", name)
+			}
+			r.event(func(*OutputBatch) { lose(r) })
+			if take(false); len(told) != 1 {
+				t.Errorf("%s: a new request is not refused at once", name)
+			}
+			if r.roundAfter(aLook * 5 / 4); len(told) != 3 || len(r.open) > 0 || len(r.asks) > 0 {
+				t.Errorf("%s: %d of 3 requests have ended, and %d slots are open", name, len(told), len(r.open))
+			}
+			for range len(told) {
+				if outcome := <-told; outcome != replica.Refused {
+					t.Errorf("%s: a request ends as %v", name, outcome)
+				}
+			}
+		})
+	}
+}
