@@ -88,12 +88,15 @@ func (l *handshakeLimit) awaitRoom() {
 func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	c, tokens, began := hello.Conn.(*conn), l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
+		// These do not stop the acceptor. Go's HTTP/2 client dials thousands of times at a node that is frozen, and
+		// needs only the first. The rest are not dialled again once closed, and must not stand before other clients.
 		tokens = l.others
-	}
-	select {
-	case l.waiting <- struct{}{}:
-		defer func() { <-l.waiting }()
-	default: // it was accepted before the others had sent their hellos
+	} else {
+		select {
+		case l.waiting <- struct{}{}:
+			defer func() { <-l.waiting }()
+		default: // it was accepted before the others had sent their hellos
+		}
 	}
 	var paid time.Time
 	select {

@@ -219,3 +219,16 @@ func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) 
 		})
 	}
 }
+
+func TestTheSpareDialsOfAnHTTP2ClientKeepNobodyFromBeingAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newHandshakeLimit(1, func() float64 { return 1 })
+		crowd, began := sendHellos(t, limit, 3500, "h2", "http/1.1"), time.Now()
+		synctest.Wait()
+		if limit.awaitRoom(); time.Since(began) > 0 {
+			t.Errorf("accepting paused for %v", time.Since(began))
+		}
+		crowd.Wait()
+		time.Sleep(stormGap)
+	})
+}
