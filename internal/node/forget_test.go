@@ -41,6 +41,17 @@ func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
 	c.challenge(2, "slot/", 50)
 }
 
+func TestWithAllFiveUpNobodyIsToldToStartAnother(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.decide(0, "slot/", 50)
+	c.stop(c.all()...)
+	c.reboot(c.all()...)
+	c.setDisk(3, vfs.NewCrashableMem())
+	c.setDisk(4, vfs.NewCrashableMem())
+	c.start(c.all()...)
+	c.refuses(0, read("fresh"), "too many others were lost to tell. If that disk is certainly current")
+}
+
 func TestNodesThatTrustTheirDisksNeedOnlyAMajorityAfterAReboot(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 50)

@@ -157,6 +157,9 @@ func (g *group) explain(c census, m missing) string {
 			"Check their --data. If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
 	case voting+unknown > majority:
 		return text + "; the others are catching up"
+	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
+		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
+			"If that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
 	case unknown > 0 && voting+unknown == majority:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too few others are up to tell. "+
 			"Start another node of the group or, if that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
