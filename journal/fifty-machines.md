@@ -239,6 +239,14 @@ machines keep four ([runtime-settings.md](runtime-settings.md)).
 the kernel's throttle for the one disk, which was asked for 15,000 flushes a second. With the data in memory and nothing
 else changed, the p99 was 4.8 ms, against 88 a minute earlier. A thousand machines have a thousand disks, so we left it.
 
+These are the last runs at the peak. None had a miss or a wrong answer; with fewer cores to spare, an earlier commit had missed by the thousand.
+
+| commit | data | other work on the machine | p99, ms: Go client | plain HTTP |
+|---|---|---|---|---|
+| `3629457` | in memory (`--data /dev/shm`) | about 7 cores | 3.7 and 4.6 | 201 |
+| | in memory | none | | 7.5 and 8.6 |
+| `12a4785` | on its one disk, which is asked for 15,000 flushes a second | 12 cores | 169 | |
+
 The Go client had kept to 256 connections. Among 1,000 nodes that leaves nearly a quarter of the groups with none, by
 our count, and all their calls go to the one endpoint that comes first. The default is now 1,000 (`433ebe6`).
 

@@ -37,7 +37,7 @@ longest wait of any. `verdict bench peak-pause --go-client` and its siblings run
 
 The worst is 2.4 times the healthy p99, when two killed nodes return. No request was missed or wrong. The cuts send all
 peer traffic through proxies, which is part of their figures.
-[The comparison](../docs/comparison.md#each-way-for-nodes-to-fail) has this table for a later commit.
+[The comparison](the-main-job-step-by-step.md#each-way-for-nodes-to-fail) has this table for a later commit.
 
 **Wrong guess:** that a slow disk would need the client's help. The first draft's probe carried the node's flush time.
 But a proposer needs any three votes and not its own, so a home with a slow disk stays fast, and we dropped the field.

@@ -217,6 +217,11 @@ run. The full one's median second had 8.5.
 Four more turns on `d0cc3f8` gave 10.4 ms full and 19.7 empty, which is no more a gain than 1.8 was a loss. One of the
 empty store's turns was slow while the host took the load machine's time. So four turns are too few.
 
+| `d0cc3f8`: slots stored | under load for | proposal p50, ms | p99 | p99.9 | longest | machines' CPU |
+|---|---|---|---|---|---|---|
+| 72 million | 160 s, in 4 turns | 3.9 | 10.4 | 17 | 35 | 20% |
+| none | 56 s, between those | 4.2 | 19.7 | 29 | 73 | 18% |
+
 ## Wrong guesses
 
 Two are told above: that Pebble's filters missed its cache, and that Go's collector made a spike. The third was that

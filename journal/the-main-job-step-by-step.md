@@ -66,7 +66,7 @@ p99 is about 0.1 ms higher, which four runs cannot tell from chance. No run of t
 
 Under faults `611dcb3` had a median p99 of 3.0 ms over HTTP and 2.8 through the Go client on `peak-kill`, and 4.4 and
 2.9 on `peak-pause`; etcd had 1,008 and 1,014. That is a little better than `9c82caa` in
-[the comparison](../docs/comparison.md), which ran on another machine, where etcd and the baseline were slower at the
+[the comparison below](#on-shared-cores-in-plain-text), which ran on another machine, where etcd and the baseline were slower at the
 peak too.
 
 ## What stands between 3 and 4 times etcd
@@ -121,6 +121,131 @@ Single runs with 20 groups, four threads, `GOGC=400` or 4,096 callers gave 77 to
 **Everything together stays short of the aim, so nothing was kept** (`330987b`). The two that count are dear. A vote that is
 only in the log is missing from digests and copies, on which a catch-up's safety rests, and the checker does not run the store.
 Asking only a majority gives up the two votes that hide a failing machine, which is what Verdict is for.
+
+## The last comparison before HTTP/2
+
+This is what the docs published until the server and the flow control were replaced. All of it is of those older designs;
+[docs/comparison.md](../docs/comparison.md) has the present one.
+
+### On shared cores, in plain text
+
+    go -C bench run . compare --cpus 0-11 --plain --workloads peak:12s,peak-kill,peak-pause,flat-out:6s
+
+Five nodes and the load generator share 12 cores of one virtual machine. The systems run in turn, three times each, and
+every answer is checked; none was wrong. [bench/README.md](../bench/README.md) says what each is asked to do. `peak-pause` freezes a node. Measured
+at `9c82caa`; the table gives the median and, in brackets, the range.
+
+The *aim* is what we set ourselves beforehand, as a multiple of etcd's figure. The *baseline* is Verdict's own first
+version.
+
+| | etcd 3.7 | Verdict, plain HTTP | Verdict, Go client | aim | [baseline](baseline.md), HTTP |
+|---|---|---|---|---|---|
+| `peak`, proposal p99, ms | 10.1 (9.7–11.1) | **3.0** (2.5–3.1) | **2.5** (2.3–2.7) | 0.4 × etcd: met | 8.7 (7.2–15.0) |
+| `peak`, read p99, ms | 11.3 (11.0–12.9) | **2.0** (1.7–2.0) | **1.9** (1.8–2.0) | 0.3 ×: met | 3.1 (2.7–4.4) |
+| `peak-kill`, proposal p99, ms | 1,009 (1,008–1,018) | **3.3** (3.0–3.5) | **2.9** (2.9–3.2) | 0.02 ×: met | |
+| longest time with no decision, ms | 1,110 (1,078–1,170) | **5.3** (4.0–7.9) | **5.7** (5.2–6.2) | 0.1 ×: met | |
+| `peak-pause`, proposal p99, ms | 1,010 (1,008–1,011) | **5.8** (5.6–6.6) | **3.2** (2.9–3.3) | 0.02 ×: met | |
+| longest time with no decision, ms | 1,063 (1,057–1,090) | **7.8** (7.1–9.4) | **6.3** (5.1–6.9) | 0.1 ×: met | |
+| `flat-out`, decisions a second | 29,800 (29,100–29,900) | **54,300** (50,400–54,700) | **82,000** (81,000–87,300) | 1.5 × over HTTP: met; 4 × through the client: **missed**, 2.8 × | 21,000 (20,700–21,100) |
+
+![How long a proposal waits at peak](comparison-peak.svg)
+![The slowest 1% in each second, while a node dies and returns](comparison-kill.svg)
+
+- `peak` ran for 12 s, `flat-out` for 6 s, and the two fault workloads for their whole 30 s.
+- Neither system missed a request in any run.
+- Such machines differ by up to a third from one to the next, so trust the ratios more than the figures.
+- A wait counts from when the request was due, so it includes the load generator's own lateness. That is 0.4 to 0.6 ms
+  at p99 with Verdict, and 1.3 to 2.1 ms with etcd, which leaves the generator less of the cores.
+- A plain HTTP request that is sent to a frozen node waits for the caller's own timeout, here 1 s. So on `peak-pause`
+  the p99.9 over HTTP is 1,003 ms. Through the Go client the longest wait was 12 ms.
+
+### What a race costs, and TLS
+
+`verdict bench WORKLOAD [--go-client]` on 12 cores, 6 s a run, at `fe4c2cb`, whose service is that of `9c82caa`.
+Proposal p99 in ms, three runs each. Every run took 1.00 [ballots](../docs/concepts.md#a-decision) a slot, so no round of Paxos
+was wasted on the race.
+
+| | plain HTTP | Go client |
+|---|---|---|
+| `no-racers`: 4,000 proposals a second, each on a slot of its own | 2.6, 2.8, 2.6 | 2.6, 2.5, 2.3 |
+| `forty-racers`: the same rate, forty on every slot | 3.2, 2.8, 3.0 | 2.5, 2.5, 2.7 |
+| `forty-racers-kill`: those, while a node dies | 3.4, 3.1, 3.4 | 3.2, 3.4, 3.2 |
+| `thousand-rivals` on one slot | 8.4, 6.0, 6.6 | 3.1, 3.4, 6.1 |
+| `peak` | 3.0, 3.0, 2.9 | 2.5, 2.7, 3.4 |
+| `peak --tls`, with connections kept | 2.6, 2.8, 2.9 | 2.4, 2.6, 2.5 |
+
+A run of `thousand-rivals` has only a handful of races, so one slow race sets its p99. At `d0cc3f8`, on another machine,
+HTTP had 3.9 to 5.6 and the Go client 5.9 to 14.
+
+### Each way for nodes to fail
+
+The peak through the Go client for 13 s, with the fault at 2.5 s and its end at 7.8 s, at `fe4c2cb`. Proposal p99 in ms
+over the five seconds after each event, three runs each. No request was missed.
+[Another entry](hiding-a-failing-node.md) says how the client does it.
+
+**The machine's host was short of processors during much of the first two rounds,** as the row with no fault shows. It
+was not during the third, so the last figure of each cell best shows what the fault itself costs.
+
+| | after the fault | after its end | longest wait of any run |
+|---|---|---|---|
+| no fault | 20, 9.2, 2.3 | | 41 |
+| one killed | 3.3, 11, 3.5 | 11, 17, 4.2 | 31 |
+| one frozen | 18, 12, 3.1 | 14, 3.9, 4.2 | 29 |
+| one cut off | 4.0, 16, 3.9 | 4.5, 14, 5.1 | 34 |
+| one disk at 200 ms | 15, 2.8, 2.4 | 13, 2.6, 2.8 | 61 |
+| two killed | 25, 9.0, 4.8 | 34, 16, 6.3 | 88 |
+| two frozen | 32, 4.8, 4.6 | 19, 5.9, 5.2 | 54 |
+| two cut off | 4.9, 8.0, 5.6 | 5.8, 16, 7.1 | 31 |
+
+At `d0cc3f8`, with no fault at 2.5 to 2.7 ms, one run with two cut off had 45 ms, for a cause that we do not know.
+Where nodes are cut off, their links run through proxies in the load's own process. With *all five* disks held to
+20 operations a second, the older `e5df0d1`
+[held the peak at a p99 of 0.7 s](the-cheapest-flush.md#measured).
+
+### At twice capacity
+
+Five nodes share two cores (`taskset -c 0-1 verdict dev`), and the load has six others, on a machine that was doing
+other work. Capacity is `verdict bench flat-out` for 3 s; then comes `no-racers --rate R --timeout 1s` for 6 s at twice
+that. Decisions that were answered in time, as a share of capacity, with the two builds in turn:
+
+| | Go client | plain HTTP |
+|---|---|---|
+| `185cede`; the last three over HTTP `fe4c2cb` | **117, 120, 119%** | **75 to 96%** in eight runs, median 90 |
+| `241a7a3`, before the nodes [shed sooner](admission.md#the-fourth-shedding-sooner) | 111, 116, 140% | 39 to 80%, median 63 |
+
+Calls that are still waiting at the end get a seventh second, which can add a sixth to the Go client's share.
+
+**Over HTTP half of the runs meet the aim of 90%.** Refusing the other half of the load takes a tenth of the cores. Calls
+that are let in wait about 160 ms. This generator opens a connection for each waiting request and ignores `Retry-After`.
+
+**With TLS, HTTP keeps a tenth or less,** since every new connection needs a handshake, and it had not recovered 6 s
+after the load fell to half of capacity. At four times capacity plain HTTP keeps about 5%. Callers that may outrun a
+cluster should bound their connections, or use the Go client.
+
+### On five one-core machines
+
+These figures are older still.
+
+Five two-core virtual machines with one core switched off, and the load on a sixth, at `d0cc3f8`; three runs in turn.
+Their network runs through tunnels on that one core. `peak` ran for 8 s, `flat-out` for 6 s and the faults for 30 s.
+
+| | etcd 3.7 | Verdict, Go client | Verdict, plain HTTP |
+|---|---|---|---|
+| `peak`, proposal p99, ms | 119, 87, 174 | **16, 17, 14** | **23, 23, 23** |
+| `peak`, read p99, ms | 165, 122, 238 | **14, 24, 13** | **16, 16, 15** |
+| `peak-kill`, proposal p99, ms | | **23, 22, 19** | |
+| longest wait of a proposal, ms | | 67, 69, 46 | |
+| `peak-pause`, proposal p99, ms | | **21, 21, 21** | |
+| longest wait of a proposal, ms | | 81, 60, 64 | |
+| `flat-out`, decisions a second | 11,700, 15,200, 14,300 | 28,900, 32,100, 32,100 (2.2 ×) | 15,300, 15,500, 15,500 (1.1 ×) |
+
+- Nothing was missed, except flat out over HTTP: 227 and 143 requests in two of the runs.
+- **Such machines vary, and these were good ones.** At `12a4785`, on five of which one lost a fifth of its core to its
+  host, the p99 at the peak was 0.4 to 1.2 s for etcd and 21 to 27 ms through the Go client, and plain HTTP missed
+  thousands of requests in two runs of three. We have not shown that it would now hold there. Each waiting request needs
+  a connection and two packets of its own, which etcd's gRPC client does not, so prefer the Go client or the
+  [batch call](../docs/clients.md) on one core. [The entry on batching](batching.md#earlier-a-budget-of-writes) has the attempts.
+- We did not run etcd under faults here. At `f5e3817`, on other such machines, its p99 was 2 to 5 s.
 
 ## Wrong guesses
 
