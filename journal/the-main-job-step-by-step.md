@@ -125,7 +125,8 @@ Asking only a majority gives up the two votes that hide a failing machine, which
 ## The last comparison before HTTP/2
 
 This is what the docs published until the server and the flow control were replaced. All of it is of those older designs;
-[docs/comparison.md](../docs/comparison.md) has the present one.
+[docs/comparison.md](../docs/comparison.md) has the present one. Set against etcd on its own machine, the Go client is where it was (2.8 times
+flat out). Plain HTTP went from 1.8 times etcd's throughput to 1.6, and from 0.30 of its p99 to 0.35; the two builds did not run in turn.
 
 ### On shared cores, in plain text
 
