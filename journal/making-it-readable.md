@@ -18,27 +18,27 @@ We aimed at about 50 packages, and at no more lines than that, whatever was adde
   `check/` (`e323cc7`) and the lab (`300eca2`) were gathered in commits of their own.
 - **Small files were joined by hand,** into files of one idea each.
 
-| Go without tests | `9d2984a`: lines | packages | `bf63643`: lines | packages | change | mainly |
+| Go without tests | `9d2984a`: lines | packages | `0b272cc`: lines | packages | change | mainly |
 |---|--:|--:|--:|--:|--:|---|
 | the simulator | 0 | 0 | 4,327 | 5 | +4,327 | new |
-| the server and the proxy | 3,217 | 9 | 4,110 | 2 | +893 | rate limits, the audit log, listings, bounds on memory; less our own parser |
-| the commands | 2,322 | 1 | 2,931 | 1 | +609 | homes, conflicts, listings, the proxy, judging records |
+| the server and the proxy | 3,217 | 9 | 4,092 | 2 | +875 | rate limits, the audit log, listings, bounds on memory; less our own parser |
+| the commands | 2,322 | 1 | 2,934 | 1 | +612 | homes, conflicts, listings, the proxy, judging records |
 | the model | 2,511 | 2 | 3,106 | 1 | +595 | first starts, shared rounds, changes of home, pairs of features |
-| the map, credentials and `admin` | 3,008 | 7 | 3,572 | 4 | +564 | home rules, rights, conflicts |
-| examples, `api`, `bench`, the release | 3,391 | 16 | 3,938 | 18 | +547 | two more protocols for the checker |
-| links and streams | 2,167 | 3 | 2,680 | 3 | +513 | the failure detector, listings, a way past proxies |
-| the core | 2,003 | 3 | 2,412 | 3 | +409 | changes of home, slots decided twice |
-| the store | 4,295 | 5 | 4,150 | 2 | -145 |  |
-| the Go client | 1,963 | 1 | 1,804 | 1 | -159 | fewer rules; plus `Once` and listings |
-| the lab and the audit | 9,603 | 21 | 9,232 | 10 | -371 | one judge; plus regions and stock clients |
+| the map, credentials and `admin` | 3,008 | 7 | 3,577 | 4 | +569 | home rules, rights, conflicts |
+| examples, `api`, `bench`, the release | 3,391 | 16 | 3,943 | 18 | +552 | two more protocols for the checker |
+| links and streams | 2,167 | 3 | 2,634 | 3 | +467 | the failure detector, listings, a way past proxies |
+| the core | 2,003 | 3 | 2,408 | 3 | +405 | changes of home, slots decided twice |
+| the Go client | 1,963 | 1 | 1,823 | 1 | -140 | fewer rules; plus `Once` and listings |
+| the store | 4,295 | 5 | 4,151 | 2 | -144 |  |
+| the lab and the audit | 9,603 | 21 | 9,233 | 10 | -370 | one judge; plus regions and stock clients |
 | `check/` | 12,020 | 22 | 11,614 | 9 | -406 | one search fewer; plus four networks |
-| the node | 5,975 | 7 | 5,231 | 1 | -744 | fewer rules; plus conflicts |
-| **all** | **52,475** | **97** | **59,107** | **60** | **+6,632** | |
+| the node | 5,975 | 7 | 5,102 | 1 | -873 | fewer rules; plus conflicts |
+| **all** | **52,475** | **97** | **58,944** | **60** | **+6,469** | |
 
-**Both aims were missed.** There are 60 packages, of which 9 are examples, and 6,632 more lines. The simulator is
+**Both aims were missed.** There are 60 packages, of which 9 are examples, and 6,469 more lines. The simulator is
 4,327 of those. The commits that brought the largest other features added about 900 for teams that share a cluster (`5e4cc96`), 750
 for slots decided twice (`b4b620c`), 500 for home rules (`108686e`) and 400 for the proxy (`5d78824`).
-There are 371 files, and the median has 134 lines. Some of the fall in the store and the node is only the headers of joined files.
+There are 331 files, and the median has 166 lines. Some of the fall in the store and the node is only the headers of joined files.
 The count is `git ls-files '*.go' | grep -v _test.go | xargs cat | wc -l`; it leaves out the client packages in other languages.
 
 **What it costs.** Within `node` the compiler no longer keeps the router out of the replicas' state, which was the point of the
