@@ -1,6 +1,6 @@
 # The baseline
 
-Commit `1b129bd`, tagged `baseline`: classic two-phase Paxos for each slot, `net/http`, unary gRPC in the Go client.
+Commit `1b129bd`: classic two-phase Paxos for each slot, `net/http`, unary gRPC in the Go client.
 Everything later is measured against it. Catching up was in the core from the start, because adding it later would have
 changed every message.
 
