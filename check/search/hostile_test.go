@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/verdict-project/verdict/check"
 	"github.com/verdict-project/verdict/check/internal/toy"
@@ -84,10 +85,14 @@ func requireNoPass(t *testing.T, newSystem func() *check.System, invalid string,
 		t.Fatal("the program is not broken")
 	}
 	for i, method := range []search.Method{search.Run, search.Merge, search.Exhaustive, search.Stateless, search.ByCases} {
-		report, err := method(t.Context(), newSystem(), search.Options{Workers: 1})
-		if invalid == "" && report.Outcome != check.Violated || invalid != "" && !(errors.Is(err, check.ErrInvalid) && strings.Contains(err.Error(), invalid)) {
-			t.Errorf("method %d: %v\n%v", i, err, report)
-		}
+		// These programs share memory, so only one goroutine may run them. On a slow
+		// machine Run would start a second method, but not while the clock stands still.
+		synctest.Test(t, func(t *testing.T) {
+			report, err := method(t.Context(), newSystem(), search.Options{Workers: 1})
+			if invalid == "" && report.Outcome != check.Violated || invalid != "" && !(errors.Is(err, check.ErrInvalid) && strings.Contains(err.Error(), invalid)) {
+				t.Errorf("method %d: %v\n%v", i, err, report)
+			}
+		})
 	}
 }
 
