@@ -22,9 +22,6 @@ const (
 	// enough to show in the 99th percentile. A higher GOGC would do the same, but
 	// would also multiply the heap when it is large.
 	garbageRoom = 64 << 20
-	// leastRoom is the least garbage between a node's collections. On one core each of them stalls
-	// requests for some 10 ms, and at the peak net/http makes 64 MiB of garbage in a few seconds.
-	leastRoom = 256 << 20
 
 	// MemoryLimit keeps a node within 1 GiB, with room for the binary and for what Go overshoots.
 	// Near it Go collects garbage sooner, and the server closes the connections that hold most.
@@ -44,21 +41,8 @@ func TuneRuntime() (ballast []byte) {
 	}
 	runToCompletion()
 	LimitMemory()
-	if ballast = Ballast(); ballast != nil {
-		keepRoom(struct{}{})
-	}
-	return ballast
+	return Ballast()
 }
-
-// keepRoom sets GOGC after every collection: high enough for leastRoom, and never below Go's default.
-func keepRoom(struct{}) {
-	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	metrics.Read(live)
-	debug.SetGCPercent(gcPercent(live[0].Value.Uint64()))
-	runtime.AddCleanup(new(*byte), keepRoom, struct{}{})
-}
-
-func gcPercent(live uint64) int { return int(max(100, 100*leastRoom/max(live, garbageRoom))) }
 
 // LimitMemory applies [MemoryLimit], unless the environment sets another.
 func LimitMemory() {

@@ -26,11 +26,3 @@ func TestANodeShrinksOnceAfterEachBusySpellAndNeverDuringOne(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyASmallHeapIsGivenMoreRoomForGarbage(t *testing.T) {
-	for liveMiB, percent := range map[uint64]int{0: 400, 64: 400, 128: 200, 256: 100, 600: 100} {
-		if got := gcPercent(liveMiB << 20); got != percent {
-			t.Errorf("with %d MiB live, GOGC is %d, want %d", liveMiB, got, percent)
-		}
-	}
-}
