@@ -61,6 +61,12 @@ slots, as a restart already was.
 The checker drives a change of homes with crashes, lost disks and moves (`--rehome`), the simulation draws such changes,
 and both find the bugs that are planted in these rules ([planted-bugs.md](../docs/planted-bugs.md)).
 
+## Against the aim
+
+On an idle machine at `b5de5c7`, the Go client's p99 was 34.6, 34.3 and 34.2 ms, which meets the 37.5. Stock HTTP/2 had 43.6,
+39.1 and 39.4, which does not. Its median is 33. The rest is the tail that a node of one core has at any distance
+([one try at it](runtime-settings.md#four-times-the-room-on-one-core)).
+
 ## On separate machines
 
 [docs/regions.md](../docs/regions.md#measured) has the table. Before there were rules (`9d2984a`, over HTTPS), callers in A, B and C

@@ -38,6 +38,22 @@ makes the heap look larger and collections rarer.
 just when the node is in trouble. `GOMEMLIMIT` needs a figure for a machine that we do not know. **The gain in p99 is
 reasoned, not shown:** it was within this machine's noise (5.1 ms without, 6.0 with, one run each).
 
+### Four times the room, on one core
+
+With `net/http` a node makes more garbage, and the p99 of `verdict bench peak --deployed` stayed above its aim of 0.3 times
+that of `9d2984a`: 9.1, 6.9 and 7.8 ms at `b5de5c7`, against 16.9, 18.0 and 17.6 in turn. The medians were 1.9 to 2.2 against 9.1 to 9.5.
+With the nodes' collector off it was 4.5 and 4.2 ms, against 8.6 and 6.4. So `35ad33b` set `GOGC` after each collection, for at
+least 256 MiB of room.
+
+| p99, ms | 64 MiB | 256 MiB |
+|---|---|---|
+| on quiet cores of a busy machine | 9.4, 6.9, 6.8 | 5.3, 4.9, 6.5 |
+| on an idle machine | 8.7, 7.6, 8.0 | 14.6, 8.3, 5.5 |
+| resident, MB | 164 | 296 |
+
+The second row did not bear the first out, and the memory is a sure cost, so `219d119` removed it. More and longer runs might
+decide otherwise. Making less garbage was not tried.
+
 The proxy has the same ballast, and there the gain shows: `peak --deployed --proxy --http 1.1` had a p99 of 5.9 and 6.5 ms
 without, and 3.8 and 4.1 with it and a node's other settings, in turn. [The ballast alone](../docs/proxy.md) gave 3.1 to 4.1.
 
