@@ -102,6 +102,48 @@ should slow the disks further. These runs judge no deadline, but the first one's
 7 to 22 s after each loss of all five, also when the marks were kept and the nodes voted at once. The cause was
 [cold reads against the cap](coming-back.md#a-cold-start-on-a-slow-disk).
 
+### With TLS and a core for each node
+
+Each of the 32 scenes that have faults ran once as `verdict chaos SCENE --tls --pin`, over HTTP/1.1, on eight or twelve cores.
+**28 passed and four did not.** None gave a wrong answer or lost a decision. One pass says little of a scene that is near a
+deadline: `slow-disks` and `some-groups-down` both passed and failed on the builds just before.
+
+| commit | machine | passed |
+|---|---|---|
+| `f0d73c3` | its other twenty cores were busy | `far-apart`, `forty-racers-kill`, `peak-bad-link`, `peak-cut-off`, `peak-kill`, `peak-pause`, `peak-shrink`, `peak-slow-disk`, `peak-two-down`, `peak-wipe`, `rolling-restart`, `slow-disks`, `slow-reads`, `some-groups-down`, `three-return` |
+| `9979e3d` | three scenes side by side | `bad-blocks`, `blackout`, `deaf`, `far-slow-disks`, `far-slow-reads`, `hung-at-start`, `hung-reads`, `long-cut`, `old-disk`, `regions-cut-off`, `regions-move`, `rolled-back-machine`, `split` |
+
+These failed, and so did three more runs. *Owed* counts the breaches of promise 4, and *late* the requests that a running node neither
+answered nor refused within 2 s.
+
+| | commit | owed | late | what was seen |
+|---|---|---|---|---|
+| `far-outage` | `9979e3d` | **739** | 2,458 | One node of a bare majority left requests unanswered for 3 s. A second run, stopped before its end, had 4,676 late at the restarted node and none owed. |
+| `regions-power-loss` | `9979e3d` | **1,486** | 1,486 | Answers after 2 s and more. Not traced. |
+| `peak-replace` | `f0d73c3` | **139** | 0 | The fault is the run's: it ends by starting every node, also the one that was replaced, and the judge holds that node's refusals against it. Not mended. |
+| `frozen-majority` | `9979e3d` | 0 | 16,358 | Around the wakings, also at nodes that had not been frozen. |
+| the same, `--http 2` | `9cfd231` | 0 | 984 | At the woken nodes, begun in their first 2 s. `d7b39a5` had **136** and 2,534. |
+| `--seed 1 --rate 3000` | `8ac1685` | 0 | 3,100 | All in the second after three nodes restarted alone. `c7e8b62` had **172** and 25,078. |
+| `--seed 3 --rate 3000` | `f0d73c3` | 0 | 14,326 | At one node at a time, while links were slow or its peers came and went. An earlier build had 42,370 late. |
+
+Two causes were found and removed:
+
+- **Calls waited for a majority that was known to be missing** (`8ac1685`). A replica counted every seat in reach, also one that had said
+  that it does not vote, and never gave up what it had begun. Each such call held its HTTP/1.1 connection for 1.5 s, so the next ones dialled.
+  Now both are refused. In one run of `bench peak-cut-off --deployed` the p99 of the five seconds after the cut was 1,028 ms, and of the whole
+  run 40. The second that is left is what it takes to find a silent link down.
+- **Go's HTTP/2 client makes a storm of dials too** (`9cfd231`). It had 3,500 connections waiting at a frozen node, and needs one. They
+  stopped the acceptor and left its queue at about 100 a second, so lone HTTP/1.1 callers were late until 7 s after the waking. Such
+  dials no longer stop the acceptor, and the queue was empty after 1.6 s.
+
+**What is left** over HTTP/1.1 looks like [the storm](handshake-storms.md#what-remains) again: a core that has just started, or has had a hiccup,
+gets dials faster than it can shake hands, and these callers wait for the very connection that they dialled. Over HTTP/2 a woken node
+was still reading its old connection after 3 s, and we infer that new requests stand behind abandoned ones there. A `GOAWAY` on that
+connection might spare it the work, but sends its clients through the accept queue at the worst moment, and was not tried.
+
+One trial allowed 1,500 handshakes before the pacing in place of 300, and 8,192 streams in place of 16,384. Seed 1 had 3,451 late
+against 3,100, and a single freeze of 7 s over HTTP/2 had 6,220 against 1,466. It was dropped.
+
 ## What it found
 
 No wrong answer, in any run of a build without a planted bug. Everything it found was about time or staying up.
@@ -198,7 +240,7 @@ such replies up in the network, but it has not been shown to catch that bug. The
 that could give two winners (3adf980), it was found by reading, and some four hundred runs here had passed over it.
 
 Promises that only other tests guard: the form of errors, bad input, repair back to five copies, `vouch` and
-`accept-loss`, failed flushes, gRPC, export and import, and credentials. No run here had TLS on.
+`accept-loss`, failed flushes, gRPC, export and import, and credentials. Only [some runs](#with-tls-and-a-core-for-each-node) had TLS on.
 
 ## Choices made by argument
 

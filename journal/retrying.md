@@ -34,7 +34,7 @@ for the deadline, so the p99 cannot show what suspicion saves the other four fif
 - **A rejected round slept on.** Its timer had backed off, which a test found by failing once in some dozens of runs.
 
 **What it cost.** An abandoned round is finished after a link's timeout, which is two round trips, where the old rules
-took one; three tests' limits rose with that. A node that is cut off refuses after up to 1.5 s, where it had a
+took one; three tests' limits rose with that. A node that is cut off refuses only [once its links are down](fault-testing.md#with-tls-and-a-core-for-each-node), after up to 1.5 s, where it had a
 [shorter deadline](#a-majority-that-is-known-to-be-missing). And the longer deadline for slow disks is gone, so two
 phases at 450 ms a flush are refused.
 
