@@ -321,7 +321,7 @@ func (c *call) avoids(id uint32) bool {
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.
 // Those to be avoided come last.
 func (c *call) choose(now time.Time) *attempt {
-	n, alone := c.node, c.alone()
+	n, alone := c.node, c.alone() || c.inMinority() && c.node.Busy()
 	seats := n.Map().Groups[c.route.Group]
 	for _, lastResort := range [...]bool{false, true} {
 		for _, seat := range c.route.Order[:c.route.Size] {
@@ -340,6 +340,18 @@ func (c *call) choose(now time.Time) *attempt {
 		}
 	}
 	return nil
+}
+
+// inMinority reports whether this node's links to a majority of the group are down. Another replica may still reach
+// one, and is worth asking for a few calls. For a crowd, that would double the cost of each refusal.
+func (c *call) inMinority() bool {
+	reached := 0
+	for _, seat := range c.node.Map().Groups[c.route.Group] {
+		if seat.Node == c.node.id || seat.Moving() || !c.node.peers.Down(seat.Node) {
+			reached++
+		}
+	}
+	return reached < paxos.Majority(c.route.Size)
 }
 
 // alone reports whether only this node's replica is to be asked, as it is for a Direct request. The exception is a

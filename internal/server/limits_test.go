@@ -99,7 +99,9 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 		conn.Send(stream.Call{Kind: stream.Read, Slot: "later", Wait: stream.MaxWait})
 	}
 	eventually(t, "the waits are counted", func() bool { return a.reserved() > 3000*(8<<10) })
-	a.propose("later", large).is(201, large)
+	// The proposal queues behind those reads, and on a slow machine may rightly be told to ask again.
+	eventually(t, "the proposal is admitted", func() bool { return a.propose("later", large, "Idempotency-Key: k").StatusCode != 429 })
+	a.propose("later", large, "Idempotency-Key: k").is(201, large)
 	eventually(t, "the replies are counted", func() bool { return a.reserved() > 100<<20 })
 	if held := a.reserved(); held > 128<<20 {
 		t.Errorf("one stream holds %.0f MiB", held/(1<<20))
