@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -321,7 +322,7 @@ func (c *call) avoids(id uint32) bool {
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.
 // Those to be avoided come last.
 func (c *call) choose(now time.Time) *attempt {
-	n, alone := c.node, c.alone() || c.inMinority() && c.node.Busy()
+	n, alone := c.node, c.alone() || c.node.forwards.refused.Load() && c.inMinority() && c.node.Busy()
 	seats := n.Map().Groups[c.route.Group]
 	for _, lastResort := range [...]bool{false, true} {
 		for _, seat := range c.route.Order[:c.route.Size] {
@@ -343,7 +344,7 @@ func (c *call) choose(now time.Time) *attempt {
 }
 
 // inMinority reports whether this node's links to a majority of the group are down. Another replica may still reach
-// one, and is worth asking for a few calls. For a crowd, that would double the cost of each refusal.
+// one, and is worth asking. But once others refuse too, asking for a whole crowd only doubles the cost of each refusal.
 func (c *call) inMinority() bool {
 	reached := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {
@@ -437,6 +438,7 @@ type forwards struct {
 	mu       sync.Mutex
 	last     uint64
 	attempts map[uint64]*attempt
+	refused  atomic.Bool // the latest reply was a refusal
 }
 
 // init starts the ids at random, so that a late reply to an earlier process is
@@ -498,6 +500,7 @@ func (f *forwards) receiveReply(out *OutputBatch, r *wire.Reader) error {
 	if r.Finish() != nil || outcome == 0 {
 		return wire.ErrMalformed
 	}
+	f.refused.Store(outcome == replica.Refused)
 	f.mu.Lock()
 	a := f.attempts[id]
 	f.mu.Unlock()
