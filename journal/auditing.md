@@ -4,9 +4,9 @@
 
 Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then 204
 chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the
-outcome; this is what each way of looking was worth. There were five audits, each by someone else: one on a single
+outcome; this is what each way of looking was worth. There were six audits, each by someone else: one on a single
 machine, whose tools were not kept, and [a second](#the-second-audit), [a third](#the-third-audit), [a
-fourth](#the-fourth-audit) and [a fifth](#the-fifth-audit) on separate machines.
+fourth](#the-fourth-audit), [a fifth](#the-fifth-audit) and [a sixth](#the-sixth-audit) on separate machines.
 
 ## The first audit
 
@@ -374,7 +374,7 @@ every change to the store, the host, turns and links since `6a7f34e`. None was f
 | The one-way cut between two links lasts 3 s before it heals | The old story demanded more than links promise. The assertions are the same; an earlier heal is left to `verdict chaos`. |
 | CI runs fewer clusters at once | The seeds, lengths and rules are the same, and each cluster has more of the machine. |
 
-Listing the promises afresh showed four that [promises.md](../docs/promises.md#the-other-pages) had left out. Three of
+Listing the promises afresh showed four that [promises.md](../audit/promises.md#the-other-pages) had left out. Three of
 them now have probes: repair, damaged files that are kept, and two machines rolled back whole.
 
 ## The fifth audit
@@ -487,6 +487,148 @@ give a wrong answer.
 | Ballots on slow disks are counted with no other cluster in the process, and once no node is suspected | The limit, load and timing are the same. The test has quieter surroundings. |
 | A stand-in numbers its pings; a test of repair waits for its first refill; a planted bug follows its file | Yes. |
 
+### What it published
+
+This was the result for `9c82caa`, as docs/promises.md gave it. The names of tests are those of that time.
+
+- **No audit's record has held a wrong answer or a lost decision.**
+- **The times of promise 4 are [not always kept](#what-it-missed).** On two-core machines at the peak over HTTPS, the
+  main round refused 751 of 25.7 million requests that were owed an answer. When a frozen majority woke, up to 180,000
+  were refused or late. **So this audit is not clean.**
+
+Five machines of two cores served with TLS on. Others offered *the peak*: 3,000 new slots a second, with rivals, retries
+and reads. Of the calls, 55% went over HTTP, 25% through the Go client, 15% over gRPC and 5% in batches. Every request
+and answer was recorded, and the record was judged against the promises.
+
+- **The round** takes 17 minutes. Nodes are killed, up to all five at a time, and frozen, up to two. Links are cut both
+  ways, one way, around a bridge and into three parts. Power is lost nine times, seven of them on all five machines, six
+  of those on slowed or nearly hung disks. Disks are emptied, restored, damaged, filled, hung and rolled back with their
+  machine. A node starts on a hung disk. Clocks jump a day ahead and half an hour back. One machine is destroyed and
+  replaced.
+- **Four shorter schedules** each repeat one kind of fault.
+- **The probes** are 45 stories told to the built binary from outside. All passed:
+  `go test -count=1 -tags long ./test/claims -args -idle`.
+
+| record | decisions | wrong or lost | owed an answer, and late or refused |
+|---|---|---|---|
+| the round | 2,850,540 | 0 | **751** of 25.7 million |
+| twelve losses of power | 546,936 | 0 | 0 of 4.3 million |
+| data directories copied or moved, and then a loss of power | 367,889 | 0 | 0 of 3.2 million |
+| a majority frozen for 6 s, three times | 253,813 | 0 | **10,882** of 2.1 million |
+| a majority frozen for 8, 20 and 30 s | 282,128 | 0 | **404,997** of 2.8 million |
+
+### Its counts
+
+The counts are those of the round. It made 11.0 million calls, and all were sent. With no fault the servers were 56 to
+67% busy.
+
+| promise | guarded by | judged | broken |
+|---|---|---|---|
+| 1. Every answer for a slot is the same, for ever | the [complete searches](../docs/checker.md#what-is-proved); `verdict chaos`; `test/amnesia_test.go`, `test/crash_test.go` | 25,363,857 | 0 |
+| Exactly one proposal wins, and wins again on a retry | the same; `test/race_test.go` | 9,809,296 | 0 |
+| Nothing confirmed is lost: every node reads it back | the same; the [simulation](../docs/simulation.md#what-is-judged) | 14,252,700 | 0 |
+| 2. The decided value was proposed for that slot | the searches; `verdict chaos` | 2,850,540 | 0 |
+| 3. "Undecided" is never said once anyone was told | the searches with reads; Porcupine in `verdict chaos` | 1,863,570 | 0 |
+| 4. A majority that is up for 5 s answers within 2 s | `verdict chaos`; `verdict check --progress`, [complete at small sizes](../docs/checker.md#progress) | 25,686,718 | **751** |
+| A minority refuses rather than guesses | `verdict chaos`; `TestTwoNodesOfFiveRefuseUntilAThirdReturns` | 516,340 | 0 |
+| A running node answers or refuses within 2 s | the same; `TestInAnOutageACrowdIsRefusedAtOnceAndServedAsSoonAsItEnds` | 24,466,032 | **22** |
+| 5. A violation replays deterministically | `TestAPlainCheckFindsEveryBug`, `check/trace` | one planted bug's trace, five times, and once on sound code | 0 |
+
+About two thirds of the answers that were timed are those of the reading back, after the faults. Whenever a majority
+returned in the round, its last refusal came within 3.5 s of the 5 allowed.
+
+**The audit can fail.** A build from before [copied files were flushed](flushing-what-was-found.md) lost
+three disks in either half of the schedule with copies. And on `d0cc3f8`, a build that confirms a vote before it is
+durable lost or changed 288 decisions in the twelve losses of power, and gave slots two winners.
+
+Those who wrote the code ran these. They are no part of the audit, and the first two are in plain text.
+
+| test | commit | faults | outcome |
+|---|---|---|---|
+| `verdict chaos --duration 30m --rate 3000`, seeds 1001 (HTTP) and 1002 (the Go client) | `fe4c2cb` | 4,239 | No promise broken in 10.8 million decisions. 7,299 requests could not be sent, none of them owed an answer. |
+| `verdict chaos`, 204 seeds ([journal](fault-testing.md)) | `fe4c2cb` | 9,384 | No promise broken. |
+| [Fifty machines](../docs/performance.md#on-fifty-machines) with 72 million slots | `d0cc3f8` | 111 | No promise broken in 4.1 million requests. |
+
+### What it missed
+
+All of this concerns promise 4 alone. Requests were refused or late when they should have been answered, and none got a
+wrong answer. Nearly all of it happened on nodes that had run out of processor time. Over HTTPS that comes easily:
+callers that are kept waiting each open a connection, and the handshakes take the time that the answers need. So give
+nodes more than two cores for such a load, [give up on a node](../docs/clients.md#writing-your-own-client) after 3 s, and use
+the Go client where you can.
+
+#### In the round
+
+- **As two nodes rebooted, one of the three others answered `429` to 749 requests** within 0.7 s. It had no idle time
+  then. Five such reboots in a shorter trial, with a smaller store, broke nothing. [The cause is not
+  established.](#two-that-reboot)
+- Two more got `429` at a healthy node, just after another had woken from a freeze.
+- 22 requests were answered or refused after 2.0 to 2.1 s: four as a majority came back, and 18 while all five disks
+  nearly hung.
+
+Three rounds on `d0cc3f8` and just before it were clean, on servers that were 47 to 65% busy.
+
+#### A majority that wakes from a freeze
+
+No request should be refused from 5 s after three frozen nodes wake. After freezes of 6 s, 10,882 were, until 6.1 s
+after the waking, and 2,422 were neither answered nor refused in 2 s. The recorders also had no socket for 7,950
+requests. Longer freezes were tried with more recorders, which sent everything. Each row is one run.
+
+| servers | callers wait for a node | missed after 8 s | after 20 s | after 30 s | the last miss began |
+|---|---|---|---|---|---|
+| two cores, 63 to 66% busy with no fault | 10 s | 75,559 | 179,594 | 149,844 | 14.3 s after the waking |
+| the same machines | 3 s | 6,606 | 13,422 | 1,187 | 9.6 s |
+| two quicker cores, 40 to 54% busy, on `0981198` | 10 s | 0 | 10,850 | 5,968 | 6.2 s |
+| **four cores** | 10 s | 0 | 0 | 0 | |
+
+On the slower machines the Go client's calls were late too, and so were the refusals: with callers that wait 10 s,
+47,047 requests were neither answered nor refused in 2 s. `/readyz` failed 20 times when it should not have. The cluster
+recovered by itself each time.
+
+**The run on four cores was not wholly clean either.** As the nodes woke from 20 s, 207 answers of the two that had
+stayed up took 2.0 to 2.4 s. All were at one of four recorders, which was itself over a second behind just then. Larger
+machines were not tried.
+
+#### Slowed machines
+
+The round was also played with a fifth of each server's cores taken away. That was on `0981198`, which differs from this
+commit in when a node with TLS sheds load, and it was not repeated. Of 25.7 million answers that were owed, **184 were
+missed:**
+
+- 81 took up to 2.5 s, at a healthy node, just after another had woken from a freeze. Its host was taking a further
+  third of its time.
+- 103 got `429` as two nodes rebooted, at the same moment as in the round.
+
+Six more took just over 2 s while all five disks nearly hung.
+
+#### Found by those who wrote the code
+
+The audit did not repeat these. They were measured on this commit or earlier ones, and nothing since is known to mend
+them.
+
+- **Slow disks or links.** Promise 4 names no speed, but it holds only while a majority is [quick
+  enough](../docs/failures.md#how-slow-is-still-up): flushes of up to 250 ms, or of 200 ms over round trips of 100. At 450 ms
+  with a node down, one or two calls in a run are refused. Over HTTPS, a sudden 450 ms at the peak left 800 to 20,000
+  requests late or refused in each of three runs (`verdict chaos slow-disks --tls`, on eight shared cores).
+- **Slow two-core machines, at the peak over HTTPS** ([journal](handshake-storms.md#what-the-third-design-kept)). A
+  majority that was cut off for 12 s, from its clients too, had not recovered 9 s after the cut healed. `185cede` missed
+  the times with only two nodes frozen.
+- **A surge over HTTP/1.1 with TLS** ([journal](handshake-storms.md#what-remains)). Four times the peak is all
+  that nodes of one core can serve in that protocol, so some runs have late proposals, and on slower cores tens of thousands.
+- **Twice capacity, with callers that give up after 1 s.** Over HTTP/1.1 next to nothing is served. Over HTTP/2 nodes with a
+  core each keep serving, but five that shared two cores did not, and had not recovered 4 s after the end.
+- **Above the peak,** on two-core machines with TLS ([journal](coming-back.md#where-it-stood)). At 3,600
+  decisions a second neither of two runs was clean, with some hundreds of requests taking up to 2.8 s. At 3,800 and
+  4,500, killing two nodes twice set off a collapse of over a minute. That did not recur in two later trials, and [one
+  cause](handshake-storms.md#the-collapse) is mended.
+
+A machine that loses power closes no connection, so a request that it held waits until its client notices. The recorder
+does so after 4 s, and does not count that as a breach.
+
+Its limits were these. The record under the peak was of five nodes; groups of three, and six and seven nodes, were judged only at 300
+slots a second, on one machine. Machines of the same size differed so much that one commit missed 16,818 answers on one set, and 575,459
+on another. Its two exports had 2.6 million lines.
+
 ## One recorder and one judge
 
 **The problem.** The audit had a recorder and a judge of its own, so that it could not share a mistake with `verdict chaos`.
@@ -561,3 +703,81 @@ would do. The Go client's `List` does not check that its endpoint is of the clus
 node that starts meanwhile makes all copies begin again. The first fix began anew at every command, so a script that repeated
 it starved the copy; two existing tests showed that. As before, the holes were not in the clever parts. Both were evidence
 that was true once, or of most, and was taken to be true now, or of all.
+
+## The sixth audit
+
+A sixth person used the one recorder and judge, on stores of five million slots, with every kind of client. `9979e3d` is the commit
+audited. Every run is here. **None held a wrong answer, and none was clean.**
+
+| run | servers | commit | requests | decisions | owed, and not answered in time | neither answered nor refused in 2 s | the packages' owed calls, missed |
+|---|---|---|---|---|---|---|---|
+| 1 | five of two cores | `eae8b1a` | 9,676,592 | 218,627 | **678,767** of 1,049,495 | 2,415,421 | 4,359 of 9,381 |
+| 2 | the same | `c581ebf` | 12,416,966 | 328,793 | **8,970,705** of 10,077,432 | 2,900,057 | 50,895 of 88,275 |
+| 3 | six of two cores; a lost region, a lost machine | `c581ebf` | 5,355,850 | 211,417 | **3,760,318** of 4,391,853 | 802,982 | 22,219 of 43,770 |
+| 4 | five of four cores | `9979e3d` | 4,962,275 | 1,140,213 | **14,525** of 2,894,866 | 16,524 | 0 |
+| 5 | those of run 3; the replacement | `9979e3d` | 1,609,693 | 414,484 | **31,631** of 1,322,411 | 12,255 | 317 of 25,543 |
+| 6 | those of run 2 | `9979e3d` | 12,091,524 | 376,075 | **8,626,757** of 9,824,905 | 2,877,153 | 48,581 of 87,189 |
+| 7 | those of run 5; the lost region | `9979e3d` | 1,200,104 | 343,419 | **8,910** of 1,107,276 | 7,356 | 0 |
+
+`/readyz` was wrongly not `200` 850, 3, 891 and 5 times in runs 2, 5, 6 and 7. Every request was sent. In runs 2 and 4 to 7 every decision was read back from
+every node. The 5,040,000 stored slots were read back after runs 2, 3, 4, 6 and 7, with none missing or wrong.
+
+**The load** was `verdict chaos --clients all` at 3,000 slots a second in all, from eight processes, or four for the six nodes. Each process adds its
+own probes, so this is more than the peak. [packages.py](../audit/packages.py) added 40 contested slots a second. With no fault the servers of
+two cores were 60 to 80% busy, and their hosts took up to 15% more; the fifth audit's were 56 to 67% busy. The network's tunnel used 0.3 of a core
+on each under overload. Those of four cores were 40 to 48% busy.
+
+**Can the judge fail?** Into a clean record we put, in turn: another value, a second winner, a winner that loses, a late "undecided", a value that
+nobody proposed, an answer after 2.04 s, a `429`, and a garbled answer. We also took a line out of an export. It rejected all nine, each under the right promise, and
+passed a harmless addition. The figures come from a build that also prints each breach, and for runs 2 to 7 leaves out the table of waits.
+
+### The schedules
+
+| second | five nodes: runs 2, 4 and 6 |
+|---|---|
+| 10 | One is frozen for 6 s. |
+| 26, 38, 50, 59 | Two are cut off; two are mute; the five are cut into three parts; all heals. |
+| 72, 86, 108 | One, three and all five lose power, for 3 to 5 s. |
+| 130 | All disks are held to 10 operations a second, and all lose power 7 s later. Four boot at 142, and the fifth at 164. |
+| 176, 209 | Three are frozen for 8 s, and three for 20 s. |
+| 256 | Two are killed. The other three decide for 10 s, two of those are rolled back whole by 40 s, and all five start. |
+| when those are ready | One is killed and one frozen for 8 s, so that both are needed. Then one gets an old disk, and one an empty disk, whose copy is interrupted. |
+| when those are ready | Two others are killed for 8 s. |
+
+Runs 2 and 6 ended at the first wait, since no `/readyz` was to be had for 200 s. The six nodes stood in three regions, 30, 60 and 80 ms apart, with
+half of the load homed in the callers' region and half in the next. That one was cut off from everybody, lost power, and booted 27 s later. Its prefixes were
+moved away meanwhile, and back afterwards. Then a machine was destroyed and replaced, two were killed, and a third was frozen for 6 s.
+
+**Run 1's schedule was wrong.** It had the disks first, and took a third 42 s after two had been rolled back, before they were ready. So 119 groups
+stopped for good, as [failures.md](../docs/failures.md#needs-an-operator) says that they will, and nothing was owed from then on or read back. The later runs have
+the same faults, with the disks last and each waiting for `/readyz`. Nobody else has checked that change.
+
+Run 3 was ended by hand after three minutes of collapse, in which `node replace` had given up with a `503`. A second signal then killed its recorders
+as they read back. For runs 1 and 3 the record's last line was therefore written by hand. Runs 5 and 7 are run 3's faults in two parts, which is easier on the
+service than one, and `node replace` was given 300 s in place of 5.
+
+### The collapse
+
+It began with the first two kills and rollbacks in run 1, the cut into three in run 2, the return of the lost region in run 3, and the majority's loss of
+power in run 6. All cores were then full, and the queue of connections too. Nodes had 3,000 to 7,000 goroutines, took each other for down, and refused
+nearly everything after 1.5 s; the status showed five to ten decisions a second. No node passed 790 MiB or exited. Run 3 decided again some 25 s after the load had ended.
+
+The cause is not established. One profile had no peak: 15% in reading from peers, 15% in serving requests, and 13% in the timers of open slots. In one dump
+2,014 goroutines waited for a group's lock. Refusing at once when a majority is known to be missing (`8ac1685`) came between `c581ebf` and `9979e3d`. After it
+run 6 survived the cuts and run 7 the region's return, but each is one run. The fifth audit's round did not collapse. It had quicker machines, a smaller store
+and two recorders, and we did not play `9c82caa` here, so **we cannot say whether this is a regression.**
+
+### What else was measured
+
+- **Catching up.** In run 1 an old disk got about 9,000 records a second, and an empty one 16,000: 1.8 of 5.3 million in two minutes. Two that were rolled back
+  voted in 85 and 57 of 200 groups after 42 s. In runs 2 and 6 they took about 50 s. In run 4 they took 6 s, the old disk 17 and the empty one 27.
+  Run 5's new node had its 4.7 million after 76 s, and no request was missed meanwhile.
+- **Freezes, on four cores.** After 8 s, 361 owed requests were missed, the last ending 8.1 s after the waking. After 20 s it was 14,164 and 10.4 s. All were at woken
+  nodes; the Go client, the proxy and the packages missed none. The fifth audit missed none on four cores. A single woken node was late 53 and 138 times.
+- **`home set`** took at most 1.3 s with all up. With a region lost it took 20 to 29 s, and ended after the region's return; the command's first two endpoints were the silent ones.
+  With no load, those nodes killed and a live endpoint, it took 0.2 s.
+- **An export** of 6,205,125 decisions took 268 s on four cores, and was complete and right. Across regions it made about 4,000 a second, and we gave those up, and the one of run 2.
+- A `503` advised starting another node while all five were up. That is mended in `b5de5c7`.
+
+**Wrong guesses.** That run 1 was stuck after a loss of power, and then that copying was simply slow. The first was the schedule, and the second a
+symptom: the cluster had already collapsed, which only the judged record showed.

@@ -124,7 +124,7 @@ and restart two. Each was run once.
 | Trial of four reboots of all, on slow disks: admission opens sooner after a stall | 0 of 3.2M | 0 |
 | The whole audit, twice, with all of that | 53,228 of 22.3M, and 0 of 23.3M | 1,231 and 888 |
 
-So the collapse is gone, but the trials flattered: [some of it remains](../docs/promises.md#not-always-kept).
+So the collapse is gone, but the trials flattered: [some of it remained](auditing.md#what-it-missed).
 
 The first step is not these changes' alone. Between the first two rows, catching up came to cost
 [what was missed](copying-what-was-missed.md#the-first-design-a-log-of-changes), which ended the minute of copying after a loss of power. And the recorder
@@ -391,7 +391,7 @@ None of these was committed.
 
 - **With 10 s of patience, a long freeze leaves about 100,000 callers,** by the recorder's rates. By our estimate each
   well node gets 25,000 of their retries within four seconds, which is about all that it can refuse. No order of service
-  cures that. Larger machines should: [the audit](../docs/promises.md#a-majority-that-wakes-from-a-freeze) later missed
+  cures that. Larger machines should: [the audit](auditing.md#a-majority-that-wakes-from-a-freeze) later missed
   no owed answer on four cores, in one run.
 - **Every attempt so far has managed the handshakes, and none has avoided them.** They come from HTTP/1, where a call
   that waits holds a connection. The port prefers it even for clients that offer HTTP/2, as curl and Go's do. Serving
