@@ -8,6 +8,6 @@ crosscheck=check/search programs=TestEveryMixOfReductionsAgreesOnRandomPrograms
 	# The cross-check's many tiny searches queue for the allocator's lock if they share
 	# a process. So its numbered programs are shared out among ten, by their last digit.
 	for digit in {0..9}; do
-		echo "GOMAXPROCS=4 go test ./$crosscheck -tags long -timeout 1h -run '$programs/$digit\$'"
+		echo "GOMAXPROCS=4 go test ./$crosscheck -tags long -timeout 50m -run '$programs/$digit\$'"
 	done
 } | .ci/together $((3 + $(nproc) / 3))

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -99,9 +100,15 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 		conn.Send(stream.Call{Kind: stream.Read, Slot: "later", Wait: stream.MaxWait})
 	}
 	eventually(t, "the waits are counted", func() bool { return a.reserved() > 3000*(8<<10) })
-	// The proposal queues behind those reads, and on a slow machine may rightly be told to ask again.
-	eventually(t, "the proposal is admitted", func() bool { return a.propose("later", large, "Idempotency-Key: k").StatusCode != 429 })
-	a.propose("later", large, "Idempotency-Key: k").is(201, large)
+	// The proposal queues behind those reads, and on a slow machine may rightly be refused after the queue's
+	// 400 ms. The memory budget refuses at once, and that would be a defect.
+	for try := 1; ; try++ {
+		began := time.Now()
+		if got := a.propose("later", large); got.StatusCode != 429 || time.Since(began) < 400*time.Millisecond || try == 5 {
+			got.is(201, large)
+			break
+		}
+	}
 	eventually(t, "the replies are counted", func() bool { return a.reserved() > 100<<20 })
 	if held := a.reserved(); held > 128<<20 {
 		t.Errorf("one stream holds %.0f MiB", held/(1<<20))
