@@ -84,3 +84,11 @@ that needs three more faults into one that needs none.
 - *No size of memtable can break a promise.* Four seeds in 12,000 missed promise 4, because memtables of 4 to 32 KiB
   filled faster than tables could be synced, and a flush took most of a second or more. Such a run now owes no answers in time.
 - *Beyond the edge, the group always goes on.* The others sometimes see through a rollback, and then rightly wait.
+
+## 100,000 seeds
+
+At `176a309`, seeds 1 to 100,000 took 0.19 to 0.32 core-seconds each and covered 614 simulated hours. [Twelve failed](../docs/simulation.md),
+though 19,000 had been clean some hundred commits earlier. The three that broke "nothing that was flushed is forgotten" all begin with one
+injected I/O error. In 18458 and 91212 a failed read of a table is taken for damage, and the store is set aside. In 16698 a start fails while
+Pebble replays its log, and the next start finds the store empty; why is not known. Each time the node rightly says that it is behind.
+That is safe alone, but a transient error should cost a restart, and not one of the two disks that a group can lose.

@@ -44,6 +44,8 @@ func TestNeitherRestartsNorAFloodOfWritesPutCompactionsOffForEver(t *testing.T) 
 			t.Errorf("restarts have left %d tables in level 0", depth)
 		}
 		n.crash().open().deepen(store.DeepLevel0)
+		// A compaction that overlaps a commit sleeps for a millisecond, and Wait would not let the clock move.
+		time.Sleep(store.CompactionPause / 1000)
 		synctest.Wait()
 		if depth := n.Level0(); depth >= store.DeepLevel0 {
 			t.Errorf("writes have left %d tables in level 0", depth)
