@@ -87,7 +87,7 @@ that needs three more faults into one that needs none.
 
 ## 100,000 seeds
 
-At `176a309`, seeds 1 to 100,000 took 0.19 to 0.32 core-seconds each and covered 614 simulated hours. [Twelve failed](../docs/simulation.md),
+At `176a309`, seeds 1 to 100,000 took 0.19 to 0.32 core-seconds each and covered 615 simulated hours. [Twelve failed](../docs/simulation.md),
 though 19,000 had been clean some hundred commits earlier. The three that broke "nothing that was flushed is forgotten" all begin with one
 injected I/O error. In 18458 and 91212 a failed read of a table is taken for damage, and the store is set aside. In 16698 a start fails while
 Pebble replays its log, and the next start finds the store empty; why is not known. Each time the node rightly says that it is behind.
