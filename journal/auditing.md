@@ -756,6 +756,9 @@ Run 3 was ended by hand after three minutes of collapse, in which `node replace`
 as they read back. For runs 1 and 3 the record's last line was therefore written by hand. Runs 5 and 7 are run 3's faults in two parts, which is easier on the
 service than one, and `node replace` was given 300 s in place of 5.
 
+The six-node runs of `9979e3d` were easier than that of `c581ebf` in two more ways. No node was added under load, and the three
+failures came only after the replacement had ended. So failures during a replacement were not audited on that commit.
+
 ### The collapse
 
 It began with the first two kills and rollbacks in run 1, the cut into three in run 2, the return of the lost region in run 3, and the majority's loss of
