@@ -113,9 +113,8 @@ func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
 	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	// An address may lead to another cluster from where the client stands, and that one's decisions are no answer.
-	if err == nil && c.cluster != "" && c.cluster != cluster {
-		err = fmt.Errorf("it belongs to cluster %s, and this client to %s; check the endpoints", cluster, c.cluster)
+	if err == nil {
+		err = c.joinCluster(cluster)
 	}
 	if l.setState(l.conn, false); l.connected() {
 		return false // the silent stream has spoken meanwhile
@@ -128,12 +127,21 @@ func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
 		}
 		return false
 	}
-	c.cluster = cluster
 	l.replace(conn)
 	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
 	l.keepAlive(conn)
 	l.drain(time.Now())
 	return true
+}
+
+// joinCluster binds the client to the first cluster that answers, and refuses any other. An address may lead to
+// another cluster from where the client stands, and that one's decisions are no answer.
+func (c *Client) joinCluster(cluster string) error {
+	if c.cluster != "" && c.cluster != cluster {
+		return fmt.Errorf("it belongs to cluster %q, and this client to %q; check the endpoints", cluster, c.cluster)
+	}
+	c.cluster = cluster
+	return nil
 }
 
 // received takes what a stream has brought, and reports whether the stream is still in use.

@@ -79,8 +79,15 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		turn := l.current.Load()
 		address := l.endpoints[turn%uint32(len(l.endpoints))]
 		attempt, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, err := l.Fetch(attempt, address, q)
+		page, cluster, err := l.Fetch(attempt, address, q)
 		cancel()
+		if err == nil || cluster != "" { // a load balancer's refusal names no cluster
+			c.mu.Lock()
+			if foreign := c.joinCluster(cluster); foreign != nil {
+				page, err = ListPage{}, foreign
+			}
+			c.mu.Unlock()
+		}
 		refusal, refused := errors.AsType[*stream.ListError](err)
 		switch {
 		case err == nil:

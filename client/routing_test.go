@@ -136,6 +136,36 @@ func TestAProxyThatTurnsToAnotherClusterGetsNothingDecidedThere(t *testing.T) {
 	expectError(t, err, client.ErrUndecided)
 }
 
+func TestAListingNeverComesFromAnotherCluster(t *testing.T) {
+	t.Parallel()
+	other, slot := startCluster(t, 3), freshSlot()
+	mustWin(t, connect(t, endpoints), slot)
+	query := client.ListQuery{Prefix: slot}
+	for name, bind := range map[string]func(*client.Client) error{
+		"a read": func(c *client.Client) error { _, err := c.Read(within(t, patience), slot); return err },
+		"a page": func(c *client.Client) error { _, err := c.ListPage(within(t, patience), query); return err },
+	} {
+		var node atomic.Value
+		node.Store(endpoints[0])
+		c := throughProxy(t, func() string { return node.Load().(string) })
+		if err := bind(c); err != nil {
+			t.Fatal(err)
+		}
+		node.Store(other.endpoints()[0])
+		if err := eventually(func() error {
+			page, err := c.ListPage(within(t, 200*time.Millisecond), query)
+			if err == nil {
+				t.Fatalf("after %s of its own cluster, the client passed on the other's page: %v", name, page)
+			} else if strings.Contains(err.Error(), "it belongs to cluster") {
+				return nil
+			}
+			return err
+		}); err != nil {
+			t.Errorf("after %s, the error is: %v", name, err)
+		}
+	}
+}
+
 func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.NotFoundHandler())

@@ -156,29 +156,33 @@ func (d Dialer) Lister() Lister {
 // Close closes the connections that are not in use.
 func (l Lister) Close() { l.web.CloseIdleConnections() }
 
-// Fetch asks the node at address for a page, once.
-func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (ListPage, error) {
+// NameCluster says in an answer's headers which cluster it comes from.
+func NameCluster(w http.ResponseWriter, cluster string) { w.Header().Set(clusterHeader, cluster) }
+
+// Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
+// the page or refused it, which is empty if the answer names none.
+func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.dialer.url(address, ListPath)+"?"+q.encode(), nil)
 	if err != nil {
-		return ListPage{}, err
+		return ListPage{}, "", err
 	}
 	authorize(request, l.dialer.token())
 	response, err := l.web.Do(request)
 	if err != nil {
-		return ListPage{}, err
+		return ListPage{}, "", err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
 	if err != nil {
-		return ListPage{}, err
+		return ListPage{}, "", err
 	}
 	refusal := &ListError{Detail: response.Status + ", and no page of a listing; check the endpoints and any proxy"}
-	var page ListPage
+	page, cluster := ListPage{}, response.Header.Get(clusterHeader)
 	if response.StatusCode != http.StatusOK {
 		_ = json.Unmarshal(body, refusal) // a proxy's page has no detail
 	} else if json.Unmarshal(body, &page) == nil && page.Decisions != nil { // without that check, any JSON object would pass for an empty last page
-		return page, nil
+		return page, cluster, nil
 	}
 	refusal.Status = response.StatusCode
-	return ListPage{}, refusal
+	return ListPage{}, cluster, refusal
 }

@@ -132,6 +132,6 @@ func ReadPosted(r *http.Request, cluster string) (Call, error) {
 // WritePosted answers a posted call.
 func WritePosted(w http.ResponseWriter, cluster string, reply Reply) {
 	w.Header().Set("Content-Type", contentType)
-	w.Header().Set(clusterHeader, cluster)
+	NameCluster(w, cluster)
 	w.Write(reply.append(nil))
 }
