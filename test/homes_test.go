@@ -1,10 +1,13 @@
 package test
 
 import (
+	"context"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -50,4 +53,20 @@ func TestHomeRulesChangeUnderLoadAndNoAnswerDoes(t *testing.T) {
 	}
 	expect("Done", "home", "unset", "eu/")
 	expect("by the hash of the name", "inspect", "eu/0")
+}
+
+// Each silent endpoint once cost the command its whole timeout, and a lost region's nodes may well come first.
+func TestAHomeIsMovedAwayFromALostRegionWithoutWaitingForIt(t *testing.T) {
+	t.Parallel()
+	c := startClusterOf(t, local.Config{Nodes: 5, Groups: 20, Zones: strings.Split("aabbc", ""), Homes: []string{"=a"}})
+	c.do("pause", 0, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for _, step := range [][2]string{{"set =b", "Done"}, {"list", "=b"}} {
+		args := strings.Fields("home " + step[0] + " --timeout 1h --endpoints " + strings.Join(c.Endpoints(), ","))
+		if out, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput(); err != nil || !strings.Contains(string(out), step[1]) {
+			t.Fatalf("verdict %s: %v\n%s", args, err, out)
+		}
+	}
+	c.expect(2, proposal("moved", "v"), http.StatusCreated, "v")
 }

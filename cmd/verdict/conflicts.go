@@ -49,7 +49,6 @@ func listConflicts(ctx context.Context, nodes *endpoints) (*admin.Client, []admi
 	if err != nil {
 		return nil, nil, err
 	}
-	cluster.PreferReady(ctx)
 	conflicts, err := cluster.Conflicts(ctx)
 	return cluster, conflicts, err
 }

@@ -54,7 +54,6 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	cluster.PreferReady(cmd.Context())
 	layout, err := cluster.Map(cmd.Context())
 	if err != nil {
 		return err

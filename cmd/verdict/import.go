@@ -65,7 +65,6 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	cluster.PreferReady(cmd.Context())
 	conflicts, meter := 0, newMeter(cmd)
 	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
 		return cluster.Import(ctx, batch, o.keys)

@@ -26,7 +26,6 @@ Exit codes:
 			if err != nil {
 				return err
 			}
-			cluster.PreferReady(cmd.Context())
 			found, err := cluster.Inspect(cmd.Context(), args[0])
 			if err != nil {
 				return err

@@ -31,7 +31,7 @@ It takes no lock: stop one node at a time.`,
 			}
 			// No error ends the wait: a hook that fails lets the node be stopped.
 			for said := ""; ; {
-				cluster.PreferReady(ctx)
+				cluster.ChooseAgain()
 				view, err := cluster.Overview(ctx)
 				n, member := view.Node(name)
 				why := n.Advice()

@@ -51,7 +51,7 @@ func (o *statusOptions) run(cmd *cobra.Command) error {
 		return err
 	}
 	for {
-		cluster.PreferReady(ctx)
+		cluster.ChooseAgain()
 		view, err := cluster.Overview(ctx)
 		if err == nil {
 			err = o.print(cmd.OutOrStdout(), view)

@@ -29,7 +29,7 @@ type Client struct {
 	// Hint is added to the error when no node can be reached at all.
 	Hint string
 
-	next int // the address to try first
+	chosen string // the address to try first, if one has been found
 }
 
 // Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
@@ -146,53 +146,75 @@ func (r *refusal) Error() string { return r.text }
 // retryGap is the rest between two tries of a request.
 const retryGap = 100 * time.Millisecond
 
-// callAny is call for a request that is safe to repeat and that any node can
-// answer. It goes round the nodes until the timeout, starting with the last that
-// answered, and gives each at least one try.
-func (c *Client) callAny(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+// callAny is call for a request that is safe to repeat and that any node can answer. It asks the node that last
+// answered, or else the readiest, until the timeout has passed and each node that answers at all has had a try.
+func (c *Client) callAny(ctx context.Context, method, path string, body []byte) (answer []byte, err error) {
 	var refusedWith error // a node's own words say more than a failure to reach the next
-	for began, tries := time.Now(), 1; ; tries++ {
-		answer, err := c.call(ctx, method, c.Addresses[c.next%len(c.Addresses)], path, body)
+	tries, began := map[string]int{}, time.Now()
+	for ; ctx.Err() == nil; time.Sleep(retryGap) {
+		if c.chosen == "" {
+			address, unreachable := c.readiest(ctx, tries)
+			if err = cmp.Or(unreachable, err); (unreachable != nil || tries[address] > 0) && time.Since(began) > c.Timeout {
+				break
+			} else if unreachable != nil {
+				continue
+			}
+			c.chosen = address
+		}
+		answer, err = c.call(ctx, method, c.chosen, path, body)
 		if r, refused := errors.AsType[*refusal](err); err == nil || refused && r.status < http.StatusInternalServerError {
 			return answer, err
 		} else if refused {
 			refusedWith = err
 		}
-		if ctx.Err() != nil || tries >= len(c.Addresses) && time.Since(began) > c.Timeout {
-			return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", err, c.Hint))}
-		}
-		c.next++
-		time.Sleep(retryGap)
+		tries[c.chosen]++
+		c.chosen = ""
 	}
+	return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", cmp.Or(err, ctx.Err()), c.Hint))}
 }
 
-// readyPatience is how long PreferReady waits for any node to say that it is.
+// ChooseAgain has the next call look for the readiest node. A command that watches the cluster needs that, since a
+// node that has been cut off still answers, and takes all the others for down.
+func (c *Client) ChooseAgain() { c.chosen = "" }
+
+// readyPatience is how long readiest waits for a better node, once one has answered.
 const readyPatience = time.Second
 
-// PreferReady makes later calls begin with the node that is quickest to say that it
-// is ready. A frozen one would cost the whole timeout, and one that is cut off
-// would take all the others for down.
-func (c *Client) PreferReady(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+// readiest asks all the nodes at once whether they are ready. It returns the first that is and has had no try, or
+// else one that answers and has had the fewest. Asked in turn, each silent node would cost the whole timeout.
+func (c *Client) readiest(ctx context.Context, tries map[string]int) (best string, err error) {
+	if len(c.Addresses) == 1 {
+		return c.Addresses[0], nil
+	}
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type reply struct {
-		index int
-		err   error
+		address string
+		err     error
 	}
 	replies := make(chan reply, len(c.Addresses))
-	for i, address := range c.Addresses {
+	for _, address := range c.Addresses {
 		go func() {
 			_, err := c.call(ctx, http.MethodGet, address, "/readyz", nil)
-			replies <- reply{i, err}
+			replies <- reply{address, err}
 		}()
 	}
 	for range c.Addresses {
 		r := <-replies
-		if _, alive := errors.AsType[*refusal](r.err); alive || r.err == nil {
-			c.next = r.index
-		}
-		if r.err == nil {
-			return
+		switch _, refused := errors.AsType[*refusal](r.err); {
+		case r.err == nil && tries[r.address] == 0:
+			return r.address, nil
+		case r.err != nil && !refused:
+			err = r.err
+		case best == "":
+			best = r.address
+			defer time.AfterFunc(readyPatience, cancel).Stop()
+		case tries[r.address] < tries[best]:
+			best = r.address
 		}
 	}
+	if best != "" {
+		return best, nil
+	}
+	return "", err
 }

@@ -16,7 +16,6 @@ import (
 type Client struct {
 	TLS   *tls.Config
 	Token func() string // nil without one
-	web   *http.Client
 }
 
 // LoadClient returns a Client that trusts the authorities in one file, or the
@@ -24,7 +23,6 @@ type Client struct {
 // certificate with its key, or a token.
 func LoadClient(caFile, credentialFile string) (c Client, err error) {
 	c.TLS = &tls.Config{MinVersion: tls.VersionTLS13, ClientSessionCache: tls.NewLRUClientSessionCache(0)}
-	c.web = &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS}}
 	if caFile != "" {
 		file, err := os.ReadFile(caFile)
 		if err != nil {
@@ -74,9 +72,10 @@ var plainWeb = &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvi
 // Do sends one HTTP request to the node at address. It uses a connection of its
 // own, since a kept one may lead to a process that has died since.
 func (c Client) Do(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
-	scheme, web := "https://", c.web
-	if c.TLS == nil {
-		scheme, web = "http://", plainWeb
+	scheme, web := "http://", plainWeb
+	if c.TLS != nil {
+		// A node lets a client of HTTP/2 pass the handshakes of HTTP/1.1, of which there may be thousands in an outage.
+		scheme, web = "https://", &http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS.Clone(), ForceAttemptHTTP2: true, DisableKeepAlives: true}}
 	}
 	req, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
 	if err != nil {
