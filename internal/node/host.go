@@ -28,7 +28,7 @@ import (
 type Replicas struct {
 	node    *Node
 	metrics *metrics
-	// host is nil while the store is closed: damaged, on a full disk, or slow to open.
+	// host is nil while the store is closed: damaged, unreadable, on a full disk, or slow to open.
 	host    atomic.Pointer[host]
 	opened  chan struct{} // closed when the first opening has ended
 	openErr error         // of that opening
@@ -39,7 +39,7 @@ type Replicas struct {
 const openPatience = 2 * time.Second
 
 // openReplicas opens the store and starts the replicas, which send nothing until Run or an
-// event. A full disk is no error, nor is a slow one: Run waits for them.
+// event. A disk that is full, slow or fails a read is no error: Run waits for it.
 func (n *Node) openReplicas() (*Replicas, error) {
 	rs := &Replicas{node: n, opened: make(chan struct{})}
 	rs.metrics = newMetrics(rs, n.cfg.Metrics)
@@ -49,7 +49,7 @@ func (n *Node) openReplicas() (*Replicas, error) {
 	}()
 	select {
 	case <-rs.opened:
-		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) {
+		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) && !errors.Is(rs.openErr, store.ErrUnreadable) {
 			return nil, rs.openErr
 		}
 	case <-time.After(openPatience):
@@ -65,7 +65,7 @@ func (rs *Replicas) open() error {
 }
 
 // run keeps the replicas going until ctx ends, and then closes the store. It opens the
-// store again after damage or a full disk, and returns any other failure.
+// store again after damage, a failed read or a full disk, and returns any other failure.
 func (rs *Replicas) run(ctx context.Context) error {
 	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
@@ -82,11 +82,13 @@ func (rs *Replicas) run(ctx context.Context) error {
 			rs.node.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
 		case errors.Is(err, store.ErrFull):
 			rs.node.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
-			if !sleep(ctx, 4*fullRetry) {
-				return nil
-			}
+		case errors.Is(err, store.ErrUnreadable):
+			rs.node.log.Error("a read failed; check the disk. This node only passes requests on until its store has opened again", "error", err)
 		default:
 			return fmt.Errorf("the store failed: %w", err)
+		}
+		if !errors.Is(err, store.ErrDamaged) && !sleep(ctx, 4*fullRetry) {
+			return nil
 		}
 	}
 }

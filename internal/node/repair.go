@@ -195,6 +195,10 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		h.flusher.await(ctx) // the operator waits for this line, and others copy only what is flushed
 		h.node.log.Warn("salvaged records from damaged files", "records", records, "error", err)
 	}
+	if err != nil {
+		h.fail(err) // a loss must not be accepted while there are files that have not been read
+		return
+	}
 	h.salvaged.Store(true)
 }
 

@@ -27,7 +27,15 @@ func (rs *Replicas) Ready() error {
 	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
 		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
 	}
-	for _, s := range rs.Status().Replicas {
+	replicas := rs.Status().Replicas
+	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
+		if layout, err := rs.node.LatestMap(rs.node.ctx); err != nil {
+			return fmt.Errorf("this node holds no seat, and cannot check that its map is current: %w", err)
+		} else if len(layout.GroupsOf(rs.node.id)) > 0 {
+			return errors.New("this node's replicas are not running")
+		}
+	}
+	for _, s := range replicas {
 		if s.Trouble != "" && s.State != Retired && !rs.node.standsBy(s) {
 			return fmt.Errorf("group %d: %s", s.Group, s.Trouble)
 		}

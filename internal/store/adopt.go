@@ -83,7 +83,7 @@ func (s *Store) flushFoundFiles(built bool) error {
 
 // lastingFiles returns the paths of the files that the new lineage will go on using.
 func (s *Store) lastingFiles() (tables, others []string, err error) {
-	names, err := s.dir.fs.List(s.path)
+	names, err := s.fuse.List(s.path)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -94,17 +94,16 @@ func (s *Store) lastingFiles() (tables, others []string, err error) {
 	return tables, others, err
 }
 
-// flushFound treats a failed sync as damage. After one, the kernel drops the pages that it could not write but
-// still serves them from its cache, so a sync at the next start would succeed and hide the loss.
+// flushFound leaves a note of each file whose sync fails, since only writing it again can make it durable.
 func (s *Store) flushFound(path string) error {
 	return s.use(func() error {
-		file, err := s.dir.fs.Open(path)
+		file, err := s.fuse.Open(path)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		if err := file.Sync(); err != nil {
-			return fmt.Errorf("%w: %s cannot be flushed: %w", ErrDamaged, path, err)
+			s.fuse.blow(errors.Join(fmt.Errorf("%s cannot be synced; check the disk, then start the node again: %w", path, err), s.noteSuspect(path)))
 		}
 		return nil
 	})

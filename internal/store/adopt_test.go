@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -143,19 +144,27 @@ func laterLog(t *testing.T) []byte {
 	return log
 }
 
-func TestACopyThatCannotBeFlushedIsSetAside(t *testing.T) {
+func TestAFileOfACopyWhoseSyncFailsIsWrittenAgainBeforeAnyVote(t *testing.T) {
 	n := agedNode(t)
 	table := n.largest(".sst")
-	var attempts atomic.Int32
+	var failed, rewritten atomic.Bool
 	n.copyFrom(n.disk).inject(func(op errorfs.Op) error {
-		if isSync(op) && op.Path == table && attempts.Add(1) == 1 {
-			return syscall.EIO // a second sync would succeed, as it does on Linux
+		switch {
+		case op.Path != table:
+		case isSync(op) && !failed.Swap(true):
+			return syscall.EIO
+		case isSync(op) && !rewritten.Load():
+			t.Error("a sync was repeated, which on Linux succeeds without saving anything")
+		case op.Kind == errorfs.OpFileWrite:
+			rewritten.Store(true)
 		}
 		return nil
 	})
-
-	n.open().expectEvidence(0, replica.Behind)
-	n.salvage().expectDecided(0, agedSlots)
+	if err := n.tryOpen(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Open: %v", err)
+	}
+	n.open().crash().open().expectEvidence(0, replica.Current)
+	n.expectDecided(0, agedSlots)
 }
 
 func TestADirectoryAboveThatIsNotOursDoesNotStopAStart(t *testing.T) {

@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -40,7 +39,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(),
 	}
-	s.fuse = newFuse(zeroedLogs{FS: pacedTables{FS: s.deletes, committed: &s.committed}}, path, s.noteDamage)
+	s.fuse = newFuse(zeroedLogs{FS: pacedTables{FS: s.deletes, committed: &s.committed}}, path, s.noteFailure)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
@@ -61,14 +60,6 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	}
 	s.compactions.begin(s.db)
 	return s, nil
-}
-
-// noteDamage makes sure that the next Open hears of a failure that is damage.
-func (s *Store) noteDamage(failure error) error {
-	if errors.Is(failure, ErrDamaged) {
-		return errors.Join(failure, s.dir.note(s.path, damageNote))
-	}
-	return failure
 }
 
 func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
@@ -112,17 +103,6 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 	return opts
 }
 
-// classify wraps an error in ErrDamaged, unless its cause lies outside the files, such as a lack of file
-// descriptors or of permission. Files must not be set aside for those.
-func classify(err error) error {
-	var errno syscall.Errno
-	surroundings := errors.As(err, &errno) && errno != syscall.ENOENT && errno != syscall.EIO && errno != syscall.EBADMSG
-	if surroundings || errors.Is(err, ErrDamaged) {
-		return err
-	}
-	return fmt.Errorf("%w: %w", ErrDamaged, err)
-}
-
 // pebbleLogger keeps Pebble from ending the process.
 type pebbleLogger struct {
 	fuse *fuse
@@ -138,7 +118,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 }
 
 // Fatalf records the failure and returns, after which Pebble may report success for an operation that failed. That
-// is safe only because Store.use checks the fuse after every operation. The fuse hides failed writes from Pebble,
+// is safe only because Store.use checks the fuse after every operation. The fuse has seen any failed call first,
 // so the cause here is a missing file or a broken invariant.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
 	l.fuse.blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
@@ -305,8 +285,8 @@ func (s *Store) pathOf(table pebble.SSTableInfo) string {
 }
 
 // readTable opens a table file apart from the database and its cache.
-func (s *Store) readTable(path string, pace func(bytes int) bool, read func(*sstable.Reader) error) error {
-	file, err := s.dir.fs.Open(path)
+func (s *Store) readTable(disk vfs.FS, path string, pace func(bytes int) bool, read func(*sstable.Reader) error) error {
+	file, err := disk.Open(path)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -100,6 +102,79 @@ func liveWithOneFailedWrite(t *testing.T, nth int32, failure error) (reached boo
 	}
 	n.stop()
 	return reached
+}
+
+// Each run fails some reads in a row, of a start and of all that reads the files afterwards.
+func TestNoFailedReadCostsASoundStore(t *testing.T) {
+	for _, failure := range []error{syscall.EIO, syscall.EMFILE} {
+		for _, times := range []int32{1, 10} {
+			t.Run(fmt.Sprint(failure, " ", times), func(t *testing.T) {
+				t.Parallel()
+				n := agedNode(t)
+				disk := n.backup()
+				for nth, reached := int32(1), true; reached; nth++ {
+					var reads atomic.Int32
+					n.opts.CounterDir = t.TempDir() // which would know the disk for an old copy
+					n.swap(disk).inject(func(op errorfs.Op) error {
+						if op.Kind.ReadOrWrite() == errorfs.OpIsRead && op.Kind != errorfs.OpGetDiskUsage {
+							if read := reads.Add(1); read >= nth && read < nth+times {
+								return failure
+							}
+						}
+						return nil
+					})
+					for err := failure; err != nil; n.stop() {
+						if err = n.tryOpen(); err == nil {
+							n.expectEvidence(0, replica.Unknown)
+							missing, unread := n.audit()
+							if err = errors.Join(unread, n.Scrub(t.Context(), 0)); missing > 0 {
+								t.Fatalf("after read %d failed, %d records are missing", nth, missing)
+							}
+						}
+						if err != nil && (errors.Is(err, store.ErrDamaged) || !errors.Is(err, failure)) {
+							t.Fatalf("after read %d failed: %v", nth, err)
+						}
+					}
+					reached = reads.Load() >= nth
+				}
+			})
+		}
+	}
+}
+
+func TestAFileThatStaysUnreadableIsDamage(t *testing.T) {
+	for _, kind := range []string{".sst", ".log", "MANIFEST-0"} {
+		n := agedNode(t)
+		file := n.largest(kind)
+		var moved atomic.Bool
+		n.inject(func(op errorfs.Op) error {
+			if !moved.Load() && op.Path == file && (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) {
+				return syscall.EIO
+			}
+			if op.Kind == errorfs.OpRename && op.Path == path.Dir(file) {
+				moved.Store(true) // a new file of that name is on other sectors
+			}
+			return nil
+		})
+		if err := n.tryOpen(); !errors.Is(err, store.ErrUnreadable) {
+			t.Fatalf("Open with a bad sector in %s: %v", file, err)
+		}
+		n.open().expectEvidence(0, replica.Behind)
+	}
+}
+
+func TestOneFailedReadCostsASalvageNothing(t *testing.T) {
+	n := agedNode(t)
+	n.writeFile(n.largest("MANIFEST-0"), nil)
+	var failed sync.Map
+	n.inject(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpOpen && strings.Contains(op.Path, "damaged-") {
+			if _, again := failed.LoadOrStore(op.Path, true); !again {
+				return syscall.EMFILE
+			}
+		}
+		return nil
+	}).open().salvage().expectDecided(0, agedSlots)
 }
 
 // roomFS is a disk of 10 GiB with as much room as the test says.

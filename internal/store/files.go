@@ -17,17 +17,10 @@ import (
 // This file holds the layers between Pebble and the real file system. Each is a [vfs.FS] that wraps the next, and
 // knows nothing of what Pebble's files contain:
 //
-//	fuse              stops all writing at the first failure (fail-stop)
+//	fuse              stops all writing at the first failure (fail-stop); its reads are in recheck.go
 //	zeroedLogs        fills logs with zeros ahead of their end, which makes their syncs cheap
 //	pacedTables       keeps compactions from hogging a core
 //	deferredDeletes   deletes nothing until the database is known to be whole
-//
-//	Fuse            stops all writing at the first failure
-//	zeroedLogs      makes the sync of a log cheap
-//	pacedTables     keeps compactions from hogging a core
-//	Kept            deletes nothing until the database is known to be whole
-//
-// It also has what Open needs to make a copied database durable: [identify] and [Holders].
 
 // explainFull adds ErrFull to an error that calls for it.
 func explainFull(err error) error {
@@ -188,37 +181,6 @@ func (f *fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, er
 
 func (f *fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
 	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
-}
-
-// Open makes reads of a table fail once the fuse has blown. On a bad checksum Pebble tries every single-bit flip,
-// which takes seconds for a large block. Each read that was waiting for that block would repeat the search, and
-// Close would wait for them all.
-func (f *fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := f.FS.Open(name, opts...)
-	if err != nil || !isTable(name) {
-		return file, err
-	}
-	return fusedTable{file, f}, nil
-}
-
-type fusedTable struct {
-	vfs.File
-	fuse *fuse
-}
-
-func (t fusedTable) ReadAt(p []byte, offset int64) (int, error) {
-	if err := t.fuse.Err(); err != nil {
-		return 0, err
-	}
-	return t.File.ReadAt(p, offset)
-}
-
-func (f *fuse) OpenDir(name string) (vfs.File, error) {
-	dir, err := f.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return &fusedFile{File: dir, fuse: f, name: name}, nil
 }
 
 // MkdirAll and Lock are called only by pebble.Open, which handles errors well, so they return the failure.

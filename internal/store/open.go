@@ -36,8 +36,8 @@ type Options struct {
 // currentBoot is a variable so that tests can reboot.
 var currentBoot = bootID
 
-// Open opens the store in opts.Dir, or creates it. Damage is not an error: the
-// damaged files are set aside, and every group's evidence is Behind.
+// Open opens the store in opts.Dir, or creates it. Damage is not an error: the damaged files are set aside, and
+// every group's evidence is Behind. After ErrFull or ErrUnreadable, call it again later.
 func Open(opts Options) (*Store, error) {
 	if opts.FS == nil {
 		opts.FS = vfs.Default
@@ -83,11 +83,11 @@ func start(dir *directory, counter *rollbackCounter) (*Store, error) {
 	if err == nil && !found.live {
 		err = build(dir, found.lastDamaged > 0)
 	}
+	if err == nil {
+		err = dir.readNotes()
+	}
 	if err != nil {
 		return nil, err
-	}
-	if dir.damageNoted() {
-		return nil, fmt.Errorf("%w: that was found while it last ran", ErrDamaged)
 	}
 	s, err := openDatabase(dir, dir.live())
 	if err != nil {
@@ -198,7 +198,7 @@ type contents struct {
 func (d *directory) survey() (contents, error) {
 	names, err := d.fs.List(d.path)
 	if err != nil {
-		return contents{}, fmt.Errorf("read the data directory: %w", err)
+		return contents{}, fmt.Errorf("read the data directory: %w", explainUnreadable(err))
 	}
 	var found contents
 	var ours bool
@@ -267,11 +267,6 @@ func (d *directory) note(path, name string) error {
 		return err
 	}
 	return errors.Join(note.Sync(), note.Close(), syncDir(d.fs, path))
-}
-
-func (d *directory) damageNoted() bool {
-	_, err := d.fs.Stat(d.fs.PathJoin(d.live(), damageNote))
-	return err == nil
 }
 
 func (d *directory) rename(from, to string) error {

@@ -138,7 +138,10 @@ func (m *rollbackCounter) load(opts RollbackOptions) (err error) {
 	if err == nil || err == io.EOF {
 		// Sync what was found, because the store records the value that it was judged against. If a loss of power
 		// then brought back an earlier value, a sound disk would look like an old copy.
-		err = m.file.Sync()
+		// It is written again first, in case an earlier sync failed: Linux would then take it for saved.
+		if _, err = m.file.WriteAt(m.buf[:n], 0); err == nil {
+			err = m.file.Sync()
+		}
 	}
 	if err != nil {
 		return errors.Join(err, m.file.Close())

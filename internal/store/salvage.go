@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -49,17 +50,18 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 	if err != nil {
 		return err
 	}
+	disk := s.dir.fs
 	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
 	atOnce := func(int) bool { return true }
 	for _, name := range names {
 		if isTable(name) && sv.err == nil {
-			if err := s.readTable(s.dir.fs.PathJoin(from, name), atOnce, sv.readTable); err != nil {
+			if err := readAgainOnError(func() error { return s.readTable(disk, disk.PathJoin(from, name), atOnce, sv.readTable) }); err != nil {
 				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
 			}
 		}
 	}
-	commits, err := readWAL(s.dir.fs, from, sv.lineages...)
-	if err != nil {
+	var commits []walEntry
+	if err := readAgainOnError(func() (err error) { commits, err = readWAL(disk, from, sv.lineages...); return err }); err != nil {
 		s.dir.log.Warn("could not salvage all of the logs", "cause", err)
 	}
 	for _, commit := range commits {
@@ -67,6 +69,15 @@ func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) e
 	}
 	sv.handOver()
 	return sv.err
+}
+
+// readAgainOnError keeps one failed call from costing what may be the last copy of a vote.
+func readAgainOnError(read func() error) error {
+	err := read()
+	for i := 0; i < rereads && errors.As(err, new(syscall.Errno)); i++ {
+		err = read()
+	}
+	return err
 }
 
 // unsoundNote names the file that keeps a group from being salvaged.

@@ -52,7 +52,7 @@ func (s *Store) scrubTables(p *pacer) error {
 		return err
 	}
 	for _, path := range tables {
-		err := s.readTable(path, p.spend, (*sstable.Reader).ValidateBlockChecksums)
+		err := s.readTable(s.fuse, path, p.spend, (*sstable.Reader).ValidateBlockChecksums)
 		if errors.Is(err, fs.ErrNotExist) {
 			if now, listErr := s.tables(); listErr == nil && !slices.Contains(now, path) {
 				continue // compacted meanwhile

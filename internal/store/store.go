@@ -8,7 +8,8 @@
 //   - It detects lost writes, even if Pebble opens without an error (open.go, evidence.go). A running sum
 //     shows that no commit is missing from the middle of its history, a rollback counter outside the data
 //     directory that none is missing from the end (rollback.go), and checksums cover the rest (scrub.go).
-//     It syncs the files that it finds at a start (adopt.go), and stops writing after any failure (files.go).
+//     It syncs the files that it finds at a start (adopt.go), stops writing after any failure (files.go),
+//     and tells a failed call from lost data (recheck.go).
 package store
 
 import (
@@ -25,6 +26,9 @@ var (
 	// ErrDamaged reports files that are not as they were written. Close the
 	// store and open it again: that sets them aside, and it comes back Behind.
 	ErrDamaged = errors.New("the store is damaged")
+	// ErrUnreadable reports a read of the disk that failed. Close the store, and open it again a little later:
+	// that shows whether anything was lost.
+	ErrUnreadable = errors.New("a read of the disk failed")
 	// ErrFull reports that Commit, SetMeta or Open found too little room on the
 	// disk. Nothing was lost, and the call may be made again. If the disk filled
 	// in the middle of a write, it comes from Failed too: that is like a crash,

@@ -265,7 +265,7 @@ func (s *Store) replay() error {
 	if err := s.loadPosition(); err != nil {
 		return err
 	}
-	commits, err := readWAL(s.dir.fs, s.path, s.position.lineage)
+	commits, err := readWAL(s.fuse, s.path, s.position.lineage)
 	if err != nil {
 		return err
 	}

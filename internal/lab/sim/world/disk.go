@@ -304,6 +304,9 @@ func (f *file) ReadAt(b []byte, at int64) (int, error) {
 	if err := f.enter(reading, "read"); err != nil {
 		return 0, err
 	}
+	if bad := f.inode.badSector; int(at) < min(bad.to, len(f.inode.data)) && int(at)+len(b) > bad.from {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
+	}
 	if n := copy(b, f.inode.data[min(int(at), len(f.inode.data)):]); n < len(b) {
 		return n, io.EOF
 	}

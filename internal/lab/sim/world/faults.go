@@ -395,11 +395,15 @@ func (a action) truncate() {
 	a.perhapsStart(nodes)
 }
 
-// rot flips a bit in a file, or zeroes a sector, while the node may be running.
+// rot flips a bit in a file, zeroes a sector or makes it unreadable, while the node may be running.
 func (a action) rot() {
 	a.damage("rot", a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true}), func(m *machine, path string) {
 		n := m.data.find(path)
 		at, bit, sector := a.r.IntN(len(n.data)), byte(1)<<a.r.IntN(8), a.r.IntN(4) == 0
+		if a.r.IntN(4) == 0 && !sector {
+			n.badSector = extent{at - at%sectorBytes, at - at%sectorBytes + sectorBytes}
+			return
+		}
 		for _, content := range [][]byte{n.data, n.savedData} {
 			if at < len(content) && sector {
 				clear(content[at-at%sectorBytes : min(at-at%sectorBytes+sectorBytes, len(content))])
@@ -475,22 +479,27 @@ func (a action) fillDisk() {
 	a.strike("fill-disk", a.nodes...)
 }
 
-// failCall has one of a node's next calls to a disk fail. The node may exit for that, or take its files for damaged.
+// failCall has one of a node's next calls to a disk fail, or a run of them. The node may exit for that, but has lost nothing.
 func (a action) failCall() {
-	nodes := a.harming(a.nodes, harm{lossy: true, mayExit: true})
 	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
 	after, onCounter, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
-	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, "on the rollback counter's device:", onCounter, "with:", err)
+	times := pick(a.r, 1, 1, 1, 2, 3, 20)
+	nodes := a.harming(a.nodes, harm{mayExit: true, rebooted: onCounter}) // a torn rollback counter is as good as none
+	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, times, "times, on the rollback counter's device:", onCounter, "with:", err)
 	for _, m := range nodes {
-		d := m.data
+		d, left := m.data, times
 		if onCounter {
 			d = m.counter
 		}
-		d.trapAfter, d.trapped = after, func(kind call) bool { return slices.Contains(kinds, kind) }
-		d.trap = func() error {
+		var fail func() error
+		fail = func() error {
 			a.kernel(func() { a.log.Warn("the call fails now", "node", m.name) })
+			if left--; left > 0 {
+				d.trap = fail
+			}
 			return err
 		}
+		d.trap, d.trapAfter, d.trapped = fail, after, func(kind call) bool { return slices.Contains(kinds, kind) }
 	}
 	a.strike("rot", nodes...) // to the judge, both mean that the node may stop voting at any time
 	if a.r.IntN(2) == 0 {

@@ -22,6 +22,7 @@ type inode struct {
 
 	data, savedData []byte
 	unsavedWrites   []extent
+	badSector       extent // reading it fails, for good
 
 	names, savedNames map[string]*inode // nil for a file
 	unsavedNames      []renaming
