@@ -40,6 +40,7 @@ var (
 	budget    = pflag.Duration("budget", 0, "with --seeds, stop after so long")
 	bugFile   = pflag.String("plant", "", "plant the bug in a .diff `FILE` first; see docs/planted-bugs.md")
 	without   = pflag.StringSlice("without", nil, "skip these steps, and leave these constants as shipped")
+	trace     = pflag.String("trace", "", "add the replicas' messages about `SLOT` to the log")
 	noShrink  = pflag.Bool("no-shrink", false, "do not shrink a run that fails")
 	outDir    = pflag.String("dir", "", "write the log and the timeline to `DIR`, even of a run that passes (default: a temporary one)")
 )
@@ -89,7 +90,7 @@ func run(ctx context.Context) (kept bool, err error) {
 
 // show runs one seed, and explains it.
 func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, err error) {
-	order.Verbose = true
+	order.Verbose, order.Trace = true, *trace
 	whole, err := s.Run(ctx, order)
 	if err != nil {
 		return false, err
@@ -103,7 +104,7 @@ func show(ctx context.Context, s sim.Simulator, order hook.Order) (kept bool, er
 		if shown, err = s.Shrink(ctx, whole); err != nil {
 			return false, err
 		}
-		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Without: shown.Without, Verbose: true}); err != nil {
+		if shown, err = s.Run(ctx, hook.Order{Seed: order.Seed, Without: shown.Without, Verbose: true, Trace: *trace}); err != nil {
 			return false, err
 		}
 	}

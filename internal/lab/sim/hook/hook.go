@@ -43,6 +43,8 @@ type Order struct {
 	Without []string
 	// Verbose asks for the log on standard error, and for the timeline. It changes nothing in the run.
 	Verbose bool
+	// Trace adds the messages about one slot to that log.
+	Trace string
 }
 
 // OrderVariable names the environment variable that holds the Order.

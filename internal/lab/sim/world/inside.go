@@ -298,7 +298,18 @@ func (w *world) caughtUp(s *shadow) {
 	s.forgot = time.Time{}
 }
 
+// trace logs a message, and leaves no mark on the run: neither in its hash nor in its count of branches.
+func (w *world) trace(m *machine, message *replica.Message) {
+	defer func(countdown int) { hook.Countdown = countdown }(hook.Countdown)
+	hook.Countdown = 1 << 30
+	print(fmt.Sprintf("at=%v TRACE %s to n%d: %v ballot=%v other=%v %.20q\n", time.Since(w.origin).Round(time.Microsecond),
+		m.name, message.To-1, message.Kind, message.Ballot, message.Other, message.Proposal.Value))
+}
+
 func (w *world) messageLeaves(m *machine, message *replica.Message) {
+	if message.Slot != "" && message.Slot == hook.Ordered.Trace {
+		w.trace(m, message)
+	}
 	said := paxos.Record{Promised: message.Ballot}
 	if message.Kind == replica.Accepted {
 		said.Voted = message.Ballot
