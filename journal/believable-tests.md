@@ -151,6 +151,13 @@ been flushed, so we suspected that it came back as if it had never joined. We de
 node was then indeed stopped first in some runs, but it rejoined by itself, since the others had recorded it as a
 founder: 500 runs passed. The cause is still unknown.
 
+### A lost reply that was a lost handshake
+
+The clients' test of a lost reply failed in CI, and then in 2 of some 70 runs, each time with Java: its proposal never arrived.
+The test dropped every reply, and counted on the proposal taking a connection that was already open. But the JDK hides a broken
+connection, and dials again; no handshake could end, and the one open connection was given up when its probe went unanswered.
+Now the relay drops replies from the moment that the slot is decided, which still covers every reply that says so. 50 runs of 50 passed.
+
 ## What made the checks slow
 
 `.ci/run` took 24 to 27 minutes on 32 cores, and left most of them idle for much of that.

@@ -90,7 +90,7 @@ func (c *cluster) awaitDecision(t testing.TB, slot string) {
 // relays are a bad network between one driver and the nodes.
 type relays struct {
 	environment []string
-	dropping    [2]atomic.Bool // by direction
+	dropping    [2]atomic.Pointer[func() bool] // by direction: whether to lose what has just been sent
 	dropped     atomic.Int64
 	accepted    []atomic.Int64 // by node
 
@@ -150,7 +150,8 @@ func (r *relays) carry(from, to net.Conn, direction int, delay time.Duration) {
 		if err != nil {
 			return
 		}
-		if broken = broken || r.dropping[direction].Load(); broken {
+		drop := r.dropping[direction].Load()
+		if broken = broken || drop != nil && (*drop)(); broken {
 			r.dropped.Add(1)
 		} else {
 			wire <- packet{slices.Clone(buffer[:n]), time.Now().Add(delay)}
@@ -158,13 +159,19 @@ func (r *relays) carry(from, to net.Conn, direction int, delay time.Duration) {
 	}
 }
 
-// drop loses all that is sent in one direction. A connection that has lost something stays silent for good.
-func (r *relays) drop(direction int) { r.dropping[direction].Store(true) }
+// dropRequests loses all that the client sends. A connection that has lost something stays silent for good.
+func (r *relays) dropRequests() { r.dropping[requests].Store(new(func() bool { return true })) }
+
+// dropRepliesOnceDecided loses all that the nodes send once a slot is decided, and so every reply that says so.
+// Until then replies pass, or a client that had to connect first could never send its proposal.
+func (r *relays) dropRepliesOnceDecided(c *cluster, slot string) {
+	r.dropping[replies].Store(new(func() bool { return c.holds(slot).kind() != "Undecided" }))
+}
 
 // heal lets new connections work, and tells the client nothing about the old ones.
 func (r *relays) heal() {
-	r.dropping[requests].Store(false)
-	r.dropping[replies].Store(false)
+	r.dropping[requests].Store(nil)
+	r.dropping[replies].Store(nil)
 }
 
 // reset breaks every connection, and then heals.

@@ -16,7 +16,7 @@ func TestAWinnerWhoseReplyIsLostIsStillToldThatItWon(t *testing.T) {
 		d := c.driver(t, name, network.environment...)
 		loseReply := func(op, slot string, timeout time.Duration, args ...string) *call {
 			d.read(slot).is(t, "Undecided")
-			network.drop(replies)
+			network.dropRepliesOnceDecided(c, slot)
 			call := d.begin(op, timeout, append([]string{slot}, args...)...)
 			c.awaitDecision(t, slot)
 			return call

@@ -108,14 +108,14 @@ func TestAnOwnerIsKilledAtEachStepOfOnce(t *testing.T) {
 		}
 
 		job := killed("before its claim arrived", func(owner *driver, network *relays, job string) {
-			network.drop(requests)
+			network.dropRequests()
 			owner.once(job, 0, patience)
 			awaitLoss(network)
 		})
 		successor.once(job, 0, patience).running(t, 1).end("return", "first").result().is(t, "ran", "first", "1")
 
 		takeOver(killed("before it heard that its claim won", func(owner *driver, network *relays, job string) {
-			network.drop(replies)
+			network.dropRepliesOnceDecided(c, job+"/once/0")
 			owner.once(job, 0, patience)
 			c.awaitDecision(t, job+"/once/0")
 		}), 1)
@@ -126,14 +126,14 @@ func TestAnOwnerIsKilledAtEachStepOfOnce(t *testing.T) {
 
 		takeOver(killed("before its result arrived", func(owner *driver, network *relays, job string) {
 			call := owner.once(job, 0, patience).running(t, 1)
-			network.drop(requests)
+			network.dropRequests()
 			call.end("return", "first")
 			awaitLoss(network)
 		}), 1)
 
 		job = killed("before it heard that its result was recorded", func(owner *driver, network *relays, job string) {
 			call := owner.once(job, 0, patience).running(t, 1)
-			network.drop(replies)
+			network.dropRepliesOnceDecided(c, job+"/once/1")
 			call.end("return", "first")
 			c.awaitDecision(t, job+"/once/1")
 		})
@@ -160,7 +160,7 @@ func TestAnOwnerThatWasOnlySlowCannotRecordItsResult(t *testing.T) {
 		second.result().is(t, "replayed", "fresh", "2")
 
 		cutOff := owner.once(job+"/cut off", 0, patience).running(t, 1)
-		network.drop(requests)
+		network.dropRequests()
 		cutOff.end("return", "done").result().is(t, "NotRecorded", "1")
 	})
 }
