@@ -13,7 +13,7 @@ import (
 )
 
 // How maps spread. A node tells another its version, and whichever of the two
-// has the newer map sends it. It does so when a neighbour comes up, when it is sent
+// has the newer map sends it. It does so when another node connects, when it is sent
 // something for a replica that it lacks, when it learns a map, and now and then.
 // Only decided maps exist (members.go), so the newer one is always right.
 
@@ -102,11 +102,11 @@ func (n *Node) strangers(count int) (ids []uint32) {
 	return ids
 }
 
-// greet tells the map's version to a node that the network reports as up, if it is a neighbour. The network also
-// reports a dead stranger as up once it drops the idle link, and a message to it would start the dialling all over
-// again.
+// greet tells the map's version to a node that has connected, be it a stranger: after a start on an old map, all of
+// this node's real neighbours may be. The network also reports a dead stranger as up once it drops the idle link,
+// and a message to that one would start the dialling all over again.
 func (n *Node) greet(id uint32) {
-	if slices.Contains(n.neighbours(), id) {
+	if n.peers.Connected(id) {
 		n.announce(id)
 	}
 }

@@ -135,8 +135,9 @@ func (g *group) close() {
 	for _, a := range g.asks {
 		out.Answer(a.asker, replica.Refused, "")
 	}
-	for _, s := range g.open {
+	for slot, s := range g.open {
 		s.timer.Stop()
+		g.sendAbandoned(out, slot) // the node's links may stay up, and then nothing else would show it
 		for _, p := range s.parked {
 			out.Answer(p.asker, replica.Refused, "")
 		}
@@ -246,7 +247,7 @@ func (g *group) ask(req *replicaRequest, from Asker) {
 	}
 	if g.replica.Open(req.Slot) {
 		s := g.openSlot(req.Slot)
-		s.asks = append(s.asks, id)
+		s.asks, s.prepared = append(s.asks, id), s.prepared || req.Propose
 	}
 	g.asks[id] = a
 }

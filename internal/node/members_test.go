@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // newcomer describes one more machine, which is no member yet.
@@ -320,4 +322,55 @@ func TestNorIsASeatTakenBackAfreshByARestart(t *testing.T) {
 	c.decide(0, "after", 30)
 	c.start(3, 4)
 	c.follow(3, 0, 1, 2, 3, 4)
+}
+
+// seatless returns the node that holds no seat in a cluster of four with one group, and the others.
+func (c *cluster) seatless() (i int, others []int) {
+	i = slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { return len(c.layout.GroupsOf(n.ID)) == 0 })
+	return i, slices.Delete(c.all(), i, i+1)
+}
+
+func TestANodeWithoutSeatsIsReadyOnlyWhileItCanCheckItsMap(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	i, others := c.seatless()
+	c.stop(others...)
+	if c.members[i].Replicas().Ready() == nil {
+		t.Error("it is ready, though its disk may be from before it was given seats")
+	}
+}
+
+// firstTags is the end of a link that hears which kinds of message come.
+type firstTags chan byte
+
+func (firstTags) Changed(uint32, bool) {}
+
+func (tags firstTags) Receive(_ uint32, _ peer.Lane, messages [][]byte) {
+	select {
+	case tags <- messages[0][0]:
+	default:
+	}
+}
+
+// After a start on an old map, all the nodes that share a group with this one may be strangers to it.
+func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
+	c := newCluster(t, 4, 1)
+	i, others := c.seatless()
+	c.start(others[0])
+	listener, err := net.Listen("tcp", c.layout.Nodes[i].PeerAddress())
+	if err != nil {
+		t.Fatal(err)
+	}
+	heard := make(firstTags, 1)
+	stranger := peer.New(peer.Config{
+		Cluster: c.layout.Cluster, Fingerprint: c.layout.Fingerprint(), Self: c.layout.Nodes[i].ID, Listener: listener, Handler: heard,
+		Address: func(id uint32) (string, bool) { n, ok := c.layout.Node(id); return n.PeerAddress(), ok },
+	})
+	defer stranger.Close()
+	stranger.Keep([]uint32{c.layout.Nodes[others[0]].ID})
+	c.eventually(func() error {
+		if len(heard) == 0 || <-heard != node.TagVersion {
+			return errors.New("the stranger has heard no version")
+		}
+		return nil
+	})
 }

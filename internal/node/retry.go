@@ -52,7 +52,7 @@ type openSlot struct {
 	parked      []parked
 	pin         *pin         // so that no reply and no timeout has to wait for the disk
 	rejectedFor paxos.Ballot // the highest that a rejection has named
-	prepared    bool         // the replica has asked for promises
+	prepared    bool         // the replica has asked for promises or votes
 }
 
 type parked struct {
@@ -130,7 +130,7 @@ func (g *group) look(slot string, s *openSlot) {
 		return // the timer fired just as the slot was closed
 	}
 	now := time.Now()
-	if g.expire(slot, s, now); !g.reachesMajority() {
+	if g.expire(slot, s, now); !g.canRunRound() {
 		g.refuseWaiting(out, slot, s)
 	}
 	needsBallot, waited := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked)

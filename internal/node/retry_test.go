@@ -349,6 +349,25 @@ func TestNobodyWaitsForARoundThatAReadHasDropped(t *testing.T) {
 	})
 }
 
+func TestAReplicaThatCannotFinishItsRoundTellsTheOthers(t *testing.T) {
+	for name, fail := range map[string]func(distantReplica){
+		"its store has closed": func(r distantReplica) { r.close() },
+		"its disk is full":     func(r distantReplica) { r.host.flusher.full.Store(true) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var sent outgoing
+			r := newDistantReplica(t)
+			r.node.outbox.Connect(&sent)
+			r.event(func(out *OutputBatch) { r.take(out, &replicaRequest{Slot: "slot", Propose: true}, nobody{}) })
+			fail(r)
+			time.Sleep(aLook)
+			if synctest.Wait(); !slices.ContainsFunc(sent, func(m []byte) bool { return m[0] == TagAbandoned }) {
+				t.Errorf("%s, and the other seats go on waiting for its round", name)
+			}
+		})
+	}
+}
+
 func TestNoRequestWaitsForAMajorityThatIsKnownToBeMissing(t *testing.T) {
 	losses := map[string]func(distantReplica){
 		"out of reach": func(r distantReplica) { r.fakeLinks().up = func(uint32) bool { return false } },

@@ -21,8 +21,12 @@ import (
 const (
 	memTableBytes = 16 << 20
 	memTableStep  = 1 << 20
-	tableBytes    = 16 << 20
-	cacheBytes    = 64 << 20 // a limit: an idle node's cache is empty
+	// unflushedBytes is how much may wait in memtables before commits do.
+	unflushedBytes = 64 << 20
+	// flushedTableBytes is the size of a table that memtables become, and tableBytes of one that a compaction writes.
+	flushedTableBytes = 16 << 20
+	tableBytes        = 16 << 20
+	cacheBytes        = 64 << 20 // a limit: an idle node's cache is empty
 )
 
 // openDatabase opens Pebble at path. It creates any database but the live one.
@@ -75,7 +79,7 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		// whole level below. This lets about eight flushes share one.
 		L0CompactionThreshold: 16,
 		// Commits stall only when background work is far behind.
-		MemTableStopWritesThreshold: 4,
+		MemTableStopWritesThreshold: max(2, int(unflushedBytes/memTableBytes)),
 		L0StopWritesThreshold:       64,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
 		Logger:                      pebbleLogger{f, log},
@@ -91,8 +95,8 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 	}
 	// Creating and syncing a table costs ten disk operations whatever its size, and the log's syncs queue behind
 	// them. So these sizes make each memtable one table, written in large pieces.
-	opts.TargetFileSizes = [...]int64{tableBytes, tableBytes, tableBytes, 2 * tableBytes, 4 * tableBytes, 4 * tableBytes, 4 * tableBytes}
-	opts.FlushSplitBytes = 4 * tableBytes
+	opts.TargetFileSizes = [...]int64{flushedTableBytes, tableBytes, tableBytes, 2 * tableBytes, 4 * tableBytes, 4 * tableBytes, 4 * tableBytes}
+	opts.FlushSplitBytes = 4 * flushedTableBytes
 	opts.BytesPerSync = 2 << 20
 	// Other levels inherit from the first.
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

@@ -131,7 +131,7 @@ func (s situation) served(client int, holders, few []int) bool {
 		return false
 	}
 	worst := sound
-	if len(few) < s.tolerance {
+	if len(few) < s.tolerance && !s.holdsBack(holders, few) {
 		worst = rebooted
 	}
 	for i, a := range holders {
@@ -148,6 +148,27 @@ func (s situation) served(client int, holders, few []int) bool {
 		}
 	}
 	return true
+}
+
+// holdsBack reports whether one of a few nodes keeps the other holders from voting, as docs/failures.md describes
+// under "Whom a catch-up waits for": too many of those have rebooted, and it is in reach but cannot be copied.
+func (s situation) holdsBack(holders, few []int) bool {
+	rest := slices.DeleteFunc(slices.Clone(holders), func(node int) bool {
+		return s.faults[node].Role == local.Outside || slices.Contains(few, node)
+	})
+	count := func(is func(node int) bool) (n int) {
+		for _, node := range rest {
+			if is(node) {
+				n++
+			}
+		}
+		return n
+	}
+	return count(func(node int) bool { return s.memory[node] == rebooted }) >= 2 && slices.ContainsFunc(few, func(fifth int) bool {
+		cut := count(func(node int) bool { return s.faults[node].Links[fifth].Cut || s.faults[fifth].Links[node].Cut })
+		disk := s.faults[fifth].Disk
+		return s.awake(fifth) && cut < len(rest) && (cut > 0 || disk.Full || disk.Stalled || disk.ReadsStalled)
+	})
 }
 
 // stranded reports whether nothing passes to some nodes from the rest, and unheard

@@ -69,6 +69,8 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 		{"another majority starts its own clock", 0, []string{"10 kill 3 4", "20 start 3", "30 kill 2"}, []int{0, 30, 21, 100}, nil},
 		{"an empty disk counts once it is ready", 0, []string{"10 kill 2 3 4", "11 wipe 2", "20 start 2", "40 ready 2"}, []int{0, 10, 40, 100}, []int{11, 20}},
 		{"a node that catches up still passes requests on", 0, []string{"10 reboot 0", "20 start 0"}, []int{0, 10, 21, 100}, []int{11, 20}},
+		{"two that rebooted do without a fifth that is gone", 0, []string{"10 kill 4", "12 reboot 2 3", "20 start 2 3"}, []int{0, 12, 21, 100}, []int{13, 20}},
+		{"but wait for one whose disk hangs", 0, []string{"10 stall-disk 4", "12 reboot 2 3", "20 start 2 3", "30 mend-disk 4"}, []int{0, 12, 31, 100}, nil},
 		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
 		{"a seat that is changing hands may not vote", 0, []string{"10 kill 3 4", "20 add 5", "30 start 4"}, []int{0, 20, 31, 100}, nil},
 		{"a removed node is not missed", 0, []string{"10 add 5", "11 settle", "12 remove 4", "13 settle", "20 kill 2 3 4"}, []int{0, 20, 14, 100}, nil},

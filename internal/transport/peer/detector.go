@@ -23,8 +23,8 @@ const (
 	// sends a thousand late echoes at once, and those should count as one sample.
 	sampleGap = 10 * time.Millisecond
 	// leastLasts is how long the minimum round trip is remembered. It must expire, or a route that has become
-	// longer would never be noticed.
-	leastLasts = 5 * time.Second
+	// longer would never be noticed, and no later than the suspicion of that route ends.
+	leastLasts = time.Second
 )
 
 // detector watches one node's urgent link. It is written under that link's lock, and read without.

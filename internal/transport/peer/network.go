@@ -42,7 +42,7 @@ type Handler interface {
 	// Receive is called on the connection's reader, so a slow call holds up
 	// that lane of that node only. The bytes are valid only during the call.
 	Receive(from uint32, lane Lane, messages [][]byte)
-	// Changed reports a new answer of Network.Up. Calls come one at a time, in order.
+	// Changed reports a new answer of Network.Up, or the first connection with a node. Calls come one at a time, in order.
 	Changed(node uint32, up bool)
 }
 
@@ -128,6 +128,12 @@ func (n *Network) Flush(to uint32) {
 func (n *Network) Up(node uint32) bool {
 	r := n.find(node)
 	return r == nil || r.up()
+}
+
+// Connected reports whether messages are known to pass both ways.
+func (n *Network) Connected(node uint32) bool {
+	r := n.find(node)
+	return r != nil && r.state() == up
 }
 
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
@@ -243,11 +249,13 @@ func (r *remote) found(failure error) {
 		r.fell.Store(int64(r.network.now()))
 	}
 	was := state(r.reach.Swap(uint32(now)))
-	steady := r.links[Urgent].steady.Load()
-	if was == now || was == untried && now == up && !steady {
+	if was == now {
 		return
 	}
 	r.network.reports.changed(r.id, now == up)
+	if was == untried && now == up && !r.links[Urgent].steady.Load() {
+		return // a link on demand is not worth a line in the log
+	}
 	address, _ := r.dialAddress()
 	if now == up {
 		r.network.config.Logger.Info("peer is up", "peer", r.id, "address", address)

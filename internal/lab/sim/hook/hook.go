@@ -85,11 +85,6 @@ type Result struct {
 // Constants lists those that differ from the shipped ones.
 var Constants []Ingredient
 
-// Drawn reports whether a constant is among them.
-func Drawn(name string) bool {
-	return slices.ContainsFunc(Constants, func(c Ingredient) bool { return c.Name == name })
-}
-
 // Starved says that some of them are so small that a node may rightly refuse a call.
 var Starved bool
 

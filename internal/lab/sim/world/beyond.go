@@ -21,7 +21,7 @@ import (
 // goBeyond reports whether a step that loses decisions may strike now. If so it ends the round.
 func (a action) goBeyond() bool {
 	lossy, _ := a.losses()
-	a.roundOver = lossy == 0 && !a.reseated && !a.rehomed && !a.setup.TrustDisk
+	a.roundOver = lossy == 0 && !a.mayExit() && !a.reseated && !a.rehomed && !a.setup.TrustDisk
 	return a.roundOver
 }
 

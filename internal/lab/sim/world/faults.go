@@ -79,7 +79,6 @@ func (w *world) strikeWith(f workload.Fault, machines ...*machine) {
 	w.record.Strike(f)
 	w.noteLinks(those(machines, func(*machine) bool { return f.Do == "reset" }))
 	for _, m := range machines {
-		m.struck = time.Now()
 		m.data.setCondition(w.record.State()[m.number].Disk)
 	}
 }
@@ -317,7 +316,7 @@ func (a action) putBack(nodes []*machine) {
 // so that ends the round: the others are brought back before the two start.
 func (a action) rollBack() {
 	nodes := a.nodes[:min(2, len(a.nodes))]
-	if lossy, _ := a.losses(); lossy > 0 || len(nodes) < 2 || a.tolerance() < 2 || a.setup.TrustDisk {
+	if lossy, _ := a.losses(); lossy > 0 || a.mayExit() || len(nodes) < 2 || a.tolerance() < 2 || a.setup.TrustDisk {
 		if nodes = a.harming(nodes, wholeMachine); a.say(nodes, "roll-back") {
 			a.putBack(nodes)
 			a.perhapsStart(nodes)
@@ -438,7 +437,7 @@ func (a action) slowDisk() {
 // slowAllDisks makes a cluster that is otherwise well as slow as docs/failures.md allows. That time
 // passes is no reason for a second ballot, though a reader meets each vote, or for a refusal.
 func (a action) slowAllDisks() {
-	if len(a.everyHit) > 0 || hook.Starved || hook.Drawn("memTableBytes") { // each small memtable would cost slow syncs of its own
+	if len(a.everyHit) > 0 || hook.Starved {
 		return
 	}
 	a.say(a.members(), "slow-all-disks")

@@ -14,7 +14,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/history"
-	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
 )
@@ -37,7 +36,6 @@ type shadow struct {
 	forgot time.Time
 
 	flushing     replica.Batch
-	flushBegan   time.Time
 	savedAtFlush int // how many writes the disk had saved when that began
 }
 
@@ -180,7 +178,7 @@ func (d watchedDisk) Record(slot string) (paxos.Record, error) {
 // flushBegins notes each vote. Two values under one ballot are a wrong answer that has yet to be given.
 func (w *world) flushBegins(s *shadow, batch replica.Batch) {
 	d := s.machine.data
-	s.flushing, s.flushBegan, s.savedAtFlush = batch, time.Now(), d.savedBefore+len(d.saved)
+	s.flushing, s.savedAtFlush = batch, d.savedBefore+len(d.saved)
 	if h := batch.Header; h != nil && h.Joined {
 		s.machine.seated[s.group] = true
 	}
@@ -206,19 +204,9 @@ func (w *world) decisionIsTold(s *slot) {
 	w.judge(history.Chosen, voters > w.tolerance(), s.name, "a caller is told %.40q, for which only %d seats have written a vote", s.value, voters)
 }
 
-// slowestFlush is the longest with which docs/failures.md promises answers in time.
-const slowestFlush = 250 * time.Millisecond
-
 // flushEnds requires that each slot's name has reached the device since the flush began.
 func (w *world) flushEnds(s *shadow) {
 	m := s.machine
-	took := time.Since(s.flushBegan)
-	if took > slowestFlush && hook.Drawn("memTableBytes") && !hook.Starved && m.struck.Before(s.flushBegan) && m.data.condition == (local.DiskCondition{}) {
-		hook.Starved = true
-		w.kernel(func() {
-			w.log.Warn("small memtables have stalled a sound disk, so no answers are owed in time", "node", m.name, "flush", took)
-		})
-	}
 	for _, write := range s.flushing.Writes {
 		if write.Was != write.Now && !m.harm.rotten {
 			w.judge(history.FlushedFirst, m.data.hasSaved(write.Slot, s.savedAtFlush), write.Slot, "node %s ends a flush whose write is not durable", m.name)
@@ -298,6 +286,19 @@ func (w *world) caughtUp(s *shadow) {
 	s.forgot = time.Time{}
 }
 
+// pageIsFetched lifts the deadlines for catching up once small pages have cost a node seconds in round trips alone. It
+// is then copying the equivalent of a store that docs/failures.md allows more time for.
+func (w *world) pageIsFetched(m *machine) {
+	if w.record == nil || len(hook.Constants) == 0 || !m.harm.rebooted && !m.harm.lossy {
+		return
+	}
+	m.process.copying += 2*(w.setup.Latency+w.setup.Far+w.setup.Read) + w.setup.Sync
+	if m.process.copying > history.Settling/2 {
+		w.result.Faults["slow-copy"] = 1
+		w.record.AllowSlowCopies()
+	}
+}
+
 // trace logs a message, and leaves no mark on the run: neither in its hash nor in its count of branches.
 func (w *world) trace(m *machine, message *replica.Message) {
 	defer func(countdown int) { hook.Countdown = countdown }(hook.Countdown)
@@ -309,6 +310,9 @@ func (w *world) trace(m *machine, message *replica.Message) {
 func (w *world) messageLeaves(m *machine, message *replica.Message) {
 	if message.Slot != "" && message.Slot == hook.Ordered.Trace {
 		w.trace(m, message)
+	}
+	if message.Kind == replica.Pull && !message.Pull.Probe {
+		w.pageIsFetched(m)
 	}
 	said := paxos.Record{Promised: message.Ballot}
 	if message.Kind == replica.Accepted {

@@ -30,7 +30,6 @@ type machine struct {
 	process       *process // nil while the node is down
 	snapshots     []snapshot
 
-	struck    time.Time // by the latest fault
 	harm      harm
 	replicas  map[uint32]*shadow // by group
 	seated    map[uint32]bool    // the groups that it has ever joined
@@ -69,7 +68,8 @@ type process struct {
 	leaving   bool               // it is on its way out, for that or for a failed call
 	exited    chan struct{}
 	admission reflect.Value
-	starting  *shadow // of the last replica that it began to start
+	copying   time.Duration // about how long its fetches would take, one after the other
+	starting  *shadow       // of the last replica that it began to start
 }
 
 func (w *world) newProcess(m *machine) *process {

@@ -230,9 +230,6 @@ func (w *world) finish() {
 	}
 	hash := *hook.Runtime.History
 	w.record.Findings().Add(w.findings)
-	if len(hook.Constants) > 0 {
-		w.record.AllowSlowCopies()
-	}
 	report, timeline := w.record.Judge(fmt.Sprint("seed ", hook.Ordered.Seed), layout, w.excused)
 	if hook.Starved {
 		delete(report.Findings, history.Progress)

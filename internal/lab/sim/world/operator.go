@@ -72,7 +72,7 @@ func (w *world) mend() bool {
 		w.awaitOpen(rotten)
 		time.Sleep(6 * time.Second)
 	}
-	if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.harm.mayExit }) {
+	if w.mayExit() {
 		time.Sleep(time.Second) // a node whose call has only just failed may still say that it is ready
 	}
 	if !w.awaitReady() {

@@ -154,6 +154,11 @@ func (w *world) losses() (lossy, rolledBack int) {
 	return lossy, rolledBack
 }
 
+// mayExit reports whether some node may end at any moment, for a call to its disk that fails.
+func (w *world) mayExit() bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.harm.mayExit })
+}
+
 // survivable is the edge of docs/failures.md: a minority may lose its data, and one machine of those
 // unnoticed. Any number may be down, cut off or rebooted besides. See rollBack for two unnoticed.
 func (w *world) survivable() bool {
