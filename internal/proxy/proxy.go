@@ -26,6 +26,7 @@ import (
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -77,7 +78,17 @@ func listenUnix(path string) (net.Listener, error) {
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
 	go p.backend.ping(ctx) // so that the first caller finds the client connected
-	server.ServeProxy(ctx, netutil.LimitListener(listener, maxConnections), slog.Default(), p)
+	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
+	socket.MakeRoom()
+	server.ServeProxy(ctx, netutil.LimitListener(rawListener{listener}, maxConnections), slog.Default(), p)
+}
+
+// rawListener gives its connections the cheaper system calls of [socket.Wrap], which cannot see through a LimitListener.
+type rawListener struct{ net.Listener }
+
+func (l rawListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return socket.Wrap(conn), err
 }
 
 type proxy struct {
