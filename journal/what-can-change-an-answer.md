@@ -12,6 +12,7 @@ The HTTP layer and the Go client were being rewritten, and are left out.
 |---|---|---|
 | the cluster file | Nodes compared its placement only with each other. With the same edit on all five, such as the old id pasted into a file with more groups, slots hashed to groups that had never heard of them: 48 of 100 decided slots were won again. | Each store keeps the map from its first start, and a node refuses a file that disagrees. |
 | the mark | It expired at a reboot, so five volumes that failed to mount founded the cluster again. | [An expired mark](evidence-of-a-current-disk.md#wrong-guesses) still exposes an empty or old disk. |
+| salvage | `accept-loss` took another node's copy for complete while that one was still reading its damaged files. We first left this, and told the operator to wait for a line in the log, which [was not enough at first](auditing.md#a-hostile-reading). | [The core waits](whom-a-catch-up-waits-for.md#an-accepted-loss-moved-into-the-core). |
 | export | With endpoints of two clusters, as during a move, a timeout took it to the other cluster. It ended with exit 0 and the wrong decisions. | Each page names its cluster. |
 | import | `encoding/json` turns a lone surrogate, which Python writes for a byte that is not UTF-8, into U+FFFD, and takes the last of two `value`s. Other bytes were decided, and two names could become one. | Such a line is refused. |
 
@@ -40,11 +41,6 @@ stopped. Each now has a test.
 
 ## Left, and known
 
-- **Salvage races `accept-loss`.** A node waits for its own damaged files to be read, but takes another node's copy for
-  complete while that one is still reading its own. A slot that only those files held can then be decided again. That is
-  within the loss which the operator accepted, and shows as a conflict if the files held the decision. Holding back that
-  node's pages would also hold up every ordinary catch-up beside a damaged disk, so the page on failures says to wait instead.
-  Waiting [was not enough at first](auditing.md#a-hostile-reading).
 - **A digest is a sum of 128-bit hashes.** That is safe against chance, but colliding sets can be computed. An attacker
   would have to know the times that nodes stamped on the records, and to choose which replicas miss which of them.
 - **A cluster file with a later version is believed,** if its fingerprint and number of groups fit. A store from an earlier
@@ -54,5 +50,5 @@ stopped. Each now has a test.
 ## Wrong guesses
 
 We began with the caches and the flusher, which are the cleverest parts, and found no fault in them.
-All four holes were in input that is given once and so was never doubted: a file, a
+The first four holes were all in input that is given once and so was never doubted: a file, a
 path, a list of endpoints, a line of JSON.

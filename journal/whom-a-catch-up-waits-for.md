@@ -50,6 +50,50 @@ operator's consent lasted, which a large copy could outrun.
   that case would be the old bug again. The `503` names the node.
 - A page is a byte longer, and the peer protocol is 4.
 
+## Where the timer's edge is
+
+In a collapse on two-core machines, links went up and down for minutes, so we asked whether overload alone could make a seat gone.
+On real processes, with 30,000 slots that only c held and two machines restored, we let c run in short bursts for 25 s, once each:
+
+| c stands still for | and runs for | times that each peer saw it go down | reads of decided slots |
+|--:|--:|--:|---|
+| 1.5 s | 20 ms | 18 to 20 | 3,861 right, the rest refused |
+| 2.5 s | 20 ms | 11 to 14 | 2,493 right, the rest refused |
+| 2.5 s | 5 ms | 12 or 13 | 453 right, the rest refused |
+| 4 s | 20 ms | 2 to 4 | **"undecided" after 4 s** |
+
+So a link that flaps is harmless, and a node that completes no handshake with anyone for 3 s is gone, whatever the reason. Two ways to
+move that edge were not built. To count any byte heard from c would let a one-way cut stall the group. To require a refused
+connection, which takes no timer, would need an operator whenever the fifth machine stays dark after a loss of power.
+The checker used to let only two replicas, and only those that cannot vote, be wrong about a link. It now lets any three.
+
+## An accepted loss, moved into the core
+
+The node used to remember the operator's word, ask for a new copy (`Recopy`) and wait for its own salvage, so the checker saw none
+of that, and two holes had been found there by reading. Now `AcceptLoss` does all three (`replica/loss.go`), and a page has two more flags:
+
+- **The source has damaged files to read.** Only an accepted loss waits for that. Holding the pages back instead would have held up
+  every ordinary catch-up beside a damaged disk.
+- **The source has accepted a loss, and only has to be waited for.** The others then stop advising the command, and begin to salvage.
+
+The hard part was to say in the model that the operator acts *after* another node has its real disk back, since a node's actions
+cannot see other nodes. A monitor that excused earlier acceptances broke the lemmas in the excused runs. So the operator's
+word is a message, which the node with the real disk sends. Then nothing is excused, and every promise holds as it stands.
+The merging search does not end on these scenarios (949,000 states in 37 s), and on one its verifier rejects its result. The proof by
+cases takes 2 to 7 s.
+
+## While a seat changes hands
+
+A reading of `Settle` beside a replacement found that a new holder says "behind" between its claim and its first vote, and so was
+left out like an empty disk. We guessed that this lasts some milliseconds, and could not hit it by timing. But the claim counted
+copies of any age. With d and e away, f copied a and b; those died; d and e came back; and f claimed the seat of c, on three
+copies. That left two votes where c, d and e had been a majority, for as long as a and b stayed down. When they came back rolled
+back, they passed f over, and 7 of some 14,400 reads of decided slots said "undecided", with all six nodes up.
+
+Now a new holder forgets a copy when that link goes down, and its pages say that it is no lost disk. Only a new holder forgets:
+any other catch-up must be able to end while links flap. What is left is the decisions between its last copy and its claim. To keep those too, it would
+have to copy the old holder after the claim, which takes a second source in one seat and another use of the timer. The page on failures lists it instead.
+
 ## How it is tested
 
 | | on the old rule |
@@ -58,6 +102,8 @@ operator's consent lasted, which a large copy could outrun.
 | `verdict check --replicas 5 --disk-losses 2 --snapshots --in-reach`, sampled | a stale "undecided" within 3,000 to 27,000 runs, on three seeds |
 | the same, if one replica's word makes a seat gone | within 3,000 to 42,000 runs |
 | `verdict check --replicas 3 --disk-losses 1 --accept-loss --in-reach`, complete | within 727 sampled runs |
+| the same with `--wrong-data`, if an earlier copy counts; with `--salvage`, if a source's files, or the replica's own, are not waited for | in 2 to 3 s each |
+| with `--salvage` and slow flushes, sampled, if a page does not wait for the salvaged records' flush | in 16 s |
 
 The first form of the five-replica scenario let any node go back at any time, and 100,000 runs missed both bugs. The
 rollback has to strike exactly two of the three that voted. `--snapshots` now names the two, and waits until they hold something.

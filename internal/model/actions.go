@@ -53,7 +53,11 @@ func (n *node) offers(offer offer) {
 	n.offerFlush(offer)
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
-	n.offerDiskLoss(offer)
+	if !n.group.setsAside() || n.id == 0 && n.holdsRecord() {
+		n.offerDiskLoss(offer)
+	} else if n.id == 1 {
+		n.offerSetAside(offer)
+	}
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
 			n.rehomed = true
@@ -195,6 +199,12 @@ func (n *node) offerCopying(offer offer) {
 	if n.calm {
 		offer(noticeCut, "", func(*check.Env) { n.replica.SetUnreachable(n.disconnected()) })
 	}
+	if n.group.InReach && !n.cutOff {
+		offer(loseTouch, cutOff, func(*check.Env) {
+			n.cutOff = true
+			n.replica.SetUnreachable(paxos.AllSeats)
+		})
+	}
 	switch {
 	case n.replica.Retired():
 	case !n.replica.Voting():
@@ -203,16 +213,10 @@ func (n *node) offerCopying(offer offer) {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
 		offer(settle, "", func(*check.Env) { n.replica.Settle() })
-		if n.group.InReach && !n.cutOff {
-			offer(loseTouch, cutOff, func(*check.Env) {
-				n.cutOff = true
-				n.replica.SetUnreachable(paxos.AllSeats)
-			})
-		}
 		if n.group.Vouches {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
-		if n.group.AcceptLoss {
+		if n.group.AcceptLoss && !n.group.WrongData {
 			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats) })
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
@@ -276,7 +280,7 @@ func (n *node) offerDiskLoss(offer offer) {
 		}
 	}
 	if g := n.group; g.Snapshots {
-		if n.id >= g.Replicas-g.DiskLosses && n.disk.durable.records != (records{}) && !n.restored {
+		if n.id >= g.Replicas-g.DiskLosses && n.holdsRecord() && !n.restored {
 			offer("restore a snapshot, unnoticed", diskLosses, func(*check.Env) {
 				n.disk.durable, n.restored = g.snapshots[n.id], true
 				n.restart(replica.Unknown)
@@ -299,5 +303,44 @@ func (n *node) offerDiskLoss(offer offer) {
 	}
 	if n.group.DiskLosses > 0 && !n.group.Wipes {
 		lose("wipe the disk, and take it for new", diskLosses, &image{}, replica.Current)
+	}
+}
+
+func (n *node) holdsRecord() bool { return n.disk.durable.records != records{} }
+
+// offerSetAside takes a disk away for a time only. Since its node is in reach, an accepted loss must not lose what it holds.
+func (n *node) offerSetAside(offer offer) {
+	takeAway := func(name string, damaged bool) {
+		offer(name, setAside, func(env *check.Env) {
+			env.Observe(doomed{})
+			taken := n.disk.durable
+			n.aside, n.damaged, n.disk.durable = &taken, damaged, image{}
+			n.restart(replica.Behind)
+		})
+	}
+	switch {
+	case n.aside == nil:
+		if n.group.Salvage && n.holdsRecord() {
+			takeAway("find the disk damaged", true)
+		}
+		if n.group.WrongData && n.holdsRecord() {
+			takeAway("start on an empty directory", false)
+		}
+	case !n.damaged:
+		offer("start on the real disk again", "", func(env *check.Env) {
+			n.disk.durable, n.aside = *n.aside, nil
+			n.restart(replica.Behind)
+			if n.group.AcceptLoss {
+				env.Send(0, operatorsWord)
+			}
+		})
+	case !n.salvaged:
+		offer("salvage the damaged disk", "", func(*check.Env) {
+			for i, slot := range n.group.slots() {
+				n.replica.Salvage([]replica.Entry{{Slot: slot, Record: n.aside.records[i]}})
+			}
+			n.salvaged = true
+			n.replica.EndSalvage()
+		})
 	}
 }

@@ -17,6 +17,9 @@ type node struct {
 	disk disk
 	// backup is an earlier image, to which the disk may be put back.
 	backup *image
+	// aside is the real disk while the node runs on an empty one, until that votes. If damaged, it can only be salvaged.
+	aside   *image
+	damaged bool
 	// boots numbers the process, and settled is the map that it started with.
 	boots   uint8
 	settled bool
@@ -45,7 +48,10 @@ type process struct {
 	// rehomed is set once it has learned of the new homes.
 	rehomed bool
 	// cutOff is set once it has taken the others for unreachable, where they are in reach.
-	cutOff   bool
+	cutOff bool
+	// salvaged is set once it has read the damaged disk.
+	salvaged bool
+
 	lastID   replica.RequestID
 	requests []request // those not yet answered
 	// timers marks the slots for which the replica has asked for a timeout. Only
@@ -66,7 +72,7 @@ func (n *node) start(evidence replica.Standing) {
 	if n.returned {
 		cfg.Term = 2
 	}
-	cfg.Boot = bootID(n.boots)
+	cfg.Boot, cfg.Unsalvaged = bootID(n.boots), n.damaged
 	saved := &n.disk.durable
 	saved.evidence = max(saved.evidence, evidence)
 	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
@@ -115,6 +121,10 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
+	if message == operatorsWord {
+		n.handle(env, func() { n.replica.AcceptLoss(paxos.AllSeats) })
+		return
+	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}
@@ -139,6 +149,9 @@ func (n *node) handle(env *check.Env, event func()) {
 	event()
 	n.flushPromptly(env)
 	n.noteClaim()
+	if n.aside != nil && n.disk.durable.savedHeader().Joined {
+		n.aside, n.damaged, n.salvaged = nil, false, false
+	}
 	if !voted && n.replica.Voting() {
 		env.Reach(goalCaughtUp)
 	}

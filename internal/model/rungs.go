@@ -29,9 +29,9 @@ const (
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
-		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]),
+		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
@@ -72,25 +72,24 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, ReadErrors: 1}, // an error taken for "no vote"
 	}
 	small = []Scenario{
-		{Replicas: 3, Proposers: 2},                                                                                      // the rules of Paxos
-		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                           // the highest of several votes; who is told that they won
-		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                             // two winners with one key
-		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                              // a ballot used again by a later process
-		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                              // or by the same one
-		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                                // a reader that finishes a vote
-		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                          // the rest of the flush gate
-		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                                // two slots in one batch
-		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                                // a reply taken for a later read's
-		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                              // counting, where two are no majority
-		{Replicas: 3, Proposers: 3, Prompt: true},                                                                        // three values
-		{Replicas: 3, Proposers: 2, Retries: 2, Prompt: true},                                                            // a reply counted for a later ballot
-		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                 // an ordinary ballot used twice
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                                // catching up
-		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                                // a change of members
-		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                            // the attestations of an export
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true},  // an error in a copy
-		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                          // two who believe that they are the home
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true}, // a survivor that is passed over
+		{Replicas: 3, Proposers: 2},                                                                                     // the rules of Paxos
+		{Replicas: 3, Proposers: 3, Twins: true, Prompt: true},                                                          // the highest of several votes; who is told that they won
+		{Replicas: 3, Proposers: 1, Retries: 1, Twins: true},                                                            // two winners with one key
+		{Replicas: 3, Proposers: 1, Retries: 1, Crashes: 1},                                                             // a ballot used again by a later process
+		{Replicas: 3, Proposers: 1, Retries: 1, Cancels: 1},                                                             // or by the same one
+		{Replicas: 3, Proposers: 1, Reads: 1, Retries: 1},                                                               // a reader that finishes a vote
+		{Replicas: 3, Proposers: 2, Crashes: 2},                                                                         // the rest of the flush gate
+		{Replicas: 3, Proposers: 1, Slots: 2, Crashes: 1},                                                               // two slots in one batch
+		{Replicas: 3, Proposers: 1, Reads: 2, Crashes: 1},                                                               // a reply taken for a later read's
+		{Replicas: 5, Proposers: 1, Reads: 2, Prompt: true},                                                             // counting, where two are no majority
+		{Replicas: 3, Proposers: 3, Prompt: true},                                                                       // three values
+		{Replicas: 3, Proposers: 2, Retries: 2, Prompt: true},                                                           // a reply counted for a later ballot
+		{Replicas: 3, Proposers: 2, Anywhere: true, Retries: 1, Cancels: 1, Prompt: true, NoJoins: true},                // an ordinary ballot used twice
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, Prompt: true, AnyBoot: true},                               // catching up
+		{Replicas: 3, Proposers: 1, Reads: 1, Move: true},                                                               // a change of members
+		{Replicas: 3, Proposers: 1, Export: true, Move: true},                                                           // the attestations of an export
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, ReadErrors: 1, Prompt: true, Wipes: true}, // an error in a copy
+		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true},                                                         // two who believe that they are the home
 	}
 	calms = []Scenario{
 		{Replicas: 3, Proposers: 2, Prompt: true, Progress: true},
@@ -108,6 +107,12 @@ var (
 		{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, Prompt: true},
 		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended incarnation
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
+	})
+	// An accepted loss must keep all that a replica in reach holds.
+	losses = withoutJoins([]Scenario{
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true},                  // a survivor that is passed over
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, WrongData: true}, // a copy from before the word
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, Salvage: true},   // a copy from before a salvage
 	})
 	rehomings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change

@@ -52,6 +52,11 @@ type Scenario struct {
 	Vouches bool
 	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
 	AcceptLoss bool
+	// Salvage lets the second node's disk be damaged. It starts empty, and reads all of the damaged files when it likes.
+	Salvage bool
+	// WrongData lets the second node start on an empty directory, and get its real disk back before it votes.
+	// A loss is accepted only after that, at the first node.
+	WrongData bool
 	// InReach keeps every seat in reach of some replica, so that none is ever gone. Two
 	// rollbacks may then go unnoticed, and an accepted loss of a minority must be harmless.
 	InReach bool
@@ -118,6 +123,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
+		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
+		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
 		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so two rollbacks may go unnoticed"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
@@ -189,6 +196,8 @@ func (s Scenario) Validate() error {
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
 		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas and in-reach")
+	case s.setsAside() && (s.Progress || s.DiskLosses > 0 && !s.Wipes):
+		return errors.New("salvage and wrong-data cannot go with progress, and need wipes if disks are lost")
 	case s.InReach && s.Progress:
 		return errors.New("in-reach cannot go with progress, which leaves a minority out of reach")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
@@ -213,7 +222,7 @@ func (s *Scenario) nodes() int {
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
+	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome || s.setsAside()
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
@@ -223,6 +232,21 @@ func (s *Scenario) mostUnnoticed() int {
 	}
 	return 1
 }
+
+// mostCutOff returns how many replicas can be wrong about who is unreachable, and still no seat is left out:
+// one fewer than the replicas that a catch-up must count.
+func (s *Scenario) mostCutOff() int {
+	switch {
+	case !s.InReach || s.setsAside():
+		return 0
+	case s.AcceptLoss || s.Replicas == 3:
+		return s.Replicas / 2
+	}
+	return s.Replicas/2 + 1
+}
+
+// setsAside reports whether the second node's disk may be away for a time. Only the first node's can then be lost.
+func (s *Scenario) setsAside() bool { return s.Salvage || s.WrongData }
 
 // waits reports whether messages wait while their receiver flushes a new epoch.
 func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }

@@ -21,9 +21,9 @@ const (
 )
 
 // MethodFor returns the method that is most likely to finish a scenario.
-// The merging search suits all but a lost disk at five replicas and a change of home, on which it does not end.
+// The merging search suits all but a lost disk at five replicas, a change of home and a disk that is set aside, on which it does not end.
 func MethodFor(s Scenario) Method {
-	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome {
+	if s.Replicas == 5 && s.DiskLosses > 0 || s.Rehome || s.setsAside() {
 		return ByCases
 	}
 	return Merging

@@ -26,9 +26,16 @@ var glossary = []check.Term{
 // packet is an encoded replica.Message.
 type packet string
 
+// operatorsWord is no replica's message. It stands for an operator who has given one node its real disk back, and
+// then goes to another to accept the loss. That one may hear it before anything else from the real disk.
+const operatorsWord packet = ""
+
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
+	if p == operatorsWord {
+		return "the operator comes over, to " + acceptLoss
+	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
 	if err != nil {
 		return fmt.Sprintf("undecodable %x", string(p))
@@ -100,6 +107,15 @@ func pageText(p *replica.PullReply) string {
 	text += ", " + standingText(p.Standing, p.Joined)
 	if p.Unreachable != paxos.AllSeats { // which is all that most scenarios have
 		text += ", " + reachText(p.Unreachable)
+	}
+	if p.Accepting {
+		text += ", accepting a loss"
+	}
+	if p.Heir {
+		text += ", taking the seat over"
+	}
+	if p.Unsalvaged {
+		text += ", with damaged files to read"
 	}
 	if p.Founders.Size() > 0 {
 		text += ", founded" + epochText(" by ", p.Founders)

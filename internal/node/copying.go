@@ -43,8 +43,6 @@ type copying struct {
 	fetching *source
 	brought  int       // the entries of this fetch so far
 	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
-	// loss is set from an operator's acceptance of a loss until the replica votes.
-	loss *acceptedLoss
 }
 
 // source is another seat, as seen through its pages.
@@ -57,6 +55,8 @@ type source struct {
 	heard    time.Time
 	joined   bool
 	standing replica.Standing
+	// accepting is set if an operator has accepted a loss there, and that is taking effect.
+	accepting bool
 }
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
@@ -87,13 +87,16 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
+			g.replica.LinkDown(seat)
 			s.due, s.synced = time.Time{}, syncTimes{} // whatever cut it off, one of the two has missed something
 		}
 	}
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
+	if g.host.salvaged.Load() {
+		g.replica.EndSalvage()
+	}
 	g.replica.Settle()
-	g.applyAcceptedLoss()
 	return next
 }
 
@@ -239,6 +242,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 
 	s := &c.seats[m.Seat]
 	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
+	s.accepting = m.Page.Accepting
 	switch {
 	case m.Page.End:
 		g.reachedEnd(s, now)

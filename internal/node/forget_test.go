@@ -174,6 +174,7 @@ func TestAnAcceptedLossDoesWithoutADeadNodeOnlyIfItWasNamed(t *testing.T) {
 			t.Fatal("it votes without n4, of which the operator was not told")
 		}
 	}
+	c.advises(true, 0, 1, 2, 3) // no waiting would help
 	without := first.Status().OutOfReach
 	if !slices.Equal(without, []string{"n4"}) {
 		t.Fatalf("it would do without %v", without)
@@ -252,6 +253,81 @@ func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
 	c.members[2].Replicas().AcceptLoss(nil)
 	c.ready(c.all()...)
 	c.challenge(0, "slot/", 200)
+}
+
+// slowSalvage holds up the reading of damaged files until it is closed.
+type slowSalvage struct {
+	vfs.FS
+	proceed chan struct{}
+}
+
+func (s slowSalvage) List(dir string) ([]string, error) {
+	if strings.Contains(dir, "damaged") {
+		<-s.proceed
+	}
+	return s.FS.List(dir)
+}
+
+func TestAnAcceptedLossWaitsForAnotherNodeToSalvageItsFiles(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(0, 1)
+	c.decide(2, "slot/", 50)
+	c.stop(2, 3, 4)
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.setDisk(3, vfs.NewCrashableMem())
+	c.loseManifests(4)
+	slow := slowSalvage{c.members[4].fs, make(chan struct{})}
+	proceed := sync.OnceFunc(func() { close(slow.proceed) })
+	defer proceed()
+	c.members[4].fs = slow
+
+	c.start(c.all()...)
+	c.refuses(0, read("fresh"), "verdict node accept-loss")
+	c.members[2].Replicas().AcceptLoss(nil)
+	c.keepsRefusing(0, "slot/1")
+	c.refuses(2, read("fresh"), "has yet to copy all that is on n4")
+	proceed()
+	c.ready(c.all()...)
+	c.challenge(0, "slot/", 50)
+}
+
+// advises waits until each of the nodes says, of every group, that a loss must be accepted, or until none does.
+func (c *cluster) advises(want bool, nodes ...int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		for _, i := range nodes {
+			for _, s := range c.members[i].Replicas().Status().Replicas {
+				if s.Trouble == "" || strings.Contains(s.Trouble, "accept-loss") != want {
+					return fmt.Errorf("node %d says: %q", i, s.Trouble)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func TestNoNodeAdvisesAcceptingALossWhileThatIsTakingEffectAtAnother(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	stall := c.stallable(4)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decide(0, "slot/", 50)
+	c.holds(50, 3, 4)
+	c.stop(0, 1, 2)
+	for i := range 3 {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(0, 1, 2)
+	c.advises(true, c.all()...)
+
+	mend := stall() // n4 can no longer be copied, so the acceptance takes as long as the test likes
+	defer mend()
+	c.members[0].Replicas().AcceptLoss(nil)
+	c.advises(false, 0, 1, 2, 3)
+	c.refuses(3, read("fresh"), "a loss has been accepted at "+c.layout.Nodes[0].Address)
+	mend()
+	c.ready(c.all()...)
+	c.challenge(1, "slot/", 50)
 }
 
 // loseManifests damages a stopped node's store so that Pebble cannot open it.

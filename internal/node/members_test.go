@@ -374,3 +374,37 @@ func TestANodeTellsItsVersionToAStrangerThatConnects(t *testing.T) {
 		return nil
 	})
 }
+
+// The newcomer has copied n0 and n1, and waits for a third. By the time that comes, the group needs the old holder.
+func TestANewcomerDoesNotEndAVoteThatTheGroupNeeds(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(3, 4)
+	c.decide(0, "s", 50)
+	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newcomer()}, begun)
+	c.join(5, 0)
+	c.holds(50+1, 5) // with the map
+	c.voters(2, 5)
+	c.stop(0, 1)
+	c.voters(0, 5)
+
+	c.start(3, 4)
+	c.voters(2, 5)
+	c.ready(2, 3, 4)
+	c.decide(2, "meanwhile", 50)
+	c.start(0, 1)
+	c.follow(2, 0, 1, 3, 4, 5)
+	c.challenge(5, "meanwhile", 50)
+}
+
+// voters waits until each replica of a node reaches so many that vote.
+func (c *cluster) voters(want, at int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		for _, s := range c.members[at].Replicas().Status().Replicas {
+			if s.Voters != want {
+				return fmt.Errorf("node %d: %+v", at, s)
+			}
+		}
+		return nil
+	})
+}

@@ -173,9 +173,12 @@ func (r *catchUpReporter) update(now time.Time) {
 const salvageCheck = time.Second
 
 // salvageIfNeeded reads what is left in the damaged files that were set aside, if a group has lost so many disks
-// that those files may hold the last copy of a vote. Otherwise they are not read, since copying from the other
-// replicas is quicker and complete.
+// that those files may hold the last copy of a vote, or if an accepted loss waits for them. Otherwise they are not
+// read, since copying from the other replicas is quicker and complete.
 func (h *host) salvageIfNeeded(ctx context.Context) {
+	if h.salvaged.Load() {
+		return
+	}
 	for !slices.ContainsFunc(h.all(), (*group).needsSalvage) {
 		if !sleep(ctx, salvageCheck) {
 			return
@@ -192,7 +195,7 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		return ctx.Err()
 	})
 	if records > 0 || err != nil {
-		h.flusher.await(ctx) // the operator waits for this line, and others copy only what is flushed
+		h.flusher.await(ctx) // an operator may remove the files on seeing this line
 		h.node.log.Warn("salvaged records from damaged files", "records", records, "error", err)
 	}
 	if err != nil {
@@ -207,12 +210,9 @@ func (g *group) needsSalvage() bool {
 		return false
 	}
 	defer g.mu.Unlock()
-	if g.copying.loss != nil {
-		return true
-	}
-	if g.state() != Behind {
+	if g.replica.Voting() {
 		return false
 	}
 	header, reach := g.replica.Header(), g.census()
-	return len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
+	return len(reach[accepting]) > 0 || g.state() == Behind && len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
 }

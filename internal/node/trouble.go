@@ -85,11 +85,16 @@ func (rs *Replicas) WhyUnavailable(group uint32) string {
 // does not count itself: it has lost nothing, and the seat is still another's.
 type census map[ReplicaState][]string
 
+// accepting stands, in a census, for the state of a replica that will vote once an accepted loss has taken effect.
+const accepting ReplicaState = "accepting"
+
 func (g *group) census() census {
 	header, reach := g.replica.Header(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		holder, _ := g.node.Map().Node(incarnation.Holder)
 		switch s, own := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat; {
+		case own && g.replica.Accepting(), !own && s.accepting && g.node.up(incarnation.Holder):
+			reach[accepting] = append(reach[accepting], holder.Address)
 		case own && !g.heir():
 			reach[g.state()] = append(reach[g.state()], holder.Address)
 		case !own && !s.heard.IsZero() && g.node.up(incarnation.Holder):
@@ -117,7 +122,6 @@ func (g *group) awaitsFounder() bool {
 type missing struct {
 	inReach []string
 	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
-	gone    []string
 }
 
 func (g *group) missing() (m missing) {
@@ -128,9 +132,7 @@ func (g *group) missing() (m missing) {
 	seats, gone := g.replica.Missing()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		switch {
-		case !seats.Has(seat):
-		case gone.Has(seat):
-			m.gone = append(m.gone, g.holderName(seat))
+		case !seats.Has(seat), gone.Has(seat):
 		case !g.node.up(header.Epoch[seat].Holder):
 			m.cutOff = append(m.cutOff, g.holderName(seat))
 		case seat != header.Seat:
@@ -149,17 +151,19 @@ func (g *group) explain(c census, m missing) string {
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
 	list := func(names []string) string { return strings.Join(names, ", ") }
 	switch {
-	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0:
+	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0:
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
 	case len(m.inReach) > 0:
 		return text + "; this replica is catching up, and has yet to copy all that is on " + list(m.inReach) +
 			". It waits for any node in reach, so stop one whose disk has hung or is full"
-	case len(m.cutOff) > 0 && (g.copying.loss != nil || voting+unknown > majority):
+	case len(m.cutOff) > 0 && (g.replica.Accepting() || voting+unknown > majority):
 		return text + "; this replica cannot reach " + list(m.cutOff) + ", and waits for as long as any other can"
-	case g.copying.loss != nil && !slices.ContainsFunc(m.gone, g.copying.loss.omits) && size-len(m.gone) >= majority:
+	case g.replica.Accepting():
 		return text + "; a loss has been accepted here, and the catch-up is ending"
+	case len(c[accepting]) > 0 && len(lost) < majority:
+		return text + "; a loss has been accepted at " + list(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
 			"Check their --data. If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
@@ -188,13 +192,6 @@ func (rs *Replicas) Vouch() int {
 	return count
 }
 
-// acceptedLoss is an operator's word that a replica may go on with what is left.
-type acceptedLoss struct {
-	without []string // the nodes that the operator was told it may do without
-}
-
-func (l *acceptedLoss) omits(node string) bool { return !slices.Contains(l.without, node) }
-
 // AcceptLoss lets this node's replicas vote once they have copied every other replica to its end anew,
 // though that may not be all that was decided. They do without only the named nodes, and only while
 // no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
@@ -204,31 +201,17 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
 		}
-		if l := g.copying.loss; l == nil || !slices.Equal(l.without, without) { // a repeated command must not hold the copy back
-			g.copying.loss = &acceptedLoss{without}
-			g.replica.Recopy()
+		var named paxos.Seats
+		for seat := range paxos.Seat(paxos.MaxSeats) {
+			if slices.Contains(without, g.holderName(seat)) {
+				named = named.With(seat)
+			}
 		}
+		g.replica.AcceptLoss(named)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
 	return count
-}
-
-// applyAcceptedLoss passes the operator's word on to the replica, once damaged files have given what they can.
-func (g *group) applyAcceptedLoss() {
-	if g.replica.Voting() {
-		g.copying.loss = nil
-	}
-	if g.copying.loss == nil || !g.host.salvaged.Load() {
-		return
-	}
-	var named paxos.Seats
-	for seat := range paxos.Seat(paxos.MaxSeats) {
-		if !g.copying.loss.omits(g.holderName(seat)) {
-			named = named.With(seat)
-		}
-	}
-	g.replica.AcceptLoss(named)
 }
 
 // oldHolderUp reports whether the replica is an heir, and the node that it is to take the seat from is in reach.

@@ -35,6 +35,12 @@ func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) 
 	return err
 }
 
+// HasDamagedFiles reports whether Salvage may find anything.
+func (s *Store) HasDamagedFiles() bool {
+	found, err := s.dir.survey()
+	return err != nil || found.lastDamaged > 0
+}
+
 type salvager struct {
 	take    func(uint32, []replica.Entry) error
 	unsound map[uint32]bool // groups whose records were wrong despite their checksums

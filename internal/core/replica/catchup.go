@@ -8,7 +8,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //   - a majority of current disks (progress);
 //   - one more than a majority, counting disks of unknown standing and its own (Settle);
 //   - every seat, if none has ever joined, forgotten or changed hands: then the group is formed (found);
-//   - any majority, on an operator's word (Vouch, AcceptLoss).
+//   - any majority, on an operator's word (Vouch, and AcceptLoss in loss.go).
 //
 // All those copies must end in one epoch. A page of another epoch may come from an
 // incarnation that has since forgotten the claim.
@@ -29,8 +29,10 @@ type source struct {
 	joined   bool
 	standing Standing
 	// lost is set if the source is behind or has never joined. Its disk then holds nothing that could show another
-	// to have been rolled back.
+	// to have been rolled back. An heir's does: it copied the group before it claimed the seat.
 	lost bool
+	// unsalvaged is set if it had damaged files to read when it was last copied to its end.
+	unsalvaged bool
 	// unreachable holds the seats that it cannot reach.
 	unreachable paxos.Seats
 }
@@ -69,6 +71,14 @@ func (r *Replica) tally() (t tally) {
 // That is a statement about links, never about how soon a holder answers.
 func (r *Replica) SetUnreachable(seats paxos.Seats) { r.unreachable = seats }
 
+// LinkDown says that a seat's holder is out of reach at this moment. A replica that has yet to take its seat over
+// then has to copy that one again. Its claim ends the old holder's vote, which the group may need while others are down.
+func (r *Replica) LinkDown(seat paxos.Seat) {
+	if !r.holdsSeat() {
+		r.sources[seat] = source{}
+	}
+}
+
 // Missing returns the seats that a catch-up has not copied to their end, and those of them that are gone. For a
 // replica that is about to take a seat over, that includes the seat itself: its present holder is a source too,
 // and will be fenced.
@@ -76,7 +86,7 @@ func (r *Replica) Missing() (missing, gone paxos.Seats) {
 	gone = r.unreachable
 	for seat := range paxos.Seat(r.size()) {
 		switch s := r.sources[seat]; {
-		case s.copied:
+		case s.copied && !(s.unsalvaged && r.loss.given):
 			gone &= s.unreachable
 		case r.header.Epoch[seat].Holder != r.self:
 			missing = missing.With(seat)
@@ -95,11 +105,13 @@ func (r *Replica) progress(m *Message) {
 		return
 	}
 	s := &r.sources[m.Seat]
-	s.lost, s.unreachable = !m.Page.Joined || m.Page.Standing == Behind, m.Page.Unreachable
+	s.lost = (!m.Page.Joined || m.Page.Standing == Behind) && !m.Page.Heir
+	s.unreachable = m.Page.Unreachable
 	if !m.Page.End {
 		return
 	}
 	s.copied, s.joined, s.standing = true, m.Page.Joined, m.Page.Standing
+	s.unsalvaged = m.Page.Unsalvaged
 	r.heedVouch()
 
 	t, majority := r.tally(), paxos.Majority(r.size())
@@ -115,13 +127,17 @@ func (r *Replica) progress(m *Message) {
 	}
 }
 
-// Settle ends a catch-up that has no current majority, if the rules allow. It may be
-// called at any time.
+// Settle ends a catch-up that has no current majority, if the rules allow or an operator
+// has accepted a loss. It may be called at any time.
 //
 // Disks of unknown standing count too, so that the group recovers by itself when all its machines lose power. One
 // more than a majority of them is needed, so that a majority is left even if one was rolled back unnoticed. In a
 // group of five, the fifth covers a second such rollback, so Settle waits for it unless it is gone or lost.
 func (r *Replica) Settle() {
+	if r.mayGoOnAfterLoss() {
+		r.caughtUp()
+		return
+	}
 	missing, dispensable := r.Missing()
 	for seat, s := range r.sources {
 		if s.lost {
@@ -151,30 +167,8 @@ func (r *Replica) Vouch() bool {
 // the incarnation claimed at the start: see the end of the argument in fence.go.
 func (r *Replica) heedVouch() {
 	if r.vouched && r.header.Standing == Unknown && r.tally().copied >= paxos.Majority(r.size()) {
-		r.header.Standing, r.vouched = Current, false
+		r.header.Standing, r.vouched, r.loss = Current, false, acceptedLoss{}
 		r.saveHeader()
-	}
-}
-
-// Recopy makes a replica that cannot vote count only the pages that are made from now on.
-// It comes before AcceptLoss: a seat that was copied earlier may since have salvaged
-// records, or have been stopped to be given its real disk.
-func (r *Replica) Recopy() {
-	if !r.Voting() && r.claimed() { // without a claim, the copy that counts is still to come
-		r.claim()
-	}
-}
-
-// AcceptLoss takes an operator's word that what a majority of seats hold, of
-// whatever standing, is all that is left. Slots that only the lost disks knew
-// may then be decided again. It may be called at any time, and has no effect until
-// every seat has been copied, except those that the operator named and that are gone.
-func (r *Replica) AcceptLoss(named paxos.Seats) {
-	if missing, gone := r.Missing(); missing&^(named&gone) != 0 {
-		return
-	}
-	if !r.Voting() && !r.Retired() && r.tally().copied >= paxos.Majority(r.size()) {
-		r.caughtUp()
 	}
 }
 
@@ -192,7 +186,7 @@ func (r *Replica) caughtUp() {
 	}
 	r.fresh, r.sources = true, [paxos.MaxSeats]source{}
 	if !r.Voting() {
-		r.header.Joined, r.header.Standing = true, Current
+		r.header.Joined, r.header.Standing, r.loss = true, Current, acceptedLoss{}
 		r.saveHeader()
 	}
 }
@@ -206,7 +200,7 @@ func (r *Replica) found(founders Epoch) {
 		// A founder who hears of the founding late may have missed an earlier home's decisions.
 		r.header.Standing, r.fresh = Current, r.header.Homes.Version() == 0
 	}
-	r.sources = [paxos.MaxSeats]source{}
+	r.sources, r.loss = [paxos.MaxSeats]source{}, acceptedLoss{}
 	r.saveHeader()
 	if r.header.Standing != Current {
 		// The disk may have been put back to before this incarnation's first vote.

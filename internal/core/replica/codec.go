@@ -147,8 +147,19 @@ func readPull(r *wire.Reader) PullRequest {
 	return PullRequest{Boot: r.Word(), After: Cursor(r.Text()), Have: Summary(r.Text()), Probe: r.Bool(), Blank: r.Bool()}
 }
 
+// flags returns the fields of a page that share one byte, from its lowest bit up.
+func (p *PullReply) flags() [4]*bool {
+	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir}
+}
+
 func (p *PullReply) append(b []byte) []byte {
-	b = wire.AppendBool(wire.AppendUint(b, uint64(p.Standing)), p.Joined)
+	var bits uint64
+	for i, flag := range p.flags() {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	b = wire.AppendUint(wire.AppendUint(b, uint64(p.Standing)), bits)
 	b = wire.AppendUint(b, uint64(p.Unreachable))
 	b = wire.AppendBool(wire.AppendString(p.Founders.append(b), string(p.Next)), p.End)
 	b = wire.AppendUint(b, uint64(len(p.Entries)))
@@ -159,7 +170,11 @@ func (p *PullReply) append(b []byte) []byte {
 }
 
 func readPage(r *wire.Reader) *PullReply {
-	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind))), Joined: r.Bool()}
+	p := &PullReply{Standing: Standing(r.UpTo(uint64(Behind)))}
+	bits := r.UpTo(1<<len(p.flags()) - 1)
+	for i, flag := range p.flags() {
+		*flag = bits>>i&1 == 1
+	}
 	p.Unreachable, p.Founders = paxos.Seats(r.UpTo(uint64(paxos.AllSeats))), readEpoch(r)
 	p.Next, p.End = Cursor(r.Text()), r.Bool()
 	for range r.Count() {

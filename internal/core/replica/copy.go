@@ -24,14 +24,6 @@ func (r *Replica) Pull(seat paxos.Seat, probe bool) {
 	r.send(&m)
 }
 
-// Salvage merges records that were read from damaged files. Like a page from a
-// source that is behind, they add to what is known and prove nothing.
-func (r *Replica) Salvage(entries []Entry) {
-	for _, entry := range entries {
-		r.merge(entry.Slot, entry.Record)
-	}
-}
-
 func (r *Replica) servePull(m *Message) {
 	// A page is read from the disk, and must show all that was promised or voted
 	// before the epoch that it bears. So the pull waits for that epoch's flush.
@@ -48,6 +40,8 @@ func (r *Replica) servePull(m *Message) {
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and the sender does not need it back
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
+	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting()
+	page.Page.Heir = r.heir && !r.header.Joined
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
 	}

@@ -8,6 +8,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - loss.go: how a group goes on when too many disks have forgotten
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:
@@ -41,6 +42,8 @@ type Config struct {
 	Holders Epoch
 	// Homes is the assignment of the newest map that the process knows: see Rehome.
 	Homes paxos.Homes
+	// Unsalvaged is set if the node has damaged files that it has yet to read: see EndSalvage.
+	Unsalvaged bool
 }
 
 // Replica is one member of one group.
@@ -62,6 +65,11 @@ type Replica struct {
 	renewed bool
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
+	loss    acceptedLoss
+	// heir is set if the process began under a map that still names the seat's previous holder.
+	heir bool
+	// unsalvaged is set while damaged files may hold records that the disk lacks.
+	unsalvaged bool
 
 	questions map[string]*question // by slot
 
@@ -93,11 +101,12 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()
 	r.effects = Effects{Messages: []Message{}, Answers: []Answer{}, Timers: []string{}, Learned: []Entry{}}
+	r.heir = cfg.Holders[cfg.Seat].Term < cfg.Term
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}

@@ -20,14 +20,16 @@ import (
 //	propose a VALUE | read a | timeout a | vouch a
 //	unreachable a b   a's node has lost its link to b
 //	settle a | accept-loss a [b c]
-//	backup a          for "restart a restored"
+//	backup a          for "restart a restored", or for "restart a empty damaged" and "salvage a"
 //	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
 //	rehome a VERSION b   a learns a map that makes b the slot's home
 //	drop              all that is in flight
-//	restart a [empty|restored] [unknown|behind]
+//	restart a [empty|restored] [unknown|behind] [damaged]
+//	restart f empty   a sixth node starts, to take the seat of c over
+//	link-down f a     f's link to a is down just now
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		g := formGroup(t)
@@ -45,12 +47,13 @@ func TestStories(t *testing.T) {
 
 const (
 	names = "abcde"
+	heir  = "f"
 	slot  = "batch/3" // its home is a
 )
 
 type group struct {
 	t          *testing.T
-	members    [len(names)]member
+	members    [len(names + heir)]member
 	inFlight   []replica.Message
 	requests   replica.RequestID
 	transcript strings.Builder
@@ -78,7 +81,9 @@ func formGroup(t *testing.T) *group {
 	return g
 }
 
-func index(name string) int { return strings.Index(names, name) }
+func index(name string) int { return strings.Index(names+heir, name) }
+
+func nameOf(id replica.NodeID) string { return (names + heir)[id-1 : id] }
 
 func seats(named []string) (set paxos.Seats) {
 	for _, name := range named {
@@ -92,7 +97,7 @@ func (g *group) command(verb string, args []string) {
 	case "drop":
 		g.inFlight = nil
 	case "deliver":
-		g.deliver(names, strings.Join(args, ""))
+		g.deliver(names+heir, strings.Join(args, ""))
 	case "flush":
 		g.flush(strings.Join(args, ""))
 	case "run":
@@ -120,10 +125,16 @@ func (g *group) event(verb string, i int, args []string) {
 		m.Vouch()
 	case "unreachable":
 		m.SetUnreachable(seats(args))
+	case "link-down":
+		m.LinkDown(paxos.Seat(index(args[0])))
 	case "settle":
 		m.Settle()
 	case "accept-loss":
 		m.AcceptLoss(seats(args))
+		m.Settle()
+	case "salvage":
+		m.Salvage([]replica.Entry{{Slot: slot, Record: m.backup.records[slot]}})
+		m.EndSalvage()
 	case "backup":
 		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records)}
 	case "rehome":
@@ -148,9 +159,12 @@ func (g *group) event(verb string, i int, args []string) {
 			}
 		}
 		m.boots++
-		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i)}
+		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i), Unsalvaged: slices.Contains(args, "damaged")}
 		for seat := range names {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
+		}
+		if i == index(heir) {
+			cfg.Seat, cfg.Term = paxos.Seat(index("c")), 1
 		}
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
@@ -162,7 +176,7 @@ func (g *group) deliver(senders, receivers string) (delivered int) {
 	inFlight := g.inFlight
 	g.inFlight = nil
 	for _, sent := range inFlight {
-		if !strings.Contains(senders, names[sent.From-1:sent.From]) || !strings.Contains(receivers, names[sent.To-1:sent.To]) {
+		if !strings.Contains(senders, nameOf(sent.From)) || !strings.Contains(receivers, nameOf(sent.To)) {
 			g.inFlight = append(g.inFlight, sent)
 			continue
 		}
@@ -196,18 +210,18 @@ func (g *group) collect(i int) {
 	effects, to := m.Effects(), ""
 	g.inFlight = append(g.inFlight, effects.Messages...)
 	for n, sent := range effects.Messages {
-		to += names[sent.To-1 : sent.To]
+		to += nameOf(sent.To)
 		if n+1 == len(effects.Messages) || describe(effects.Messages[n+1]) != describe(sent) {
-			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", names[i], to, describe(sent))
+			fmt.Fprintf(&g.transcript, "%c -> %s: %s\n", (names + heir)[i], to, describe(sent))
 			to = ""
 		}
 	}
 	for _, answer := range effects.Answers {
-		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", names[i], answer.Outcome, answer.Decision.Value)))
+		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + heir)[i], answer.Outcome, answer.Decision.Value)))
 	}
 	if m.voting != m.Voting() {
 		m.voting = m.Voting()
-		fmt.Fprintf(&g.transcript, "%c votes: %v\n", names[i], m.voting)
+		fmt.Fprintf(&g.transcript, "%c votes: %v\n", (names + heir)[i], m.voting)
 	}
 }
 

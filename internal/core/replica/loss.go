@@ -1,0 +1,73 @@
+package replica
+
+import "github.com/verdict-project/verdict/internal/core/paxos"
+
+// Going on after a majority of the disks is lost. An operator's word lets a replica vote once it has copied
+// whatever is left. Slots that only the lost disks knew may then be decided again, but nothing may be lost that a
+// replica in reach holds when the word is given, on its disk or in damaged files. So:
+//
+//   - no copy counts that ended before the word, since its source may have been given its real disk since;
+//   - no copy counts until its source has read its own damaged files;
+//   - a seat is left out only if the operator named its holder, and it is gone (catchup.go).
+
+// acceptedLoss is an operator's word, from when it is given until the replica votes.
+type acceptedLoss struct {
+	given bool
+	// without has the holder of each seat that the operator named.
+	without [paxos.MaxSeats]NodeID
+}
+
+// AcceptLoss takes an operator's word that what a majority of seats hold, of whatever standing, is all that is
+// left. The present holders of the named seats may be left out. The word takes effect in Settle.
+func (r *Replica) AcceptLoss(named paxos.Seats) {
+	loss := acceptedLoss{given: true}
+	for seat := range paxos.Seat(r.size()) {
+		if named.Has(seat) {
+			loss.without[seat] = r.header.Epoch[seat].Holder
+		}
+	}
+	if r.Voting() || r.Retired() || r.loss == loss { // a repeated word must not hold the copy back
+		return
+	}
+	// Only pages of the new epoch count. Without a claim, the copy that counts is still to come.
+	if r.loss = loss; r.claimed() {
+		r.claim()
+	}
+}
+
+// Accepting reports whether an accepted loss only has to be waited for. It is false once that cannot
+// take effect, because a seat is gone that was not named, or because too few are left.
+func (r *Replica) Accepting() bool {
+	if !r.loss.given || r.Retired() {
+		return false
+	}
+	_, gone := r.Missing()
+	for seat := range paxos.Seat(r.size()) {
+		if gone.Has(seat) && r.loss.without[seat] != r.header.Epoch[seat].Holder {
+			return false
+		}
+	}
+	return r.size()-gone.Len() >= paxos.Majority(r.size())
+}
+
+// mayGoOnAfterLoss reports whether an accepted loss can take effect now.
+func (r *Replica) mayGoOnAfterLoss() bool {
+	missing, gone := r.Missing()
+	return r.Accepting() && missing == gone && !r.unsalvaged && r.tally().copied >= paxos.Majority(r.size())
+}
+
+// Salvage merges records that were read from damaged files. Like a page from a
+// source that is behind, they add to what is known and prove nothing.
+func (r *Replica) Salvage(entries []Entry) {
+	for _, entry := range entries {
+		r.merge(entry.Slot, entry.Record)
+	}
+}
+
+// EndSalvage says that the damaged files have given all that they can.
+func (r *Replica) EndSalvage() {
+	if r.unsalvaged {
+		r.unsalvaged = false
+		r.saveHeader() // a page that says so must show the salvaged records, and so wait for their flush
+	}
+}
