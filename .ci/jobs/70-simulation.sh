@@ -1,5 +1,6 @@
 # A fixed set of seeds must keep every promise, and each planted bug must be found. See docs/simulation.md.
 # cores: 8
+export GOGC=400 # for the compiler, which builds the simulator again for each bug
 out=$(mktemp -d)
 go build -o "$out/simulate" ./cmd/simulate
 "$out/simulate" --seeds 3000 --dir "$out"

@@ -244,11 +244,17 @@ func defaultSearchGiB() float64 {
 	return float64(min(max(totalKiB*3/4>>20, 1), most))
 }
 
+// ballast makes a small heap look large to the garbage collector, which would otherwise run all
+// the time: a small search allocates gigabytes, and keeps a few megabytes. Nothing writes
+// to the ballast, so it takes no real memory.
+var ballast []byte
+
 // tuneForSearch trades memory for fewer collections, up to the limit, and returns
 // the live heap at which a search should give up.
 func tuneForSearch(memoryGiB float64) uint64 {
 	limit := memoryGiB * (1 << 30)
+	ballast = make([]byte, 256<<20)
 	debug.SetGCPercent(150)
-	debug.SetMemoryLimit(int64(limit))
-	return uint64(0.85 * limit)
+	debug.SetMemoryLimit(int64(limit) + int64(len(ballast)))
+	return uint64(0.85*limit) + uint64(len(ballast))
 }

@@ -14,7 +14,8 @@ import (
 // pointers, which halves their size and spares the garbage collector, and they are safe for
 // concurrent use.
 
-const chunkBits = 10
+// chunkBits sets how many rows are allocated at once. Even the smallest search pays for one chunk of each table.
+const chunkBits = 8
 
 // Rows is an array of rows of one width, which grows without moving them.
 type Rows[T any] struct {
