@@ -13,8 +13,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"github.com/verdict-project/verdict/bench/results"
 )
 
 // contender is a system, and a way to talk to it.
@@ -78,7 +76,7 @@ func (c *comparison) run(cmd *cobra.Command) error {
 		for _, workload := range c.workloads {
 			for _, who := range contenders {
 				output, err := c.measure(ctx, who, workload)
-				if err != nil && who.name == results.Etcd && ctx.Err() == nil {
+				if err != nil && who.name == etcdName && ctx.Err() == nil {
 					// On one core it may be so far behind that it has no leader to kill. The table counts its runs.
 					cmd.PrintErrf("round %d of %d, %s on %s FAILED, and is left out: %v\n", round, c.rounds, workload, who.name, err)
 					continue
@@ -86,7 +84,7 @@ func (c *comparison) run(cmd *cobra.Command) error {
 				if err != nil {
 					return fmt.Errorf("%s on %s: %w", workload, who.name, err)
 				}
-				r, err := results.Save(c.dir, who.name, output)
+				r, err := saveRun(c.dir, who.name, output)
 				if err != nil {
 					return err
 				}
@@ -107,17 +105,17 @@ func (c *comparison) contenders(ctx context.Context) ([]contender, error) {
 	}
 	binaries := map[string]string{}
 	maps.Copy(binaries, c.binaries)
-	if binaries[results.Verdict] == "" {
-		if binaries[results.Verdict], err = buildVerdict(ctx, c.dir); err != nil {
+	if binaries[verdictName] == "" {
+		if binaries[verdictName], err = buildVerdict(ctx, c.dir); err != nil {
 			return nil, err
 		}
 	}
-	all := []contender{{results.Etcd, []string{self, "drive-etcd"}}}
+	all := []contender{{etcdName, []string{self, "drive-etcd"}}}
 	for _, name := range slices.Sorted(maps.Keys(binaries)) {
 		// Over HTTP all versions meet one generator. The Go client is part of a version.
 		all = append(all,
-			contender{name + results.OverHTTP, []string{binaries[results.Verdict], "bench", "--binary", binaries[name]}},
-			contender{name + results.OverGo, []string{binaries[name], "bench", "--go-client"}})
+			contender{name + overHTTP, []string{binaries[verdictName], "bench", "--binary", binaries[name]}},
+			contender{name + overGo, []string{binaries[name], "bench", "--go-client"}})
 	}
 	for _, name := range c.only {
 		if !slices.ContainsFunc(all, func(who contender) bool { return who.name == name }) {

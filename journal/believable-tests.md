@@ -104,7 +104,7 @@ Failures of runs of a whole package. The last column counts further repeats of c
 |---|---|---|---|---|
 | `client` | 0 of 34 | 0 of 32 | | 4,623 |
 | `cmd/verdict` | 0 of 64 | 0 of 2 | | |
-| `deploy`, `examples`, `bench/etcd` | 0 of 127, 39, 94 | 0 of 2, 3, 0 | | |
+| `deploy`, `examples`, `bench` | 0 of 127, 39, 94 | 0 of 2, 3, 0 | | |
 | `audit/probe` | | | 1 of 9 | |
 | `test` | 0 of 17 | | 0 of 6 | |
 | `lab/chaos` | 0 of 15 | 0 of 6 | 6 of 8 | |

@@ -1,4 +1,4 @@
-package results_test
+package main
 
 import (
 	"encoding/json"
@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/bench/results"
 	"github.com/verdict-project/verdict/internal/lab/load"
 )
 
@@ -20,7 +19,7 @@ func TestMediansAreHeldAgainstEtcdsAndTheTargets(t *testing.T) {
 			r := load.Report{Workload: workload, Clients: clients, Started: time.Unix(runs, 0), DecisionsPerSecond: figure}
 			r.Proposals = load.Waits{P50: 1, P90: 1, P99: load.Millis(figure), P999: 99, Max: 99}
 			text, _ := json.Marshal(r)
-			if _, err := results.Save(dir, contender, text); err != nil {
+			if _, err := saveRun(dir, contender, text); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -33,7 +32,7 @@ func TestMediansAreHeldAgainstEtcdsAndTheTargets(t *testing.T) {
 	save("verdict-http", "flat-out", 1024, 40000)
 	save("verdict-go", "flat-out", 1024, 60000)
 
-	set, err := results.Load(dir)
+	set, err := loadResults(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +59,7 @@ func TestColumnsWithOneTitleShareAPanel(t *testing.T) {
 	if err := os.WriteFile(path+".csv", []byte(table), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if err := results.Chart(path + ".csv"); err != nil {
+	if err := chart(path + ".csv"); err != nil {
 		t.Fatal(err)
 	}
 	svg, _ := os.ReadFile(path + ".svg")

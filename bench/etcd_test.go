@@ -1,4 +1,4 @@
-package etcd_test
+package main
 
 import (
 	"cmp"
@@ -12,7 +12,6 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 
-	"github.com/verdict-project/verdict/bench/etcd"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -22,7 +21,7 @@ import (
 // TestMain lets the test binary be a member.
 func TestMain(m *testing.M) {
 	if args := os.Args; len(args) == 9 && args[1] == "--endpoints" {
-		panic(etcd.Serve(strings.Split(args[2], ","), args[4], args[6], args[8]))
+		panic(serveEtcd(strings.Split(args[2], ","), args[4], args[6], args[8]))
 	}
 	m.Run()
 }
@@ -34,7 +33,7 @@ func TestEtcdDoesVerdictsJobWhileItsLeaderDies(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	report, err := etcd.RunLocal(t.Context(), os.Args[:1], local.Config{Dir: t.TempDir(), TLS: true, Mutual: true},
+	report, err := driveLocalEtcd(t.Context(), os.Args[:1], local.Config{Dir: t.TempDir(), TLS: true, Mutual: true},
 		load.Config{Workload: w, ReadBack: true, Policy: load.Policy{Timeout: time.Minute}})
 	if err != nil {
 		t.Fatal(err)
@@ -62,7 +61,7 @@ func TestARunGoesOnThoughSomeoneElseHasStruckTheLeader(t *testing.T) {
 	go member.Serve(listener)
 	defer member.Stop()
 
-	report, err := etcd.Run(t.Context(), []string{listener.Addr().String()}, access.Client{}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})
+	report, err := driveEtcd(t.Context(), []string{listener.Addr().String()}, access.Client{}, load.Config{Workload: w, Policy: load.Policy{Timeout: time.Minute}})
 	if err != nil || len(report.Faults) != 1 {
 		t.Fatal(report, err)
 	}

@@ -1,7 +1,8 @@
-package results
+package main
 
 import (
 	"bytes"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"image/color"
@@ -9,7 +10,9 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
+	"github.com/spf13/cobra"
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/font"
 	"gonum.org/v1/plot/plotter"
@@ -29,7 +32,7 @@ var (
 )
 
 // Plot draws WORKLOAD.svg in dir for each workload.
-func (s *Set) Plot(dir string) error {
+func (s *results) Plot(dir string) error {
 	for _, workload := range s.workloads {
 		draw := s.drawPercentiles
 		if sample := s.sample(workload); sample.Clients > 0 {
@@ -41,7 +44,7 @@ func (s *Set) Plot(dir string) error {
 		if err := draw(p, workload); err != nil {
 			return fmt.Errorf("plot %s: %w", workload, err)
 		}
-		if err := save(filepath.Join(dir, workload+".svg"), p); err != nil {
+		if err := saveSVG(filepath.Join(dir, workload+".svg"), p); err != nil {
 			return err
 		}
 	}
@@ -56,8 +59,8 @@ func newPlot() *plot.Plot {
 	return p
 }
 
-// save lays plots out two abreast. It adds margins, which they do not have of themselves.
-func save(path string, plots ...*plot.Plot) error {
+// saveSVG lays plots out two abreast. It adds margins, which they do not have of themselves.
+func saveSVG(path string, plots ...*plot.Plot) error {
 	const margin = 4 * vg.Millimeter
 	tiles := draw.Tiles{Cols: min(len(plots), 2), Rows: (len(plots) + 1) / 2}
 	height := 11 * vg.Centimeter
@@ -78,7 +81,7 @@ func save(path string, plots ...*plot.Plot) error {
 	return os.WriteFile(path, text.Bytes(), 0o644)
 }
 
-func (s *Set) drawPercentiles(p *plot.Plot, workload string) error {
+func (s *results) drawPercentiles(p *plot.Plot, workload string) error {
 	p.Title.Text = workload + ": how long a proposal waits (the median run)"
 	p.NominalX("p50", "p90", "p99", "p99.9", "longest")
 	return s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
@@ -90,7 +93,7 @@ func (s *Set) drawPercentiles(p *plot.Plot, workload string) error {
 	})
 }
 
-func (s *Set) drawTimeline(p *plot.Plot, workload string) error {
+func (s *results) drawTimeline(p *plot.Plot, workload string) error {
 	p.Title.Text, p.X.Label.Text = workload+": proposal p99 in each second (the median run)", "seconds"
 	errs := []error{s.drawWaits(p, workload, func(r *load.Report) (points plotter.XYs) {
 		for _, second := range r.Timeline {
@@ -112,7 +115,7 @@ func (s *Set) drawTimeline(p *plot.Plot, workload string) error {
 }
 
 // drawWaits draws a line for each contender, on a logarithmic scale.
-func (s *Set) drawWaits(p *plot.Plot, workload string, points func(*load.Report) plotter.XYs) error {
+func (s *results) drawWaits(p *plot.Plot, workload string, points func(*load.Report) plotter.XYs) error {
 	p.Y.Label.Text, p.Y.Scale, p.Y.Tick.Marker = "ms", plot.LogScale{}, plot.TickerFunc(roundTicks)
 	p.Add(grid)
 	for i, contender := range s.contenders {
@@ -156,7 +159,7 @@ func roundTicks(least, most float64) (ticks []plot.Tick) {
 	return ticks
 }
 
-func (s *Set) drawThroughput(p *plot.Plot, workload string) error {
+func (s *results) drawThroughput(p *plot.Plot, workload string) error {
 	p.Title.Text = fmt.Sprintf("%s: thousands of decisions a second from %d clients (median)", workload, s.sample(workload).Clients)
 	var names []string
 	for i, contender := range s.contenders {
@@ -189,4 +192,70 @@ func label(p *plot.Plot, at plotter.XY, text string, offset vg.Point) error {
 		p.Add(labels)
 	}
 	return err
+}
+
+func newChartCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "chart FILE.csv",
+		Short: "Draw a table of figures as FILE.svg",
+		Long: `Draw each column of a table against the first, in a panel of its own. Columns
+that are headed "TITLE: LINE" with the same title share a panel.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error { return chart(args[0]) },
+	}
+}
+
+// chart draws the table in a CSV file, as an SVG file of the same name. The first
+// column's values are spaced evenly, whatever they are.
+func chart(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	table, err := csv.NewReader(file).ReadAll()
+	if err != nil {
+		return err
+	}
+	if len(table) < 2 || len(table[0]) < 2 {
+		return fmt.Errorf("%s needs a heading, a row and two columns", path)
+	}
+	var panels []*plot.Plot
+	var lines int
+	for column, heading := range table[0][1:] {
+		title, name, _ := strings.Cut(heading, ": ")
+		if len(panels) == 0 || panels[len(panels)-1].Title.Text != title {
+			panels, lines = append(panels, newPanel(title, table)), 0
+		}
+		if err := drawColumn(panels[len(panels)-1], lines, name, table[1:], column+1); err != nil {
+			return fmt.Errorf("%s, column %q: %w", path, heading, err)
+		}
+		lines++
+	}
+	return saveSVG(strings.TrimSuffix(path, ".csv")+".svg", panels...)
+}
+
+func newPanel(title string, table [][]string) *plot.Plot {
+	var steps []string
+	for _, row := range table[1:] {
+		steps = append(steps, row[0])
+	}
+	p := newPlot()
+	p.Title.Text, p.X.Label.Text = title, table[0][0]
+	p.NominalX(steps...)
+	p.Add(grid)
+	return p
+}
+
+func drawColumn(p *plot.Plot, number int, name string, rows [][]string, column int) error {
+	var points plotter.XYs
+	for i, row := range rows {
+		value, err := strconv.ParseFloat(row[column], 64)
+		if err != nil {
+			return err
+		}
+		points = append(points, plotter.XY{X: float64(i), Y: value})
+		p.Y.Min, p.Y.Max = 0, max(p.Y.Max, 1.5*value) // room for the legend
+	}
+	return drawLine(p, number, name, points)
 }
