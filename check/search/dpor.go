@@ -3,7 +3,6 @@ package search
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/bits"
 	"runtime"
@@ -336,14 +335,9 @@ func (s *dpor) report(w *dporWorld, panic *macroEnd) {
 		return
 	}
 	steps := s.unfold(w, panic)
-	run := s.sys.Start()
-	for i, step := range steps {
-		_, err := run.Do(step)
-		if violation, ok := errors.AsType[*check.Violation](err); ok {
-			violation.Steps = steps[:i+1]
-			s.stop(violation)
-			return
-		}
+	if violation := s.sys.Try(steps); violation != nil {
+		s.stop(violation)
+		return
 	}
 	s.stop(fmt.Errorf("a violation did not happen again when its %d steps were repeated: %w", len(steps), check.ErrNondeterministic))
 }

@@ -390,13 +390,8 @@ func hashText(text string) uint64 {
 	return mix(h.Sum64(), 0)
 }
 
-// mix returns a hash of two numbers (the end of SplitMix64).
-func mix(a, b uint64) uint64 {
-	x := a + (b+1)*0x9e3779b97f4a7c15
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
-}
+// mix returns a hash of two numbers.
+func mix(a, b uint64) uint64 { return scramble(a + (b+1)*0x9e3779b97f4a7c15) }
 
 // drawn is a coin that falls the same way each time for one salt and one key.
 func drawn(chance float64, salt, key uint64) bool {
