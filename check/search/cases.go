@@ -88,7 +88,8 @@ func (s *caseSearch) visit(o *proof.AbstractState) {
 	})
 }
 
-// seek looks for a real run that reaches a goal. An abstract state that might is no evidence.
+// seek looks for a real run that reaches a goal. The abstraction over-approximates, so a goal that it reaches
+// may be unreachable.
 func (s *caseSearch) seek(o *proof.AbstractState, node int, goal string) {
 	reached := func() (reached bool) {
 		s.note(func() { reached = s.reached[goal] })
@@ -160,7 +161,7 @@ const mostMisses = 64
 // refuter splits one alarm, or one way to a goal, into cases.
 type refuter struct {
 	*caseSearch
-	// reached reports whether a real run has made the rest pointless.
+	// reached reports whether a real run has reached the goal meanwhile, so that the search for it can stop.
 	reached func() bool
 	misses  int
 }
@@ -178,7 +179,7 @@ func (s *caseSearch) refute(o *proof.AbstractState, node int, effects local.Bits
 	return r.split(c, local.BitsOf(o.Leads))
 }
 
-// split refutes a case, in all of whose runs the certain messages are sent.
+// split tries to refute a case. certain holds the messages that every run of the case sends.
 func (r *refuter) split(c *proof.Case, certain local.Bits) (*proof.Split, bool) {
 	if r.note(func() { r.cases++ }); c == nil {
 		return nil, true
@@ -203,8 +204,8 @@ func (r *refuter) split(c *proof.Case, certain local.Bits) (*proof.Split, bool) 
 	return &proof.Split{Message: r.graph.Output(message).Hash[:], Having: first, Lacking: second}, refuted && too
 }
 
-// mostTelling returns the message that leaves the least of a case if it is sent, and
-// what it leaves.
+// mostTelling picks the message to split on: the one whose sending leaves the smallest case. It returns that
+// case too.
 func mostTelling(c *proof.Case, messages []local.Output) (best local.Output, left *proof.Case) {
 	least := math.Inf(1)
 	for _, message := range messages {

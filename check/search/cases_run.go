@@ -14,18 +14,19 @@ import (
 // This file looks for a run in a case: first an abstract one, which shows the messages that are
 // worth splitting on, and then a real one.
 
-// abstractRun is the simplest path by which each node of a case comes to its end. It
-// need not be a run, since a node may take another path for each thing that it sends.
+// abstractRun finds, for each node of a case, the path to a final vertex that needs the fewest uncertain
+// messages. Together they need not be a real run, since the messages that they rely on may come from different
+// paths of one sender.
 type abstractRun struct {
 	*proof.Case
 	// certain has the messages that every run of the case sends. The rest are uncertain.
 	certain local.Bits
 
-	// ways says how each vertex was first reached, and makers how each output was first made.
+	// ways has the step that first reached each vertex, and makers the step that first produced each output.
 	ways   [][]*abstractStep
 	makers map[local.Output]*abstractStep
 	ends   []*abstractStep
-	// now and later hold the ways to take with this many uncertain messages, and with one more.
+	// now queues the steps that need no further uncertain message, and later those that need one more.
 	now, later []abstractStep
 	waiting    map[local.Output][]abstractStep
 	uncertain  []local.Output
@@ -56,7 +57,8 @@ func uncertainMessages(c *proof.Case, certain local.Bits) []local.Output {
 	return s.uncertain
 }
 
-// trace notes the uncertain messages on a way, and then those on the ways that sent it messages.
+// trace collects the uncertain messages that were delivered on the path to w, and then those on the paths that
+// sent to it.
 func (s *abstractRun) trace(w *abstractStep) {
 	var senders []*abstractStep
 	for ; w != nil && !w.traced; w = w.after {
@@ -103,7 +105,8 @@ func (s *abstractRun) isNews(w abstractStep) bool {
 		slices.ContainsFunc(s.Graph.Outputs(w.Effect), func(o local.Output) bool { return s.makers[o] == nil })
 }
 
-// offer has a way taken once its message is sent. An uncertain one waits until nothing else can move.
+// offer queues a step, or parks it until its message is sent. The delivery of an uncertain message waits until
+// no other step is left.
 func (s *abstractRun) offer(w abstractStep) {
 	if !s.isNews(w) {
 		return
@@ -157,15 +160,15 @@ func (s *caseSearch) seekRun(c *proof.Case, certain local.Bits) {
 	}
 }
 
-// scheduleStep is a way from where a node is to one of its vertices.
+// scheduleStep is the last arc of a path from a node's present vertex. It links to the arcs before it.
 type scheduleStep struct {
 	proof.Arc
 	after *scheduleStep
 	spent local.Spent
 }
 
-// advance takes a node to its nearest step that gets the run further, if it has
-// one. Steps that spend are tried last.
+// advance moves a node along the shortest path that sends a new certain message or reaches the next turn, and
+// reports whether there is one. Steps that spend from a budget are tried last.
 func (s *schedule) advance(node int) bool {
 	paths := s.Paths[node]
 	seen := make([]bool, len(paths.Vertices))

@@ -155,7 +155,7 @@ type subtree struct {
 	sent messageSet
 	// moved and showed hold a bit for each node that had a macro-step, or an event.
 	moved, showed uint64
-	// open is set if some run was cut short, so that the rest says too little.
+	// open is set if some run was cut short, so that the other fields may be incomplete.
 	open bool
 }
 
@@ -225,9 +225,9 @@ func (s *dpor) branches(w *dporWorld, mover int, positions []*position) []branch
 // standsFor reports whether the runs below long, which have been explored, show
 // that no race needs the shorter macro-step that leads to short.
 //
-// While the mover keeps still in short, the others can do only what they can do
-// in long, where it has sent more. So it is enough that nothing which they did
-// there would have stirred it.
+// As long as the mover takes no further step in short, the other nodes can do only what they can do in long,
+// where it has sent more. So it is enough that the mover would react to none of the messages that they sent
+// below long.
 func (s *dpor) standsFor(long branch, short *dporWorld) bool {
 	mover, f := short.mover, long.future
 	early, late := short.nodes[mover], long.nodes[mover]
@@ -342,8 +342,8 @@ func (s *dpor) report(w *dporWorld, panic *macroEnd) {
 	s.stop(fmt.Errorf("a violation did not happen again when its %d steps were repeated: %w", len(steps), check.ErrNondeterministic))
 }
 
-// unfold returns plain steps that lead to w. Going backwards, it picks from
-// each macro-step's group the state that the node's next macro-step began in.
+// unfold expands the macro-steps that lead to w into single steps. A macro-step ends in a group of states, so
+// it works backwards, and picks from each group the state in which the node's next macro-step began.
 func (s *dpor) unfold(w *dporWorld, panic *macroEnd) []check.Step {
 	var steps []check.Step
 	wanted := make([]dporPoint, len(w.nodes))
@@ -425,8 +425,7 @@ func (s *dpor) after(w *dporWorld, mover int, to *position) *dporWorld {
 	return next
 }
 
-// wake takes out of a node's sleep set the macro-steps whose event would have meant
-// something else had it come after the given one.
+// wake removes from a node's sleep set the macro-steps whose event does not commute with the given one.
 func (s *dpor) wake(p *nodePosition, before judgement, event *dporEvent) {
 	conflicts := func(g *stateGroup) bool {
 		pending := p.pending(g)

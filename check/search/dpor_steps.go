@@ -34,9 +34,9 @@ type dporPoint struct {
 type macroEnd struct {
 	dporPoint
 	output *nodeOutput
-	// asleep is set if another branch of the search has this end among its own.
+	// asleep is set if this end is in the sleep set: another branch of the search explores it.
 	asleep bool
-	// outdone is set if a better end was found later.
+	// outdone is set if an end that dominates this one was found later.
 	outdone bool
 	// from and via are the last step of the macro-step, or nil if it had none.
 	from *macroEnd
@@ -56,8 +56,8 @@ type macroSteps struct {
 	panic *macroEnd
 }
 
-// findMacroSteps starts with the sleeping ends, so that whatever they lead to is
-// known to be covered by the time that a waking end reaches it.
+// findMacroSteps extends the ends in the sleep set first. An end that is awake and reaches the same state is
+// then seen to be covered.
 func (s *dpor) findMacroSteps(at *position, inbox messageSet, limit cost) *macroSteps {
 	b := &macroSteps{dpor: s, inbox: inbox, limit: limit, byState: map[*dporState][]*macroEnd{}, outputs: map[setHash]*nodeOutput{}}
 	for _, g := range at.asleep {
@@ -136,8 +136,8 @@ func (b *macroSteps) add(next macroEnd) {
 	b.byState[next.state], b.ends = append(rivals, added), append(b.ends, added)
 }
 
-// outdoes reports whether all that can follow y can follow x, in the same state.
-// Messages are never used up, so to have sent more takes nothing away.
+// outdoes reports whether x dominates y, which is in the same state: all that can follow y can follow x.
+// Delivery does not use a message up, so to have sent more rules nothing out.
 func (b *macroSteps) outdoes(x, y *macroEnd) bool {
 	switch {
 	case !x.spent.Within(y.spent):
@@ -170,8 +170,8 @@ func (b *macroSteps) output(sent messageSet, event *dporEvent) *nodeOutput {
 type stateGroup struct {
 	output *nodeOutput
 	points []dporPoint
-	// paid is what the group is sure to have spent: one of its states spent
-	// just that, and none less. A crash is thus charged only once it shows.
+	// paid is the least that any state of the group has spent. So a crash is charged to the budget only once
+	// it changes what the node outputs.
 	paid   cost
 	asleep bool
 	hash   setHash

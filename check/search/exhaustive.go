@@ -173,7 +173,7 @@ func (p *equalNodes) admit(w *globalState) bool {
 	return true
 }
 
-// add queues w if it is news.
+// add queues w, unless a known state covers it.
 func (s *enumerator) add(w *globalState) {
 	s.saturate(w)
 	key := local.AppendKey(local.AppendKey(nil, w.states), []local.Monitor{w.monitor})

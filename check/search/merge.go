@@ -149,7 +149,7 @@ type merger struct {
 	ctx   context.Context
 	opts  Options
 	graph *local.Graph
-	// wrong holds the guesses that earlier attempts found to be so.
+	// wrong holds the guesses that earlier attempts found to be wrong.
 	wrong map[guess]bool
 
 	*viewStore
@@ -160,7 +160,7 @@ type merger struct {
 	first, next local.Rows[uint32]
 	kinds       local.Rows[proof.Kind]
 	families    local.Index[uint64, family]
-	// flows have yet to reach the full inboxes.
+	// flows holds the additions to full inboxes that spreadInboxes has yet to apply.
 	flows *local.Rows[inboxFlow]
 	// unreached lists the goals that no box of an earlier level has reached.
 	unreached []string
@@ -203,8 +203,8 @@ func newMerger(ctx context.Context, graph *local.Graph, opts Options, wrong map[
 	return s
 }
 
-// again returns the next attempt, which makes none of this one's mistakes. It
-// keeps the summaries that they had no part in, which saves most of the walks.
+// again returns the next attempt, which does not repeat this one's wrong guesses. It keeps the summaries of
+// views that did not depend on those, which saves most of the work.
 func (s *merger) again() *merger {
 	for id := range uint32(s.views.Len()) {
 		v, c := s.views.At(id), s.baseOf(id)
@@ -222,8 +222,8 @@ func (s *merger) again() *merger {
 	return newMerger(s.ctx, s.graph, s.opts, s.wrong, s.viewStore)
 }
 
-// stopped must end every loop over views: those summarised from then on lack steps,
-// and can lead back to earlier ones.
+// stopped must be checked in every loop over views. A view that is summarised after the stop lacks steps, and
+// can lead back to an earlier one, so the loop might never end.
 func (s *merger) stopped() bool { return s.ctx.Err() != nil }
 
 func (s *merger) uses(r Reductions) bool { return s.opts.Without&r == 0 }

@@ -88,8 +88,9 @@ func (s *merger) draft() (p *proof.Proof, used []uint32) {
 	return p, used
 }
 
-// blame notes the messages whose absence may have made some views wrong. It takes
-// the narrowest kind of suspect of which there is any.
+// blame finds the messages that were wrongly set aside in some flawed views, and adds them to s.mistakes. It
+// takes the first of these that is not empty: those that behave unlike any kept message and are not noise; all
+// that behave unlike any kept message; all that were set aside.
 func (s *merger) blame(p *proof.Proof, views []uint32) {
 	var aside, distinct, unexpected []guess
 	accuse := func(id uint32) {

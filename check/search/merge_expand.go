@@ -106,8 +106,8 @@ func (e *expander) emit(l leg) *check.Violation {
 	return nil
 }
 
-// settle makes e.to canonical: it mutes every output that is not news, and takes
-// every exit that is free.
+// settle makes e.to canonical: it mutes every output that would change nothing, and takes every free exit (see
+// exit.free).
 func (e *expander) settle() {
 	b, lefts := e.to, e.left(e.to, make([]local.Spent, 0, 8))
 	for again := true; again && !e.stopped(); {
@@ -133,8 +133,8 @@ func (e *expander) isNews(o local.Output) bool {
 	return next != e.to.monitor() || violation != nil || e.wrong[guess{output: info}]
 }
 
-// reviewEvents follows a change of the monitor. An event is muted on the guess
-// that the monitor will never care about it.
+// reviewEvents is called when the monitor's state has changed. An event is muted on the guess that it will
+// never affect the monitor, so one that now does is noted as a wrong guess.
 func (e *expander) reviewEvents() {
 	for _, view := range e.to.views() {
 		for _, o := range e.views.At(view).muted {
@@ -145,8 +145,8 @@ func (e *expander) reviewEvents() {
 	}
 }
 
-// recordUse notes the views that a box uses, the messages that are sent unasked in it, the goals
-// that it reaches, and the budgets that cut it short.
+// recordUse notes what a box contributes to the proof and the report: its views, the messages that they send
+// silently, the goals that it reaches, and the budgets that cut it short.
 func (e *expander) recordUse(b box) {
 	for node, left := range e.left(b, make([]local.Spent, 0, 8)) {
 		v := e.views.At(b[node])
@@ -194,7 +194,7 @@ func (e *expander) approximate(from box) bool {
 	}
 	e.events = e.events[:0]
 	for round := 0; slices.Contains(e.to.views(), unfinished); round++ {
-		// Where few nodes lead, they mostly come first, and have the largest views.
+		// Proposers usually have the lowest ids and the largest views, so they are tried last.
 		for node, left := range slices.Backward(lefts) {
 			if e.to[node] == unfinished && (round == mostRounds || !e.sendAll(from, node, left)) {
 				return false
@@ -228,15 +228,15 @@ func (e *expander) sendAll(from box, node int, left local.Spent) bool {
 	open := func(limit local.Spent) uint32 {
 		return e.resolve(e.intern(e.newBase(e.baseOf(from[node]).rootSet, e.inboxes[node], true, limit), nil))
 	}
-	// One view serves whatever the others have spent, unless the node would then
-	// send what it cannot afford.
+	// Prefer the view with the whole budget, which many boxes can share. It will not do if the node would then
+	// send something that it cannot afford in this box.
 	if len(e.views.At(from[node]).initiatives) > 0 || !e.views.At(open(e.graph.Limit)).costliest.Within(left) {
 		e.to[node] = open(left)
 	} else {
 		e.to[node] = open(e.graph.Limit)
 	}
-	// A node that might broadcast either of two things would split the others. That
-	// rarely ends well, and takes them through states that no run has.
+	// Give up if the node might make two different broadcasts. The others would receive both, which takes them
+	// through many states that no run has, and rarely proves anything.
 	if v := e.views.At(e.to[node]); v.broadcasts > 1 || v.abandoned {
 		return false
 	}
@@ -395,8 +395,8 @@ func (c *coverer) within(inner, outer uint32) bool {
 func (c *coverer) holds(outer, inner uint32) bool {
 	out, in := c.baseOf(outer), c.baseOf(inner)
 	unheard := func(o local.Output) bool { return !slices.Contains(c.views.At(outer).silent, o) }
-	// A root set that is reached by spending, such as the one after a crash, is shared
-	// by many histories, and would pass all their set-aside messages on.
+	// Views must have spent the same. A root set that costs something to reach, such as the one after a crash,
+	// is shared by many histories, and covering with it would mix up the messages that each of them set aside.
 	if out.spent != in.spent || slices.ContainsFunc(c.views.At(inner).silent, unheard) {
 		return false
 	}
@@ -418,7 +418,7 @@ func (c *coverer) holds(outer, inner uint32) bool {
 	return true
 }
 
-// detour is a way to take an exit: legs that end in its roots, with its effect.
+// detour is a sequence of exits that ends in the same roots as one direct exit, and has at least its effect.
 type detour struct {
 	legs []leg
 	to   uint32

@@ -30,8 +30,8 @@ type rootSet struct {
 	inert local.Memo[local.Input, bool]
 }
 
-// base is a root set, and what can be received there. It is all that a sender needs
-// to know to tell whether a message is news: whether its receiver would then do anything that it would not without it.
+// base is a root set with the messages that can be received there. It is enough to tell whether one more
+// message is news: whether the receiver could do anything with it that it could not do without.
 type base struct {
 	*rootSet
 	// inbox holds, in the order of their numbers, the messages that seem to matter.
@@ -62,7 +62,8 @@ type arrival struct {
 	news bool
 }
 
-// guess is that an output can be set aside, in over-approximations or outside them.
+// guess is the assumption that an output can be set aside. It is made separately inside over-approximations
+// (open) and outside them.
 type guess struct {
 	output *local.OutputInfo
 	open   bool
@@ -118,9 +119,9 @@ func (s *merger) message(node int, in local.Input) *local.OutputInfo {
 	return s.graph.Output(o)
 }
 
-// relevant sets aside the messages that do nothing at p, and all but one of those that
-// do the same. Both are guesses. If some later state tells such messages apart,
-// the audit finds out, and they are then kept.
+// relevant returns inbox without the messages that do nothing at p, and with only one of those that do the
+// same. Both are guesses. If some later state tells such messages apart, the audit finds out, and the next
+// attempt keeps them.
 func (s *merger) relevant(p *rootSet, inbox []local.Input, open bool) []local.Input {
 	sifted, does := make([]local.Input, 0, len(inbox)), make([]uint64, 0, 32)
 	var kept []local.Input
@@ -266,9 +267,9 @@ func sortedSet(outputs []local.Output) []local.Output {
 	return slices.Compact(outputs)
 }
 
-// A base forgets the messages that it sets aside, which is what lets boxes merge.
-// The verifier may not. So each base also has a full inbox: all that was sent to
-// it, or to any base that leads to it, in any box.
+// A base forgets the messages that it sets aside, which is what lets boxes merge. The verifier must see them
+// all. So each base also has a full inbox: all that was sent to it, or to any base that leads to it, in any
+// box.
 
 // inboxFlow adds to the full inbox of a base: a message, or else all that another has.
 type inboxFlow struct {

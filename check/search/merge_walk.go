@@ -182,7 +182,8 @@ type viewOutputs struct {
 	// visible lists the outputs that are not muted, and silent, in order, those that are.
 	visible []costed
 	silent  []local.Output
-	// unasked are the messages that were muted without asking their receiver.
+	// unasked are the messages that were muted without checking whether they are news to their receiver:
+	// noise, and all in an over-approximation.
 	unasked []*local.OutputInfo
 	goals   []costed
 	// wants holds, for each budget, the most that the node would spend of it.
@@ -191,8 +192,8 @@ type viewOutputs struct {
 	// The rest guides over-approximation. Initiatives lists what the node will have spent after
 	// each step that both spends and has an output, such as a request or a timeout.
 	initiatives []local.Spent
-	// costliest is enough to make every output, and broadcasts counts the effects
-	// that are several messages and no event.
+	// costliest is a budget that suffices for every output. broadcasts counts the effects that send several
+	// messages and have no event.
 	costliest  local.Spent
 	broadcasts int
 }
@@ -337,10 +338,9 @@ type targetGraph struct {
 	entered, covered []bool
 }
 
-// sources returns, in a canonical order, those of the steps' targets that silent
-// steps do not lead to from the others. That is where the states of a flush go: a
-// reply sent with further requests already taken in, or half counted, adds nothing
-// to the same reply sent first.
+// sources returns, in a canonical order, those targets of the steps that cannot be reached from another target
+// by silent steps. They are the roots of the next view. This is what removes most states of a flush: a node
+// that replies after taking in further requests is in a state that it also reaches by replying first.
 func (w *walk) sources(steps []walkStep) (sources []local.Point) {
 	t := w.linkTargets(steps)
 	byContent := func(a, b local.Point) int {

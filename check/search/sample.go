@@ -224,23 +224,25 @@ type tier struct {
 	buckets [][]*corpusEntry
 }
 
-// corpusEntry holds one of the states with a feature. A short way there disturbs
-// few nodes, so a shorter one always replaces it. But the very shortest may lack
-// what a bug needs, so now and then any other does.
+// corpusEntry holds one of the states that have a feature. A state with a shorter path always replaces it,
+// since a short path involves few nodes. The shortest may lack what a bug needs, so now and then any other
+// state replaces it too.
 type corpusEntry struct {
 	state  *runState
 	steps  int   // to that state
 	visits int64 // an estimate
 }
 
-// mostVisits keeps even the commonest feature changing its state.
+// mostVisits caps an entry's count of visits, so that even the commonest feature has its state replaced now
+// and then.
 const mostVisits = 1 << 12
 
 // candidate is a state that a run offers to the corpus.
 type candidate struct {
 	feature feature
 	state   *runState
-	// visits is the number that the candidate stands for, or 0 if it is only shorter.
+	// visits is how many visits the candidate counts for, or 0 if it is offered only because its path is
+	// shorter.
 	visits int64
 }
 
@@ -254,8 +256,8 @@ func newCorpus(nodes int) *corpus {
 
 func (a *corpus) generationSize() int64 { return int64(min(64+len(a.byKey)/2, 1<<15)) }
 
-// consider returns a candidate if w is worth filing. A feature visited n times
-// takes one visit in n, which both samples its states evenly and counts them.
+// consider returns a candidate if w should enter the corpus. A feature that has had n visits takes a new one
+// with probability 1/n, and counts it as n. That samples its states about evenly, and estimates their number.
 func (a *corpus) consider(s feature, w *runState, random *rand.Rand) (candidate, bool) {
 	f := candidate{feature: s, visits: 1}
 	if known := a.byKey[s.key()]; known != nil {
@@ -298,9 +300,9 @@ func (a *corpus) choose(random *rand.Rand) *runState {
 	return a.tiers[0].choose(random)
 }
 
-// choose returns one of the tier's states, or nil. Mostly
-// every bucket has the same chance, or the many features late in a run would
-// crowd out the few early ones. It leans to the seldom visited and the quickly reached.
+// choose returns one of the tier's states, or nil. Three times in four it first picks a bucket at random, or
+// the many features late in a run would crowd out the few early ones. It prefers entries with few visits and a
+// short path.
 func (f *tier) choose(random *rand.Rand) *runState {
 	among := f.all
 	if len(among) == 0 {
@@ -319,9 +321,8 @@ func (f *tier) choose(random *rand.Rand) *runState {
 	return l.state
 }
 
-// signatures boils steps and states down to hashes of what they are like. It knows
-// them only as a person would, by how they print. It never uses their numbers
-// in the graph, which depend on which core came first.
+// signatures hashes steps and states coarsely, so that similar ones have the same hash. It goes by their
+// printed text, and never by their numbers in the graph, which depend on the timing of the workers.
 type signatures struct {
 	graph                   *local.Graph
 	inputs, effects, states lazy[uint64]
@@ -393,7 +394,7 @@ func hashText(text string) uint64 {
 // mix returns a hash of two numbers.
 func mix(a, b uint64) uint64 { return scramble(a + (b+1)*0x9e3779b97f4a7c15) }
 
-// drawn is a coin that falls the same way each time for one salt and one key.
+// drawn is true with the given chance, and always gives the same result for the same salt and key.
 func drawn(chance float64, salt, key uint64) bool {
 	return float64(mix(salt, key)>>11) < chance*(1<<53)
 }

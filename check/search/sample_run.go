@@ -27,12 +27,14 @@ type runner struct {
 	random *rand.Rand
 	rates  faultRates
 	phase  phase
-	// retracing is set during steps that an earlier run has looked at.
+	// retracing is set while the steps of an earlier run are replayed, which need not be offered to the corpus
+	// again.
 	retracing bool
 
 	runResult
 	tally runTotals
-	// sentAbstracts is for the first of runState.sent.
+	// These are the arguments of the lemmas. sentAbstracts is extended lazily, so it covers a prefix of
+	// runState.sent.
 	nodeAbstracts, sentAbstracts []any
 	inbox                        local.Bits // scratch
 }
@@ -185,7 +187,7 @@ type faultRates struct {
 	// For the run:
 	rare float64 // a kind of free action happens only as a phase begins, as a fault does
 	salt uint64
-	// tidy nodes finish their own work before they take a message.
+	// If tidy is set, nodes take their own free actions before they receive a message.
 	tidy bool
 }
 
@@ -270,8 +272,8 @@ func (l *lottery) enter(draw uint64, node int, e local.Edge) {
 	}
 }
 
-// opening picks a budget, then a node, then one of its actions. Half the time it
-// prefers the node that moved last, whose work is the likeliest to be half done.
+// opening picks the action that begins a phase: first a budget, then a node, then one of its actions. Half the
+// time it prefers the node that moved last, whose work is the likeliest to be half done.
 func (p *runner) opening() (int, local.Edge, bool) {
 	salt, recent := p.random.Uint64(), len(p.path) > 0 && p.chance(0.5)
 	var where lottery
@@ -340,9 +342,9 @@ func (p *runner) step() bool {
 	return best != 0
 }
 
-// nextAction draws among the free actions. Its draw is of 63 bits, as those of
-// messages are, except in a tidy run: there, work that changes a node beats
-// every message, and an action that only sends again loses to them all.
+// nextAction draws one of the free actions, which then competes with the draws of the pending messages. All
+// draws have 63 bits, except in a tidy run. There an action that changes its node beats every message, and one
+// that only resends loses to all.
 func (p *runner) nextAction(salt uint64) (next lottery) {
 	for node, state := range p.states {
 		if p.phase.active&(1<<node) == 0 {

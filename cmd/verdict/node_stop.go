@@ -29,7 +29,8 @@ It takes no lock: stop one node at a time.`,
 			if err != nil {
 				return err
 			}
-			// No error ends the wait: a hook that fails lets the node be stopped.
+			// Errors do not end the wait, because Kubernetes stops the node anyway if this command fails as a
+			// preStop hook.
 			for said := ""; ; {
 				cluster.ChooseAgain()
 				view, err := cluster.Overview(ctx)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/term"
 )
 
-// What several subcommands need to print their results. output.go shows their progress.
+// This file has what several subcommands need to print their results and show their progress.
 
 func isTerminal(stream any) bool {
 	file, ok := stream.(*os.File)
@@ -67,7 +67,7 @@ func (a answer) printDecided(w io.Writer, asJSON bool, value []byte) error {
 	return a.print(w, asJSON)
 }
 
-// print prints an answer that has no value, which is nothing but in JSON.
+// print prints an answer that has no value. Without --json that prints nothing.
 func (a answer) print(w io.Writer, asJSON bool) error {
 	if !asJSON {
 		return nil

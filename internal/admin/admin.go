@@ -99,8 +99,8 @@ func (c *Client) StatusOf(ctx context.Context, address string) (node.Status, err
 	return decode[node.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
-// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how
-// many of its replicas were waiting for that. Without names the nodes that a loss may do without.
+// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how many of its
+// replicas were waiting for that. For "accept-loss", without names the nodes whose data may be given up.
 func (c *Client) Overrule(ctx context.Context, address, name, verb string, without []string) (int, error) {
 	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{"without": without}.Encode()}
 	done, err := decode[node.Overruled](c.call(ctx, http.MethodPost, address, path.String(), nil))

@@ -35,7 +35,7 @@ type NodeReport struct {
 	Rates   Tally   `json:"rates"`
 }
 
-// Report has n answer for itself in surveys, and measures its traffic until ctx ends.
+// Report makes n answer other nodes' surveys, and measures its traffic until ctx ends.
 func Report(ctx context.Context, n *node.Node, tally func() Tally) {
 	started, version := time.Now(), process.Version()
 	var rates atomic.Pointer[Tally]
@@ -392,7 +392,8 @@ func (t Tally) since(before Tally, elapsed time.Duration) Tally {
 }
 
 func (t *Tally) add(other Tally, weight float64) {
-	// The conversions forbid a fused multiply-add, after which equal counts would not cancel.
+	// The float64 conversions stop the compiler from using a fused multiply-add, whose rounding would keep
+	// equal counts from cancelling.
 	t.Decisions += float64(weight * other.Decisions)
 	t.Requests += float64(weight * other.Requests)
 	t.Refusals += float64(weight * other.Refusals)

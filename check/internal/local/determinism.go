@@ -13,17 +13,17 @@ import (
 	"github.com/verdict-project/verdict/check/internal/snapshot"
 )
 
-// A graph takes a step to do always what it did once. This file tests that in three
-// ways: steps are repeated, each state is computed a second time before it is
-// expanded, and random plain runs are compared with a graph.
+// A Graph caches the result of each step, so it assumes that handlers are deterministic. This file tests that
+// in three ways: steps are repeated, each state is computed a second time before it is expanded, and random
+// runs without the cache are compared with what the Graph predicts.
 
 // defaultRepeats suffices for map order: Go walks a map of two entries in the other
 // order one time in eight, and a hundred walks miss that once in 600,000 times.
 const defaultRepeats = 100
 
-// repeatCounts decides how often to repeat a step. The first steps of a search and the
-// first of each kind get the most, and the nth of a kind gets an nth of that. So all of
-// a small system is tested hard, and a large one pays for little more than its kinds.
+// repeatCounts decides how often to repeat a step. The first steps of a search, and the first step of each
+// kind, are repeated c.most times. The nth step of a kind is repeated c.most/n times. So a small system is
+// tested hard throughout, and the cost in a large one grows only with the number of kinds.
 type repeatCounts struct {
 	most  int
 	steps atomic.Int32
@@ -32,11 +32,11 @@ type repeatCounts struct {
 
 const (
 	firstSteps = 256
-	// oneIn is the share of a common kind of step that is still executed twice.
+	// Once a kind of step has used up its repeats, one in oneIn of its steps is still executed twice.
 	oneIn = 64
 )
 
-// kind is what steps have in common if they probably ran the same code.
+// kind groups the steps that probably ran the same code.
 type kind struct {
 	node, input, effect, largestMap uint32
 	touched                         bool

@@ -56,7 +56,7 @@ type Graph struct {
 	// names holds the first message that was seen to print in each way.
 	names sync.Map // check.Step to the message's body
 
-	// queued is set if the links are left to the caller.
+	// queued is set if the caller models each link's queue itself. See NewQueued.
 	queued bool
 	scope  snapshot.Scope
 	// steppers has a pool for each node, and then one for the monitor.
@@ -80,11 +80,13 @@ type state struct {
 	known     atomic.Pointer[moves]
 }
 
-// moves is what has been tried in a state. It is replaced, never changed.
+// moves is the inputs that have been tried in a state, and their results. It is immutable, so readers need no
+// lock.
 type moves struct {
 	edges     []Edge
 	delivered Bits
-	// acted has the budgets whose actions were tried, and offered those that have any.
+	// These have a bit for each budget: acted if its actions have been tried, and offered if the state has
+	// any.
 	acted, offered uint16
 }
 
@@ -98,9 +100,9 @@ type input struct {
 	message Output
 }
 
-// New returns the graph of a system, once random runs have shown nothing that it would
-// get wrong. It calls fail, with an error that wraps [check.ErrInvalid], if the system
-// later turns out to break a rule. Its answers then mean nothing.
+// New returns the graph of a system, after testing with random runs that the system is deterministic. If the
+// system later turns out to break a rule of package check, the graph calls fail with an error that wraps
+// [check.ErrInvalid], and its results mean nothing from then on.
 func New(system *check.System, fail func(error)) (*Graph, error) {
 	return newTested(system, false, fail)
 }

@@ -62,7 +62,7 @@ const NoEffect Effect = 0
 // Output describes an output.
 func (g *Graph) Output(o Output) *OutputInfo { return g.outputs.At(uint32(o)) }
 
-// Maker returns the node whose output a message, a mark or some events are.
+// Maker returns the node that produced an output: a message, a mark or some events.
 func (g *Graph) Maker(o Output) int { return g.Node(g.Output(o).Origin.From) }
 
 // FindOutput returns the output with that hash, if any step has had it.
@@ -183,8 +183,9 @@ type linked struct {
 	sent, received counters
 }
 
-// series is messages that are numbered together: all those on an ordered link, or else
-// the copies of one message, so that no state tells in which order others were sent.
+// series is a set of messages that share a sequence counter. On an ordered link that is all its messages.
+// Otherwise it is the copies of one message, so that a state does not record the order in which different
+// messages were sent.
 type series struct {
 	peer int
 	body string
@@ -215,7 +216,7 @@ func (c *counters) of(s series) *int {
 	return &(*c)[i].last
 }
 
-// expects reports whether it is a message's turn.
+// expects reports whether a message's sequence number allows it to be delivered now.
 func (l *linked) expects(network check.Network, message *OutputInfo) bool {
 	s, last := series{message.Message.From, message.series}, 0
 	if i := slices.IndexFunc(l.received, func(c counter) bool { return c.series == s }); i >= 0 {
@@ -224,8 +225,8 @@ func (l *linked) expects(network check.Network, message *OutputInfo) bool {
 	return message.Number == last+1 || network == check.LossyFIFO && message.Number > last
 }
 
-// count uses up a message that has been delivered. One that did nothing may as well still
-// be in flight, unless others wait behind it, and leaving it so spares most of the states.
+// count records that a message has been delivered. A message that had no effect is left in flight instead,
+// unless the link is FIFO and others wait behind it. That changes no outcome, and avoids most of the states.
 func (l *linked) count(network check.Network, message *OutputInfo, effects check.Effects, unchanged func() bool) {
 	idle := len(effects.Sent)+len(effects.Events)+len(effects.Goals)+len(effects.Marks) == 0 && effects.Panic == nil
 	if network == check.FIFO || !idle || unchanged == nil || !unchanged() {
@@ -253,8 +254,8 @@ func bare(subject any) check.Node {
 	return subject.(check.Node)
 }
 
-// Next returns the place, among some pending messages, of the one that should be
-// delivered instead of the ith because it is ahead of that one on their link.
+// Next returns the index of the pending message to deliver when the ith was chosen: the earliest one that is
+// ahead of it in the same series, or else i itself.
 func (g *Graph) Next(pending []Output, i int) int {
 	if g.System.Network == check.Duplicating {
 		return i

@@ -66,9 +66,9 @@ type Point struct {
 	Spent Spent
 }
 
-// Set is a set of points in the order in which they were added. A point stands
-// for the same state with more spent as well, since that can do nothing more.
-// The zero Set is empty. It is not safe for concurrent use.
+// Set is a set of points, in the order in which they were added. A point covers every point with the same
+// state and more spent, since that one can take no step that it cannot. The zero Set is empty. It is not safe
+// for concurrent use.
 type Set struct {
 	Points []Point
 	// slots is a hash table of places in Points, plus one.
@@ -96,7 +96,7 @@ func (s *Set) Find(state State) iter.Seq[int] {
 	}
 }
 
-// Covers reports whether some point in the set stands for p.
+// Covers reports whether the set has a point with p's state that has spent no more.
 func (s *Set) Covers(p Point) bool {
 	for at := range s.Find(p.State) {
 		if s.Points[at].Spent.Within(p.Spent) {
@@ -123,8 +123,8 @@ func (s *Set) Add(p Point) bool {
 	return true
 }
 
-// Cheapest returns the place of a point that stands for p, or -1. Which point that
-// is does not depend on the order in which they were added.
+// Cheapest returns the index of a point that covers p, or -1. Which point that is does not depend on the order
+// in which they were added.
 func (s *Set) Cheapest(p Point) int {
 	best := -1
 	for at := range s.Find(p.State) {

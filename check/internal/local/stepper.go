@@ -21,15 +21,15 @@ type Stepper struct {
 	// id is that of the node, or one more than the last for the monitor.
 	id int
 
-	// subject is the node, or a *watcher. Path has led it from the start to the state
-	// that here marks, and marks[i] is for the first i*markEvery inputs of path.
+	// subject is the node, or a *watcher. It has been given the inputs in path. here is a checkpoint of its
+	// state after all of them, and marks[i] of its state after the first i*markEvery.
 	subject any
 	path    []Input
 	marks   []*snapshot.Mark
 	here    snapshot.Mark
 	// linkedHash is the hash of that state, if the node is linked.
 	linkedHash snapshot.Hash
-	// dirty is set if a step has left the subject unlike here.
+	// dirty is set if a step has changed the subject since the checkpoint here.
 	dirty  bool
 	visits int
 
@@ -44,13 +44,14 @@ type Stepper struct {
 }
 
 const (
-	// markEvery is the distance between the marks on a path.
+	// markEvery is the number of inputs between two checkpoints on a path.
 	markEvery = 8
-	// renewEvery is how many visits a node lasts, in case undoing hides some of its state.
+	// renewEvery is after how many visits the node is built anew, so that state which undoing misses cannot
+	// persist.
 	renewEvery = 256
 )
 
-// watcher makes a pointer of any monitor, or of none.
+// watcher wraps a monitor, which may be nil or not a pointer, so that it can be checkpointed as a node is.
 type watcher struct{ Monitor check.Monitor }
 
 // outputs is [check.Effects] without the pointer to a panic, which is the checker's own.
@@ -81,7 +82,8 @@ func (g *Graph) newStepper(id int) *Stepper {
 	return &Stepper{g: g, id: id, stateKeys: g.scope.NewEncoder(), effectKeys: g.scope.NewEncoder(), effects: map[snapshot.Hash]Effect{}}
 }
 
-// start returns the hash of the first state of a node or the monitor, having learned what that shares.
+// start returns the hash of the first state of a node or the monitor. It also finds the shared objects that
+// this state refers to.
 func (g *Graph) start(id int) (snapshot.Hash, error) {
 	t, first := g.newStepper(id), g.newSubject(id)
 	if id < len(g.System.Nodes) {
@@ -259,7 +261,8 @@ func (t *Stepper) Take(step Step) Result {
 func (t *Stepper) execute(step Step) Result {
 	result, effects, fingerprint := t.scan(step.Input)
 	if len(t.unknown) > 0 {
-		// An address that a second execution comes up with again is not new, and may be shared.
+		// If a second execution yields one of the same addresses, neither allocated it, and it may be a shared
+		// object.
 		first := slices.Clone(t.unknown)
 		result, effects, fingerprint = t.scan(step.Input)
 		if slices.ContainsFunc(t.unknown, func(at unsafe.Pointer) bool { return slices.Contains(first, at) }) {
@@ -321,7 +324,7 @@ func (t *Stepper) afresh(path []Input) any {
 	return subject
 }
 
-// learn finds what the step that was just taken shares with the same step of a new node.
+// learn runs the last step again on a newly built node, and records as shared whatever both results point to.
 func (t *Stepper) learn(in Input, effects check.Effects) {
 	twin := t.afresh(t.path)
 	again := t.run(twin, in)

@@ -104,12 +104,12 @@ func ReadCases(from *bufio.Reader) (*Cases, error) {
 	return p, json.Unmarshal(body, p)
 }
 
-// AbstractState stands for the runs that have made certain leading outputs, in any order,
-// and moved the monitor by certain events, in one order. Of all other outputs it
-// knows only which might have been made, and of each node which states it might
-// be in, whatever the others have done.
+// AbstractState stands for all runs that have produced the same leading outputs (see [check.System.Leads]), in
+// any order, and have changed the monitor's state by the same sequence of events. It over-approximates
+// everything else: it has the outputs that any of those runs might have produced, and for each node separately
+// the states that it might be in.
 type AbstractState struct {
-	// Leads is those outputs, sorted by content, and Turns is those events.
+	// Leads is the leading outputs, sorted by content. Turns is the events that changed the monitor, in order.
 	Leads, Turns []local.Output
 	Monitor      local.Monitor
 	// Might has every output of those runs, and Limits the most that each node has spent.
@@ -117,7 +117,7 @@ type AbstractState struct {
 	Limits []local.Spent
 	// Next has, for each node, the effects that a further step might have.
 	Next []local.Bits
-	// Cut has a bit for each budget that might stop a further step.
+	// Cut has a bit for each budget whose limit might prevent a further step.
 	Cut uint16
 
 	// roots holds, for each node, lists of points in which a run enters the abstract state.
@@ -195,7 +195,8 @@ func (s *Abstraction) Run(ctx context.Context, workers int, visit func(*Abstract
 	for range cap(idle) {
 		idle <- &filler{Abstraction: s, leads: map[local.Effect][]local.Output{}}
 	}
-	// A rank must be filled before the next begins, but need not have been visited.
+	// All abstract states of one rank must be filled before the next rank begins. Calls of visit may still be
+	// running then.
 	var filling, visiting sync.WaitGroup
 	for ; len(s.waiting) > 0 && ctx.Err() == nil; filling.Wait() {
 		for _, o := range s.takeLowest() {
@@ -279,7 +280,8 @@ func follow(from local.Point, e local.Edge, inbox local.Bits, limit local.Spent)
 	return to, (!e.Delivery || inbox.Has(uint32(e.Input))) && to.Spent.Within(limit)
 }
 
-// filler closes abstract states under the steps that stay in them. Each worker has one.
+// filler computes the closure of an abstract state: all that its nodes can reach by steps that do not leave
+// it. Each worker has one.
 type filler struct {
 	*Abstraction
 	*AbstractState

@@ -141,13 +141,14 @@ func allPaths(ctx context.Context, g *local.Graph, o *AbstractState, node int, l
 	return p.trimmed()
 }
 
-// narrow leaves out of c the paths that no run has, as far as it can tell, and
-// returns nil if a node has none left.
+// narrow removes from c the paths that it can show to be part of no run. It returns nil if a node has none
+// left.
 //
-// It lets all nodes go along all their arcs at once, each delivery waiting until
-// some arc has sent its message, and each turn for the turn before. By induction on
-// a run's steps, that takes every arc of the run. So the other arcs can go, and with
-// them those that no longer lead to a path's end; then less is sent, and so on.
+// It computes what is reachable if all nodes follow all their arcs at once, where a delivery waits until some
+// arc has sent its message, and a turn (an event that changes the monitor) waits for the turn before. By
+// induction on its steps, every arc of a real run is reached. So the other arcs can be removed, and so can
+// those that no longer lead to the end of a path. Then fewer messages are sent, and it repeats until nothing
+// changes.
 func (c *Case) narrow() *Case {
 	if slices.Contains(c.Paths, nil) {
 		return nil
@@ -170,16 +171,16 @@ func (c *Case) narrow() *Case {
 	return c
 }
 
-// flood is how far the nodes of a case get.
+// flood is the reachability computation that narrow describes.
 type flood struct {
 	*Case
 	nodes []front
-	// effects and turns are those that have been had.
+	// effects holds the effects of the arcs taken so far, and turns is the latest turn among them.
 	effects local.Bits
 	turns   uint8
 }
 
-// front is how far one node gets.
+// front is one node's part of a flood.
 type front struct {
 	limit   local.Spent
 	inbox   local.Bits
@@ -265,7 +266,8 @@ type Paths struct {
 	arcs     []Arc
 }
 
-// Vertex is a state of the node, together with something of its past.
+// Vertex is a state of the node. One state can be several vertices, which differ in what the node has sent:
+// see having.
 type Vertex struct {
 	// Spent is no more than it takes to get here.
 	Spent local.Spent
@@ -353,8 +355,8 @@ func (p *Paths) having(g *local.Graph, o local.Output, turn uint8) *Paths {
 	return result.trimmed()
 }
 
-// reckon works out anew the least that it takes to get to each vertex. A state
-// that is free to reach may cost more after an output.
+// reckon recomputes the least that must be spent to reach each vertex. A state that is free to reach may cost
+// more on the paths that have a given output.
 func (p *Paths) reckon(limit local.Spent) {
 	for v := range p.Vertices[1:] {
 		p.Vertices[v+1].Spent = limit

@@ -67,7 +67,7 @@ type View struct {
 	Covers []uint32
 }
 
-// Exit claims that steps with Effect lead into the view To.
+// Exit claims that the steps from a view that have this Effect lead into the view To.
 type Exit struct {
 	Effect local.Effect
 	Spent  local.Spent
@@ -164,7 +164,8 @@ func (p *Proof) successors(box uint32, n int, to []uint32) []uint32 {
 	return to
 }
 
-// spare returns what is left of the budgets in a box, if they allow it at all.
+// spare returns what is left of the budgets in a box, or a flaw if its views have spent too much or stop short
+// of that.
 func (p *Proof) spare(views []uint32) (local.Spent, *Flaw) {
 	spare := p.Graph.Limit
 	for _, view := range views {
@@ -348,7 +349,7 @@ func (p *Proof) CheckViews(ctx context.Context, workers int, views []uint32) (fl
 type viewChecker struct {
 	*Proof
 	ctx context.Context
-	// loud holds where the steps that are not silent lead, by their effect.
+	// visible holds the targets of the steps that are not silent, by their effect.
 	visible         map[local.Effect][]local.Point
 	states, targets local.Set
 }
@@ -367,7 +368,8 @@ func (c *viewChecker) check(id uint32) *Flaw {
 		for _, to := range c.visible[effect] {
 			c.targets.Add(to)
 		}
-		// The targets mostly lead to one another, so first try without leaving them.
+		// Most targets can be reached from the exit's roots through other targets, so try that smaller walk
+		// first.
 		missing := c.uncovered(v, effect, c.visible[effect], &c.targets)
 		if len(missing) > 0 && len(c.uncovered(v, effect, missing, nil)) > 0 {
 			return flaw([]uint32{id}, "in view %d, it does not cover all that follows from %s at %s",
@@ -392,7 +394,7 @@ func (c *viewChecker) uncovered(v *View, effect local.Effect, points []local.Poi
 	return points
 }
 
-// walk sets c.states to the states of v, and calls loud for each step from them
+// walk sets c.states to the states of v, and calls visible for each step from them
 // that is not silent. If within is set, it leaves out what is not in there.
 func (c *viewChecker) walk(v *View, within *local.Set, visible func(local.Effect, local.Point)) {
 	c.states.Reset()

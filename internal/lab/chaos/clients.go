@@ -23,12 +23,14 @@ import (
 )
 
 const (
-	// httpPatience outlasts every deadline that is promised to a plain request.
+	// httpPatience is the timeout of an HTTP request. It is longer than any deadline that Verdict promises
+	// one.
 	httpPatience = history.Patience + time.Second
-	// clientPatience lets a call of the Go client stay pending through the longest
-	// outage, and until its answer is due.
+	// clientPatience is the timeout of a call of the Go client. It lets the call stay pending through the
+	// longest outage, and until its answer is due.
 	clientPatience = 90 * time.Second
-	// loadPatience is less, so that an outage does not pile up all of the load.
+	// loadPatience is the timeout of the workload's calls. It is shorter, so that they do not all pile up in
+	// an outage.
 	loadPatience = 10 * time.Second
 )
 
@@ -42,7 +44,8 @@ const (
 	Proxy    = "proxy"
 )
 
-// Kinds lists the kinds of client, and AllClients is a mix of them in twentieths.
+// Kinds lists the kinds of client. AllClients is a mix of them, in which each entry sends a twentieth of the
+// load.
 var (
 	Kinds      = []string{HTTP1, HTTP2, GRPC, Batch, GoClient, Proxy}
 	AllClients = slices.Concat(slices.Repeat([]string{HTTP1}, 7), slices.Repeat([]string{HTTP2, GRPC}, 3), slices.Repeat([]string{GoClient}, 4), []string{Batch, Proxy, Proxy})
@@ -127,8 +130,8 @@ func checkRights(ctx context.Context, endpoints []string, as access.Client) erro
 	return nil // any other failure is for the run to record
 }
 
-// dropIdle closes unused connections before a node does, which a request that
-// then picked one would take for silence.
+// dropIdle closes idle connections before the node does. A request on one that the node had just closed would
+// fail, and the node would be blamed.
 func (c *clients) dropIdle() {
 	for _, node := range c.nodes {
 		node.Close()
@@ -291,16 +294,16 @@ func outcome(a load.Answer) history.Outcome {
 // holds one until it is refused, and the process would run out of files.
 const loadConnections = 15000
 
-// connections is one budget for all nodes, since a share for each would not do:
-// when a frozen node dies, all of its callers turn to the next in the same instant.
+// connections limits the open connections to all nodes together. A limit for each node would be too low: when
+// a frozen node dies, all of its callers turn to the next node in the same instant.
 type connections struct {
 	nodes []*load.HTTP
 	most  int
 	inUse atomic.Int64
 }
 
-// take reports whether a request to a node can have a connection, and if so must
-// be followed by release. Only connections in use can stand in its way.
+// take reports whether a request to a node can have a connection, and if so must be followed by release. At
+// the limit it closes an idle connection to make room, so it fails only if all are in use.
 func (c *connections) take(node int) bool {
 	inUse := int(c.inUse.Add(1))
 	if inUse > c.most {

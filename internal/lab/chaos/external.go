@@ -22,9 +22,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// external is what a run knows of a cluster that somebody else fails, and keeps a
-// log of. Such a cluster may be large, and lose ten nodes while no group loses more
-// than one. So what it owes is worked out for each group, from that one's holders.
+// external is what a run knows of a cluster whose faults somebody else injects and logs. Such a cluster may be
+// large, and lose ten nodes while no group loses more than one. So the deadlines for answers are worked out
+// for each group, from the state of the nodes that hold its seats.
 type external struct {
 	readyPoller
 	endpoints []string
@@ -262,7 +262,7 @@ func (l *readyPoller) readyAfter(since time.Duration, nodes []int) (took time.Du
 	return took
 }
 
-// judgeExits finds out a node that stops listening while it is meant to run.
+// judgeExits reports a node that stops listening while it is meant to run.
 func (l *readyPoller) judgeExits(node int, awake []history.Span, found history.Findings) {
 	for _, span := range awake {
 		listened, exited := false, false
@@ -353,9 +353,9 @@ func (f loggedFault) mends() bool {
 	return slices.Contains([]string{"start", "resume", "heal", "mend-disk", "settle"}, f.Do) || (f.Do == "delay" || f.Do == "loss") && f.Ms+f.Share == 0
 }
 
-// replay returns the state log of logged faults, and of what the nodes said meanwhile. While
-// some faults are under way, any of them may have taken effect, so a period holds the two
-// extremes: only those that harm have, or only those that mend.
+// replay builds the state log from the logged faults, and from the nodes' answers to /readyz. A fault takes
+// effect at an unknown time within its span. So a period in which some are under way holds both extremes: only
+// the harmful faults have taken effect, or only the repairs have.
 func replay(healthy local.State, log []loggedFault, polls []poll) *stateLog {
 	times := []time.Duration{-history.Settling} // the cluster is taken to have been up before the run
 	c := new(stateLog)
@@ -395,8 +395,8 @@ func replay(healthy local.State, log []loggedFault, polls []poll) *stateLog {
 	return c
 }
 
-// concerned returns the nodes of each fault. One that names none, as a heal
-// does, concerns those of the last.
+// concerned returns the nodes that each fault affects. One that names none, such as a heal, affects those of
+// the fault before it.
 func concerned(log []loggedFault) [][]int {
 	nodes := make([][]int, len(log))
 	for i, f := range log {

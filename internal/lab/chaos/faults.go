@@ -15,7 +15,7 @@ import (
 // whatever is still pending to fall due.
 const coolDown = history.Settling + history.Patience + time.Second/2
 
-// mending undoes every fault that lasts.
+// mending returns the faults that undo all lasting ones, and leave the nodes running and connected.
 func mending(nodes []int) (faults []workload.Fault) {
 	for _, verb := range []string{"heal", "delay", "loss"} {
 		faults = append(faults, workload.Fault{Do: verb})
@@ -68,8 +68,8 @@ func (r *run) mend(ctx context.Context) error {
 	return cmp.Or(err, ctx.Err())
 }
 
-// strike does one fault. It fails only if the fault could not be done: what the
-// nodes do wrong in turn is a finding.
+// strike injects one fault. It fails only if that could not be done. If the nodes misbehave as a result, that
+// is recorded as a broken promise.
 func (r *run) strike(ctx context.Context, f workload.Fault) error {
 	r.say("%s", describe(f))
 	r.striking.Lock()
@@ -151,7 +151,8 @@ func (r *run) watchNode(ctx context.Context, node int) {
 	})
 }
 
-// noticeExit needs r.striking, or it could take a kill for a crash.
+// noticeExit reports a node that has exited by itself. The caller must hold r.striking, or a kill under way
+// could be taken for a crash.
 func (r *run) noticeExit(node int) {
 	n := r.cluster.Nodes[node]
 	if s, _ := r.stateLog.current(); s.awake(node) && !n.Running() {
@@ -161,8 +162,7 @@ func (r *run) noticeExit(node int) {
 	}
 }
 
-// watchDeadlines tells the log of missed deadlines while the run goes on. The
-// report does not rest on it.
+// watchDeadlines logs missed deadlines while the run goes on. The final report judges them again by itself.
 func (r *run) watchDeadlines(ctx context.Context) {
 	const interval = 10 * time.Second
 	for ctx.Err() == nil {
@@ -170,7 +170,8 @@ func (r *run) watchDeadlines(ctx context.Context) {
 		now := r.now()
 		recent := r.stateLog.since(now - interval - clientPatience - history.Settling)
 		last, _ := recent.current()
-		// If the machine is being held up, that is noted only afterwards.
+		// The last two seconds are left for the next round, since a stall of this machine is known only once
+		// it is over.
 		for _, burst := range r.history.Missed(recent.reach(now, last.everyNode()), now-history.Patience) {
 			r.say("BROKEN: %s", burst)
 		}

@@ -24,8 +24,8 @@ const probeInterval = 100 * time.Millisecond
 type prober struct {
 	*clients
 	prefix string
-	// mix, if it has several kinds of client, is used for the probes too. They then
-	// also question the load's slots, so many in each interval.
+	// If mix has several kinds of client, the probes use them all. They then also ask about loadSlots of the
+	// workload's own slots in each probeInterval.
 	mix       []string
 	loadSlots int
 
@@ -71,7 +71,7 @@ func (w *prober) newProposal(count int) workload.Request {
 	return p
 }
 
-// propose races a reader, and then straight away asks others what became of it.
+// propose sends a proposal and a read of its slot at once, and then asks other nodes for the result.
 func (w *prober) propose(ctx context.Context, node int, p workload.Request) {
 	w.mu.Lock()
 	w.proposals = append(w.proposals, p)

@@ -9,10 +9,10 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// What the cluster owes its clients, worked out from the faults alone. A node's word
-// that it has caught up can make answers owed sooner, and never later.
+// This file works out when promise 4 obliges the cluster to answer, from the faults alone. A node that says
+// that it has caught up can bring that time forward, and can never put it off.
 
-// memory is how far a node's disk can be counted on.
+// memory says how far a node's disk can be relied on.
 type memory uint8
 
 const (
@@ -25,20 +25,21 @@ const (
 	rotten
 )
 
-// longestDelay is the most by which a link may be delayed and still connect.
+// longestDelay is the greatest delay at which a link still counts as connected.
 const longestDelay = 50 * time.Millisecond
 
-// longestFlush is the most by which a disk may be slowed and still owe its votes.
+// longestFlush is the greatest delay of each flush at which a node is still required to vote.
 const longestFlush = 150 * time.Millisecond
 
-// situation is all that is wrong with the cluster at one time.
+// situation is the faults in force on the cluster at one time.
 type situation struct {
 	faults local.State
 	memory []memory
 	harmed []int // for each node, how many faults have struck its memory
 	// tolerance is how many of its replicas a group can do without.
 	tolerance int
-	// leaving has a bit for each node whose process is ending. It owes nothing more, and may yet send something.
+	// leaving has a bit for each node whose process is exiting. It need not answer any more, but may still
+	// send messages.
 	leaving uint64
 	// tls says that nodes check each other's certificates, and so take no new link from a node that was removed.
 	// latecomers has a bit for each node that was started after its removal had begun, and so needs such links.
@@ -113,7 +114,7 @@ func (s situation) present(node int) bool {
 	return s.faults[node].Role != local.Outside || s.faults[node].Process != local.Down
 }
 
-// votes reports whether a node must vote, if its memory may be as bad as worst.
+// votes reports whether a node is required to vote. A node whose memory is worse than worst is not.
 func (s situation) votes(node int, worst memory) bool {
 	n := s.faults[node]
 	working := n.Disk.Flush <= longestFlush && n.Disk == local.DiskCondition{Flush: n.Disk.Flush}
@@ -133,11 +134,10 @@ func (s situation) connected(a, b int) bool {
 	return clear(a, b) && clear(b, a)
 }
 
-// served reports whether the client's node is connected to all of some holders but
-// a few, and whether those all vote and are connected. If the few are no more than
-// a group can do without, every group of theirs then has its majority. A seat that
-// is changing hands counts as that of the node that joins or leaves.
-// With one node more than a majority, rebooted nodes count too: see docs/failures.md.
+// served reports whether a client's node must be able to answer: all the holders but those in few vote, and
+// are connected to each other and to that node. few must be no more nodes than a group can do without, so that
+// each of the holders' groups has a majority. A seat that is changing hands counts as that of the node that
+// joins or leaves. If there is one node more than a majority, rebooted nodes count too: see docs/failures.md.
 func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool { return s.faults[node].Role != local.Outside && !slices.Contains(few, node) }
 	if client != history.AnyNode && !s.awake(client) {

@@ -26,9 +26,9 @@ type stateLog struct {
 	hostStalls []history.Span   // when this machine, and so every node, was held up
 }
 
-// period lasts until the next one. While a fault is being done, the cluster may
-// be in any of several situations, and owes only what it owes in all of them.
-// The last of them is what the fault leaves.
+// period lasts until the next one begins. While a fault is being injected, the cluster may be in any of
+// several situations, and must answer only if it must in all of them. The last situation is the one after the
+// fault.
 type period struct {
 	from       time.Duration
 	situations []situation
@@ -105,12 +105,12 @@ func (c *stateLog) since(from time.Duration) *stateLog {
 	return &stateLog{now: c.now, periods: slices.Clone(c.periods[max(first-1, 0):]), hostStalls: slices.Clone(c.hostStalls)}
 }
 
-// surely returns the longest stretches before end in which something surely held.
+// surely returns the maximal spans before end in which holds is true of every possible situation.
 func (c *stateLog) surely(end time.Duration, holds func(situation) bool) []history.Span {
 	return c.spans(end, func(p period) bool { return p.all(holds) })
 }
 
-// perhaps returns those in which it may have held.
+// perhaps returns the spans in which it is true of at least one.
 func (c *stateLog) perhaps(end time.Duration, holds func(situation) bool) []history.Span {
 	return c.spans(end, func(p period) bool { return slices.ContainsFunc(p.situations, holds) })
 }
@@ -183,8 +183,8 @@ func (c *stateLog) withDeadlines(end time.Duration, holders []int) *stateLog {
 	return out
 }
 
-// reach returns what each node, and the Go client, could count on before end,
-// from the groups whose seats are among the given holders.
+// reach returns the spans before end in which each node, and the Go client, had to answer or to refuse, for
+// the groups whose seats are among the given holders.
 func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach {
 	c = c.withDeadlines(end, holders)
 	first := c.periods[0].latest()
@@ -199,8 +199,9 @@ func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach
 	all := map[int]history.Reach{}
 	for node := history.AnyNode; node < len(first.faults); node++ {
 		var r history.Reach
-		// A span is about one set of nodes throughout: replies can be gathered from
-		// a majority that was never there all at once.
+		// Spans are computed for each set of nodes separately. A promise of progress needs one and the same
+		// majority throughout, and a node whose minority keeps changing can rightly gather a majority's
+		// replies over time.
 		for _, few := range absentees {
 			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, holders, few) })...)
 		}
@@ -240,7 +241,7 @@ func overlap(a, b []history.Span) (both []history.Span) {
 	return history.Outermost(both)
 }
 
-// smallSides returns each set of nodes that was cut off with few of the holders, or none.
+// smallSides returns each set of nodes that a fault cut off, and that has at most few of the holders.
 func (c *stateLog) smallSides(holders []int, few int) (sides [][]int) {
 	for _, f := range c.faults {
 		inside := slices.DeleteFunc(slices.Clone(holders), func(node int) bool { return !slices.Contains(f.Nodes.Numbers, node) })
@@ -286,8 +287,9 @@ func divide(h *history.History, layout *topology.Map, held [][]int) (cohorts []c
 	return cohorts
 }
 
-// cohorts returns the parts of the record that are judged apart. With more nodes than seats, some groups may
-// have a majority while others have none. If the run does not know who held which, any node may have.
+// cohorts returns the parts of the record that are judged separately. With more nodes than seats, some groups
+// may have a majority while others have none. If the run does not know which nodes hold which group, it takes
+// every node for a holder.
 func (r *run) cohorts() ([]cohort, error) {
 	if o := r.external; o != nil && r.FaultLog != "" {
 		return divide(r.history, o.layout, o.held), nil

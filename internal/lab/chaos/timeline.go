@@ -63,7 +63,7 @@ func (s situation) mostCut(node int) bool {
 	return lost[node] > 0 && lost[node] == slices.Max(lost)
 }
 
-// moments are the faults that leave no stripe, and so are named in the lane.
+// moments are the faults that take no time, so that the lane shows their name in place of a stripe.
 var moments = []string{"wipe", "snapshot", "restore", "corrupt", "truncate", "rot", "reboot", "power-loss", "reset"}
 
 // timeline draws a run as SVG: a lane for each node, over the clients' waits.
@@ -136,7 +136,7 @@ func (t *timeline) lane(c *stateLog, node int) {
 	t.y += laneHeight
 }
 
-// owed shows when the promise of progress was being held to.
+// owed shows when promise 4 required answers.
 func (t *timeline) owed(c *stateLog, served []history.Span) {
 	t.y += 8
 	t.label(t.y+8, "answers owed")

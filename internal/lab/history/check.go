@@ -175,9 +175,9 @@ const searchPatience = 10 * time.Second
 // register is the specification of a slot.
 type register struct {
 	winner proposal // zero until the decision
-	// undecidedLeft counts the reads that said "undecided" and have no place in
-	// the order yet. None can follow the decision, so saying that it waits for
-	// them rejects nothing, and spares the search every subset of forty racers.
+	// undecidedLeft counts the reads that said "undecided" and are not yet placed in the order. All of them
+	// must come before the decision. Requiring that up front rejects no valid history, and saves Porcupine
+	// from trying every subset of up to forty racing proposals.
 	undecidedLeft int
 }
 
@@ -201,9 +201,9 @@ func (r register) step(o op) (bool, register) {
 // linearizable reports whether the requests of a decided slot could have
 // happened one at a time, each at some moment between its start and its end.
 //
-// A proposal without an answer never ends. Unless it is among winners it is
-// left out, as it can always go last. Leaving out can only make a history
-// harder to explain, so a mistake there could not hide a breach.
+// A proposal without an answer may take effect at any later time. Unless it is among winners it is left out,
+// since it could always be placed last. Leaving one out only removes possible orders, so a mistake there could
+// not hide a breach.
 func linearizable(ops []op, winners map[proposal]bool) bool {
 	var start register
 	calls := make([]porcupine.Operation, 0, len(ops))

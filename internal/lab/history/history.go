@@ -74,7 +74,7 @@ type Request struct {
 	Error      string `json:",omitempty"` // the reason, if there was no answer
 }
 
-// op is a Request boiled down, so that tens of millions fit in memory.
+// op is a compact form of a Request, so that tens of millions fit in memory.
 type op struct {
 	start, end time.Duration
 	proposal   proposal // zero for a read
@@ -210,7 +210,7 @@ func firstTold(ops []op) (first op, ok bool) {
 	return first, ok
 }
 
-// story lists a slot's requests in the order of their starts.
+// story prints a slot's requests in the order of their starts.
 func story(ops []op) string {
 	const most = 24
 	ops = slices.SortedFunc(slices.Values(ops), func(a, b op) int { return cmp.Compare(a.start, b.start) })

@@ -26,8 +26,8 @@ func Covered(spans []Span, from, to time.Duration) bool {
 	return slices.ContainsFunc(spans, func(s Span) bool { return s.Covers(from, to) })
 }
 
-// Reach says what is known for certain about one node's place in the cluster,
-// or about the Go client's. Spans may overlap, and other times are not judged.
+// Reach holds the spans of a run in which a node, or the Go client, was certainly in each of these conditions.
+// Spans may overlap. Requests at other times have no deadline.
 type Reach struct {
 	// Awake: its process runs.
 	Awake []Span
@@ -63,7 +63,7 @@ func outermost(reach map[int]Reach) map[int]Reach {
 	return sorted
 }
 
-// meeting returns those of the outermost spans that a request overlaps.
+// meeting returns the spans that a request overlaps. They must be a result of Outermost.
 func meeting(spans []Span, o op) []Span {
 	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].To >= o.start }):]
 	return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].From > o.end })]
@@ -83,9 +83,10 @@ func (s slotCheck) timing(reach map[int]Reach) {
 // reachedNode reports whether the request was sent to one node, which answers for it.
 func (o op) reachedNode() bool { return o.node != AnyNode && o.outcome != Unsent }
 
-// progress holds a request to the earliest deadline that a majority sets it.
-// Once the majority has settled, a refusal or a broken connection is a breach, even
-// for a request that began earlier. Only its caller may give that one up before it is due.
+// progress judges promise 4: a request must be answered by the earliest deadline that any span with a majority
+// gives it. Once that majority has been up for Settling, a refusal or a broken connection is a breach, even
+// for a request that began earlier. Such an earlier request may still be given up by its caller before it is
+// due.
 func (s slotCheck) progress(o op, served []Span) (kept bool) {
 	tested := false
 	for _, span := range served {
@@ -115,9 +116,9 @@ func (s slotCheck) promptness(o op, awake []Span) (kept bool) {
 	return s.judge(Prompt, o.end <= due && (o.answered() || o.refused() || o.outcome == Garbled || !Covered(awake, o.start-Settling, due)), o)
 }
 
-// guessing allows a stranded node one kind of answer: a decision that it may
-// have learnt before it was stranded. One that is only unheard may still hear of
-// any decision, but cannot ask whether there is none.
+// guessing judges that a minority does not guess. A stranded node may answer only with a decision that it
+// could have learnt before it was cut off. An unheard node can still learn any decision, but must not say
+// "undecided", since it cannot ask a majority.
 func (s slotCheck) guessing(o op, stranded, unheard []Span) {
 	for _, span := range stranded {
 		if span.Covers(o.start, o.end) {

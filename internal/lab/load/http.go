@@ -174,9 +174,10 @@ func checkProblem(resp *http.Response, body []byte) error {
 	return p.check()
 }
 
-// keepAlive finds a connection whose other end has lost power. Only a packet from the client can,
-// so one goes out before that machine has been back for five seconds and owes an answer.
-// A frozen or slow node gains nothing by it: its kernel replies, and the request goes on waiting.
+// keepAlive detects a connection whose other end has lost power, which the client learns only when it sends a
+// packet. The probes are four seconds apart, so one is sent before the rebooted machine has been up for the
+// five seconds of promise 4. A frozen or slow node is not affected: its kernel answers the probe, and the
+// request goes on waiting.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 4 * time.Second, Interval: 4 * time.Second}
 
 func probeOften(conn net.Conn) {

@@ -27,8 +27,8 @@ type ledger struct {
 type ledgerShard struct {
 	sync.Mutex
 	decisions map[slotID]decision
-	// hopefuls counts, for each value offered to an undecided slot, the
-	// proposals that have not been told that they lost.
+	// hopefuls counts, for each value proposed for an undecided slot, the proposals that may still be the
+	// winner.
 	hopefuls map[offer]int32
 }
 

@@ -13,8 +13,8 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
-// Policy is how a request gets its answer from several Targets. It is about
-// what a plain load balancer does, and knows nothing of the system behind it.
+// Policy says how a request is sent to several Targets and retried. By default it does roughly what a plain
+// load balancer does, and knows nothing of the system behind it.
 //
 // A request goes to a random node. If that node's connection fails, or it is
 // silent for Patience, the request goes to another, under the same key, and so
@@ -70,7 +70,7 @@ type caller struct {
 	record  func(Attempt)
 
 	origin  time.Time
-	shunned []atomic.Int64 // for each target, its next probe in ns from origin; 0 if it is well
+	shunned []atomic.Int64 // for each failing target, when to try it again, in ns from origin; 0 if it is healthy
 	turns   chan struct{}  // holds a token for each request in flight; nil without a limit
 
 	retries, ownErrors atomic.Int64

@@ -195,9 +195,8 @@ func (t *tally) figures(end time.Duration) Figures {
 	return f
 }
 
-// stall finds the longest time with no decision: from the planned start of a
-// proposal on an undecided slot until any such proposal is answered. Time in
-// which nobody was proposing is no stall.
+// stall finds the longest time with no decision: from the planned start of a proposal on an undecided slot
+// until any such proposal is answered. Time in which nobody was proposing does not count.
 type stall struct {
 	waiting        bool
 	since, longest time.Duration

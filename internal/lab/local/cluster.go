@@ -27,7 +27,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
-// crowd is the number of nodes beyond which each runs Go code on one thread only.
+// In a cluster of more than crowd nodes, each runs with GOMAXPROCS=1.
 const crowd = 32
 
 // Config describes a local cluster.
@@ -291,7 +291,7 @@ func (c *Cluster) secure() error {
 	return each(c.Nodes, c.certify)
 }
 
-// certify makes a node serve TLS, if the cluster does.
+// certify gives a node a certificate and the flag --tls, if the cluster has TLS.
 func (c *Cluster) certify(n *Node) error {
 	if c.authority == nil {
 		return nil

@@ -15,12 +15,12 @@ import (
 
 // verb is one kind of fault. Any of its parts may be missing.
 type verb struct {
-	// node says what lasts of it on each node named. link says what lasts on
-	// each link that route picks.
+	// node and link update the State: node for each node that the fault names, and link for each link that
+	// route selects.
 	node  func(*NodeState, workload.Fault)
 	link  func(*Link, workload.Fault)
 	route func(f workload.Fault, from, to int) bool
-	// act does what the network and the disks do not do by following the State.
+	// act does whatever else the fault needs. The network and the disks follow the State by themselves.
 	act func(*Rig, context.Context, workload.Fault) error
 
 	needs equipment

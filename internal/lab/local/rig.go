@@ -145,7 +145,8 @@ func (r *Rig) fitProxies() (err error) {
 	return nil
 }
 
-// dialler relies on nodes getting their ids in the order of their numbers, from 1.
+// dialler reads which node opened a connection. It relies on nodes getting their ids in the order of their
+// numbers, from 1.
 func dialler(conn io.Reader) (int, []byte, error) {
 	id, greeting, err := peer.ReadDialler(conn)
 	return int(id) - 1, greeting, err

@@ -276,8 +276,8 @@ func zipf(random *rand.Rand, s float64, n int) int {
 const (
 	// lateShare is the share of an open revisit's requests that are proposals.
 	lateShare = 0.2
-	// longestStride limits how many slots are passed over for one request. Each
-	// takes a microsecond to plan, which would make the generator late.
+	// longestStride limits how many of the earlier run's slots are skipped between two requests. Each takes a
+	// microsecond to plan, and too many would make the generator late.
 	longestStride = 100
 )
 
