@@ -320,14 +320,14 @@ func (c *call) avoids(id uint32) bool {
 }
 
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.
-// Those to be avoided come last.
+// Those to be avoided come last, and so do those whose connection broke: a link that keeps breaking would take every turn.
 func (c *call) choose(now time.Time) *attempt {
 	n, alone := c.node, c.alone() || c.node.forwards.refused.Load() && c.inMinority() && c.node.Busy()
 	seats := n.Map().Groups[c.route.Group]
 	for _, lastResort := range [...]bool{false, true} {
 		for _, seat := range c.route.Order[:c.route.Size] {
 			a, id := &c.attempts[seat], seats[seat].Node
-			if a.state != unasked || id != n.id && (alone || n.peers.Down(id)) || !lastResort && c.avoids(id) {
+			if a.state != unasked || id != n.id && (alone || n.peers.Down(id)) || !lastResort && (c.avoids(id) || !a.since.IsZero()) {
 				continue
 			}
 			if slices.ContainsFunc(c.attempts[:], func(a attempt) bool { return a.state == waiting }) {

@@ -89,6 +89,9 @@ func (g *group) send(out *OutputBatch, m *replica.Message) {
 	if m.Kind == replica.Prepare && g.open[m.Slot] != nil {
 		g.open[m.Slot].prepared = true
 	}
+	if m.Kind == replica.Reject && g.rivals.rounds[m.Slot].ballot == m.Ballot {
+		delete(g.rivals.rounds, m.Slot) // such as that of a former home, which every seat rejects
+	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m})
 	} else {

@@ -176,6 +176,11 @@ func TestAReadDoesNotWaitForItsOwnReplicasVoteIfThatWasAbandoned(t *testing.T) {
 			r.hear(accept)
 			time.Sleep(5 * time.Second)
 		},
+		"before a round that it has rejected": func(r distantReplica) {
+			r.hear(accept)
+			time.Sleep(5 * time.Second)
+			r.hear(replica.Message{Kind: replica.Accept})
+		},
 		"for a node that has restarted": func(r distantReplica) {
 			r.hear(accept)
 			r.event(func(*OutputBatch) { r.fakeLinks().brokeWithin = func(uint32, time.Duration) bool { return true } })

@@ -169,6 +169,32 @@ func TestALateReplyToAnEarlierProcessAnswersNobody(t *testing.T) {
 	})
 }
 
+func TestAReplicaWhoseConnectionBrokeIsAskedAgainOnlyAfterTheOthers(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	next, third := c.standIn(c.seatHolder("slot", 1)), c.standIn(c.seatHolder("slot", 2))
+	c.eventually(func() error {
+		home := c.standIn(c.seatHolder("slot", 0))
+		c.start(outsider)
+		defer c.stop(outsider)
+		for _, s := range []*standIn{home, next, third} {
+			s.settle(c, outsider)
+		}
+		c.begin(outsider, propose("slot", "key", "value"))
+		_, err := home.forwarded("slot")
+		if home.Close(); err != nil {
+			return err
+		}
+		home = c.standIn(c.seatHolder("slot", 0))
+		defer home.Close()
+		home.settle(c, outsider)
+		began := time.Now()
+		if _, err := third.forwarded("slot"); err != nil || time.Since(began) > node.Patience*3/2 {
+			return errors.New("the third replica has had to wait for the first twice")
+		}
+		return nil
+	})
+}
+
 // slotAt returns a slot with the prefix whose home is the given node.
 func (c *cluster) slotAt(home uint32, prefix string) string {
 	for i := 0; ; i++ {
