@@ -16,7 +16,7 @@ import (
 	"time"
 	"unicode/utf8"
 
-	"github.com/go-json-experiment/json/jsontext"
+	strict "github.com/go-json-experiment/json"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -76,10 +76,8 @@ func split(s string) (text *string, binary []byte) {
 // is imported stays for ever, and its errors quote no value.
 func (d *Decision) UnmarshalJSON(b []byte) error {
 	var l line
-	decoder := json.NewDecoder(bytes.NewReader(b))
-	decoder.DisallowUnknownFields()
-	// encoding/json would replace bad UTF-8 and lone surrogates, and take the last of two equal names.
-	if !jsontext.Value(b).IsValid() || decoder.Decode(&l) != nil {
+	// encoding/json would replace bad UTF-8 and lone surrogates, and take the last of "value" and "Value".
+	if strict.Unmarshal(b, &l, strict.RejectUnknownMembers(true)) != nil {
 		if c := new(Conflict); json.Unmarshal(b, c) == nil && len(c.Choices) > 0 {
 			return fmt.Errorf("slot %q was decided more than once: replace the line with the decision to keep", c.Slot)
 		}

@@ -42,6 +42,7 @@ func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
 	for _, line := range []string{
 		`null`,
 		`{"slot": "a", "value": "v", "value": "w", "key": "k"}`,
+		`{"slot": "a", "value": "v", "Value": "w", "key": "k"}`,
 		`{"slot": "a", "key": "k"}`,
 		`{"slot": "a", "value": "v"}`,
 		`{"slot": "a", "value": "v", "key": ""}`,

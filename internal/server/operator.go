@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/pprof"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -253,19 +254,36 @@ func (a *api) serveExport(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, page)
 }
 
+var errNoImport = BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
+	admin.MaxBatchDecisions, admin.MaxBatchBytes)
+
+// readImport refuses what a proposal would, since an import cannot be undone either.
+func readImport(w http.ResponseWriter, r *http.Request) (decisions []admin.Decision, keys admin.Keys, p *Problem) {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	keys = admin.Keys{Identity: query.Get("identity"), Verbatim: query.Get("verbatim") == "true"}
+	for name, values := range query {
+		if name != "identity" && name != "verbatim" || len(values) > 1 {
+			err = errors.ErrUnsupported
+		}
+	}
+	if err != nil { // "?dry_run=1" would seem to be honoured
+		return nil, keys, BadRequest.Because("an import takes no query but one identity and verbatim; nothing was proposed")
+	}
+	body, p := readBody(w, r, admin.MaxBatchBytes, errNoImport)
+	if p == errOverloaded {
+		p = Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again")
+	} else if p == nil && (json.Unmarshal(body, &decisions) != nil || len(decisions) > admin.MaxBatchDecisions) {
+		p = errNoImport
+	}
+	return decisions, keys, p
+}
+
 func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
-	var decisions []admin.Decision
-	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, admin.MaxBatchBytes))
-	if errors.Is(err, errOverloaded) {
-		Unavailable.Because("this node has no memory to spare; it is safe to send the same decisions again").ServeHTTP(w, r)
+	decisions, keys, p := readImport(w, r)
+	if p != nil {
+		p.ServeHTTP(w, r)
 		return
 	}
-	if err != nil || json.Unmarshal(body, &decisions) != nil || len(decisions) > admin.MaxBatchDecisions {
-		BadRequest.Because("send a JSON array of at most %d exported decisions and %d bytes; nothing was proposed",
-			admin.MaxBatchDecisions, admin.MaxBatchBytes).ServeHTTP(w, r)
-		return
-	}
-	keys := admin.Keys{Identity: r.URL.Query().Get("identity"), Verbatim: r.URL.Query().Get("verbatim") == "true"}
 	if err := keys.Apply(decisions, a.gate.identities()); err != nil {
 		BadRequest.Because("%v; nothing in this batch was proposed", err).ServeHTTP(w, r)
 		return
@@ -279,7 +297,7 @@ func (a *api) serveImport(w http.ResponseWriter, r *http.Request) {
 			return err
 		})
 	}
-	err = importing.Wait()
+	err := importing.Wait()
 	slots := map[node.Outcome][]string{}
 	result := admin.Imported{Cluster: a.node.Map().Cluster.String(), Conflicts: []string{}}
 	for i, d := range decisions {

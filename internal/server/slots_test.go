@@ -162,6 +162,9 @@ func TestAProposalWhoseMeaningIsInDoubtIsRefused(t *testing.T) {
 		for _, header := range []string{"Content-Range: bytes 3-4/5", "Content-Encoding: gzip", `If-None-Match: "x"`, "If-Match: *", "Verdict-Timeout: 5"} {
 			ask("PUT", "/v1/slots/inv", "ce", header).isProblem(400, "bad-request")
 		}
+		const decisions = `[{"slot": "inv", "value": "v", "key": "k"}]`
+		ask("POST", "/v1/import?dry_run=1", decisions).isProblem(400, "bad-request")
+		ask("POST", "/v1/import", decisions, "Content-Range: bytes 0-42/99").isProblem(400, "bad-request")
 		ask("GET", "/v1/slots/inv?id=1", "").isProblem(400, "bad-request")
 		ask("GET", "/v1/slots/inv", "").isProblem(404, "undecided")
 	})
