@@ -149,11 +149,8 @@ func (s *Store) loadGroup(id uint32, journaled []change) (err error) {
 func (g *Group) remember(writes []replica.Write, cacheSize int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if len(writes) > 0 && len(g.written) != cacheSize {
-		g.written = make(writeCache, cacheSize)
-	}
 	for i := range writes {
-		g.written.put(&writes[i])
+		g.written.put(&writes[i], cacheSize)
 	}
 }
 
@@ -224,7 +221,7 @@ func (g *Group) Discard() error {
 		return err
 	}
 	g.mu.Lock()
-	g.synced, g.sketch, g.written = g.staged, iblt.NewLive(empty), nil
+	g.synced, g.sketch, g.written = g.staged, iblt.NewLive(empty), writeCache{}
 	g.mu.Unlock()
 	go s.compact(groupBounds(recordSpace, g.id))
 	return nil

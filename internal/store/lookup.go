@@ -81,71 +81,91 @@ func (g *Group) Scan(prefix, after string, visit func(replica.Entry) bool) error
 	})
 }
 
-// writeCache is a set-associative cache of a group's latest writes. A slot has at most one entry. Every write of
-// the slot replaces it, and reads never fill the cache, so it is never stale. It may be emptied at any time.
-type writeCache []cacheSet
+// writeCache holds a group's latest writes, in two generations. Every write goes to the young one, and when that is
+// full it replaces the old one. A look-up asks the young one first, and reads never fill the cache, so it is never
+// stale. It may be emptied at any time.
+//
+// The records are kept encoded, because the garbage collector need not look inside bytes. As Go values they were
+// two thirds of its work, for which every request on a small machine waits.
+type writeCache struct{ young, old generation }
 
-// cacheSet is the entries that a slot may occupy; the oldest is evicted first. In a direct-mapped cache the votes
-// of a backlog would evict each other before their decisions arrived, and the node would read its disk just when
-// it is busiest.
-type cacheSet struct {
-	tags    [cacheWays]uint16 // of the slots' hashes, to spare comparing their names
-	oldest  uint8
-	entries [cacheWays]replica.Entry
+// generation is a hash table with linear probing, which is never more than half full.
+type generation struct {
+	index []cached
+	slots int
+	bytes []byte // for each write, its slot and then its record
+}
+
+// cached says where a slot's latest write is. The zero value is a free place.
+type cached struct {
+	tag    uint16 // of the slot's hash, to spare comparing its name
+	record uint16 // its length; one that is too large has none, and hides any older record
+	name   uint32 // its length
+	end    uint32
 }
 
 const (
-	cacheWays = 8
-	// cachedWrites is the total size of a store's caches, divided among its groups. It is a total because a node
-	// has as many slots in flight with 20 groups as with 200, and a slot's vote should still be cached when its
-	// decision arrives.
+	// cachedWrites is how many slots the young generations of a store hold, in total because a node has as many
+	// slots in flight with 20 groups as with 200, and a slot's vote should still be cached when its decision arrives.
 	cachedWrites         = 200 * minCached
 	minCached, maxCached = 128, 2048
-	// maxCachedBytes keeps the caches under 30 MiB.
+	// maxCachedBytes bounds a record, and bytesPerCached a generation's mean, which keeps the caches near 30 MiB at most.
 	maxCachedBytes = 1 << 10
+	bytesPerCached = 512
 )
 
 var slotSeed = maphash.MakeSeed()
 
-// cacheSize returns the length that each group's cache should have.
+// cacheSize returns how many slots a generation should hold.
 func (s *Store) cacheSize() int {
 	s.groupsMu.Lock()
 	defer s.groupsMu.Unlock()
-	return min(max(cachedWrites/max(len(s.groups), 1), minCached), maxCached) / cacheWays
+	return min(max(cachedWrites/max(len(s.groups), 1), minCached), maxCached)
 }
 
-// find returns the slot's set and tag, and its entry if it has one.
-func (c writeCache) find(slot string) (set *cacheSet, tag uint16, entry *replica.Entry) {
-	hash := maphash.String(slotSeed, slot)
-	set, tag = &c[hash%uint64(len(c))], uint16(hash>>48)
-	for i := range set.tags {
-		if set.tags[i] == tag && set.entries[i].Slot == slot {
-			return set, tag, &set.entries[i]
+// find returns the slot's place, which is free if the generation lacks it.
+func (g *generation) find(slot string, hash uint64) *cached {
+	for i := uint32(hash) % uint32(len(g.index)); ; i = (i + 1) % uint32(len(g.index)) {
+		c := &g.index[i]
+		if c.end == 0 || c.tag == uint16(hash>>48) && string(g.name(c)) == slot {
+			return c
 		}
 	}
-	return set, tag, nil
 }
 
-func (c writeCache) get(slot string) (paxos.Record, bool) {
-	if len(c) == 0 || slot == "" {
-		return paxos.Record{}, false
-	}
-	if _, _, entry := c.find(slot); entry != nil {
-		return entry.Record, true
+func (g *generation) name(c *cached) []byte {
+	return g.bytes[c.end-uint32(c.record)-c.name:][:c.name]
+}
+
+func (c *writeCache) get(slot string) (paxos.Record, bool) {
+	hash := maphash.String(slotSeed, slot)
+	for _, g := range [...]*generation{&c.young, &c.old} {
+		if g.slots == 0 {
+			continue
+		}
+		if at := g.find(slot, hash); at.end != 0 {
+			record, err := decodeRecord(g.bytes[at.end-uint32(at.record) : at.end])
+			return record, err == nil
+		}
 	}
 	return paxos.Record{}, false
 }
 
-func (c writeCache) put(w *replica.Write) {
-	set, tag, entry := c.find(w.Slot)
-	if entry == nil {
-		set.tags[set.oldest], entry = tag, &set.entries[set.oldest]
-		set.oldest = (set.oldest + 1) % cacheWays
+func (c *writeCache) put(w *replica.Write, size int) {
+	g, hash := &c.young, maphash.String(slotSeed, w.Slot)
+	if 2*g.slots >= len(g.index) || len(g.bytes) >= size*bytesPerCached {
+		c.old, c.young = c.young, generation{index: append(c.old.index[:0], make([]cached, 2*size)...), bytes: c.old.bytes[:0]}
 	}
-	*entry = replica.Entry{Slot: w.Slot, Record: w.Now}
-	if sizeOfRecord(w.Slot, w.Now) > maxCachedBytes {
-		*entry = replica.Entry{}
+	at := g.find(w.Slot, hash)
+	if at.end == 0 {
+		g.slots++
 	}
+	g.bytes = append(append(g.bytes, 0), w.Slot...) // the zero keeps even an empty name's place from looking free
+	start := len(g.bytes)
+	if sizeOfRecord(w.Slot, w.Now) <= maxCachedBytes {
+		g.bytes = w.Now.Append(g.bytes)
+	}
+	*at = cached{uint16(hash >> 48), uint16(len(g.bytes) - start), uint32(len(w.Slot)), uint32(len(g.bytes))}
 }
 
 // slotFilter is a Bloom filter of the store's slots, so that a new one is looked
