@@ -182,41 +182,45 @@ func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
 }
 
 // journal makes the tails of all change logs durable with one key for each commit, however many groups the commit
-// touches. Its keys form a ring buffer. Before an entry is overwritten, each tail that began in it is stored as a
-// chunk, so every change is in a chunk or in the ring.
+// touches. When it is full, one commit stores every tail as a chunk, and its keys are used again from the first.
+// So every change is in a chunk or in the journal.
 type journal struct {
-	written uint64              // entries, since Open
-	began   map[uint32][]*Group // by place in the ring
+	written uint32   // entries, since it was last emptied
+	groups  []*Group // those with changes in them
 }
 
 // journalTails writes an entry with what this commit added to the tails of groups.
 func (st *stager) journalTails(updates []Update) {
-	j := &st.store.journal
-	place := uint32(j.written % uint64(st.store.limits.journalEntries))
-	for _, g := range j.began[place] {
-		if g.journaled > 0 && g.tailBegan+uint64(st.store.limits.journalEntries) == j.written {
-			st.chunk(g)
-		}
-	}
-	began, entry := j.began[place][:0], st.value[:0]
+	j, entry := &st.store.journal, st.value[:0]
 	for _, u := range updates {
 		g := u.Group
 		if added := g.staged.log.tail[g.journaled:]; len(added) > 0 {
 			if g.journaled == 0 {
-				began, g.tailBegan = append(began, g), j.written
+				j.groups = append(j.groups, g)
 			}
 			entry = append(wire.AppendUint(wire.AppendUint(entry, uint64(g.id)), uint64(len(added))), added...)
 			g.journaled += len(added)
 		}
 	}
-	st.value, j.began[place] = entry, began
-	if len(entry) > 0 {
-		set(st.batch, journalKey(place), entry)
+	if st.value = entry; len(entry) > 0 {
+		set(st.batch, journalKey(j.written), entry)
 		j.written++
 	}
 }
 
-// readJournal returns each group's changes in the ring, in order.
+// emptyJournal stands in for journalTails, and stores every tail as a chunk.
+func (st *stager) emptyJournal(updates []Update) {
+	j := &st.store.journal
+	for _, u := range updates {
+		st.chunk(u.Group)
+	}
+	for _, g := range j.groups {
+		st.chunk(g)
+	}
+	*j = journal{groups: j.groups[:0]}
+}
+
+// readJournal returns each group's changes in the journal, in order.
 func (s *Store) readJournal() (changes map[uint32][]change, err error) {
 	changes = map[uint32][]change{}
 	err = s.iterate(spaceBounds(journalSpace), func(it *pebble.Iterator) (err error) {

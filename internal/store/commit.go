@@ -27,12 +27,21 @@ func (s *Store) Commit(updates []Update) error {
 	if err := s.checkRoom(sizeOf(updates)); err != nil {
 		return err
 	}
+	checkpoint := s.journal.written >= s.limits.journalEntries || s.pending.size() >= pendingBytes
 	err := s.write(func(st *stager) {
 		for _, u := range updates {
 			st.stage(u.Group, u.Batch)
 		}
-		st.journalTails(updates)
+		if checkpoint {
+			st.emptyJournal(updates)
+		} else {
+			st.journalTails(updates)
+		}
 	})
+	if err == nil && checkpoint {
+		s.pending.dropJournal()
+		err = s.use(s.applyPending)
+	}
 	if err != nil {
 		return err
 	}

@@ -19,10 +19,10 @@ import (
 )
 
 const (
-	memTableBytes = 16 << 20
-	memTableStep  = 1 << 20
+	memTableBytes = 8 << 20
+	memTableStep  = 512 << 10
 	// unflushedBytes is how much may wait in memtables before commits do.
-	unflushedBytes = 64 << 20
+	unflushedBytes = 32 << 20
 	// flushedTableBytes is the size of a table that memtables become, and tableBytes of one that a compaction writes.
 	flushedTableBytes = 16 << 20
 	tableBytes        = 16 << 20
@@ -38,7 +38,6 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  make(slotFilter, filterWords),
-		journal: journal{began: map[uint32][]*Group{}},
 		groups:  map[uint32]*Group{},
 
 		compactions: newCompactions(),
@@ -130,6 +129,9 @@ func (l pebbleLogger) Fatalf(format string, args ...any) {
 
 // get calls read with the value of key, if there is one.
 func (s *Store) get(key []byte, read func(value []byte) error) error {
+	if err := s.applyPendingFor(key); err != nil {
+		return err
+	}
 	value, closer, err := s.db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -143,7 +145,10 @@ func (s *Store) get(key []byte, read func(value []byte) error) error {
 // getUnlikely is get for a key that is probably not there. Pebble's Get is
 // quicker to find one, but reads a block of the last level rather than its filter.
 func (s *Store) getUnlikely(key []byte, read func(value []byte) error) error {
-	return s.iterate(&pebble.IterOptions{UseL6Filters: true}, func(it *pebble.Iterator) error {
+	if err := s.applyPendingFor(key); err != nil {
+		return err
+	}
+	return s.iterateApplied(&pebble.IterOptions{UseL6Filters: true}, func(it *pebble.Iterator) error {
 		if !it.SeekPrefixGE(key) {
 			return nil
 		}
@@ -154,6 +159,14 @@ func (s *Store) getUnlikely(key []byte, read func(value []byte) error) error {
 // iterate calls read with a consistent view of the keys in bounds. An error of
 // the iterator is reported, so read may take one for the end of the keys.
 func (s *Store) iterate(bounds *pebble.IterOptions, read func(*pebble.Iterator) error) error {
+	if err := s.applyPending(); err != nil {
+		return err
+	}
+	return s.iterateApplied(bounds, read)
+}
+
+// iterateApplied is iterate without the pending commits.
+func (s *Store) iterateApplied(bounds *pebble.IterOptions, read func(*pebble.Iterator) error) error {
 	it, err := s.db.NewIter(bounds)
 	if err != nil {
 		return err

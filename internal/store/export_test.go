@@ -26,7 +26,7 @@ func (g *Group) ChangesAround(after replica.Cursor, have replica.Summary, meanwh
 }
 
 // FlushTables moves what is in memory to a table.
-func (s *Store) FlushTables() error { return s.db.Flush() }
+func (s *Store) FlushTables() error { return errors.Join(s.applyPending(), s.db.Flush()) }
 
 // Busy reports whether a flush or a compaction is in progress.
 func (s *Store) Busy() bool {
@@ -43,6 +43,9 @@ func Reboot(t *testing.T) {
 
 // BeginFlushingTables is FlushTables in the background.
 func (s *Store) BeginFlushingTables() error {
+	if err := s.applyPending(); err != nil {
+		return err
+	}
 	_, err := s.db.AsyncFlush()
 	return err
 }

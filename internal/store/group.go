@@ -28,7 +28,6 @@ type Group struct {
 	// Guarded by store.writing.
 	staged    groupState  // runs ahead of synced
 	journaled int         // how many bytes of the log's tail the journal has
-	tailBegan uint64      // the journal entry that has the first of them
 	pruned    uint64      // the seq below which the log has been pruned since Open
 	sketched  uint64      // the seq of the stored sketch
 	newSlots  []byte      // the fingerprints of the slots that are new since then

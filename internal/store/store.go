@@ -2,7 +2,7 @@
 // that they share each fsync. It does three things:
 //
 //   - It holds records. Start with commit.go, the only path to the disk, and wal.go, the write-ahead log.
-//     lookup.go reads records back, and this file shows the layout of the keys.
+//     pending.go passes commits on to Pebble, lookup.go reads records back, and this file shows the layout of the keys.
 //   - It works out which records another replica lacks (changes.go), from a log of each group's changes
 //     (changelog.go) and a sketch of its records: an invertible Bloom lookup table (package iblt).
 //   - It detects lost writes, even if Pebble opens without an error (open.go, evidence.go). A running sum
@@ -59,6 +59,8 @@ type Store struct {
 	position position
 	journal  journal
 	stager   stager
+
+	pending pending
 
 	tablesGrew atomic.Bool  // since the log was last told
 	scrubbed   atomic.Bool  // a scrub has begun since Open

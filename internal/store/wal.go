@@ -203,11 +203,11 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 	return b[:n], err
 }
 
-// Pebble's own write-ahead log is disabled. A commit is durable once it is in the store's log, and is then applied
-// to Pebble, which moves whole commits to its tables, the oldest first. So the position that is stored in the
+// Pebble's own write-ahead log is disabled. A commit is durable once it is in the store's log, and is later applied
+// to Pebble (pending.go), which moves whole commits to its tables, the oldest first. So the position that is stored in the
 // tables says which commits Open must replay, and which the log may overwrite.
 
-// persist makes the commit at s.position durable, and applies it.
+// persist makes the commit at s.position durable, and visible to reads.
 func (s *Store) persist(batch *pebble.Batch) error {
 	if s.log == nil {
 		// The first commit of a lineage goes to the tables, and all that was replayed
@@ -220,7 +220,7 @@ func (s *Store) persist(batch *pebble.Batch) error {
 	if err := s.appendToLog(batch); err != nil {
 		return err
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.pending.add(batch.Repr())
 }
 
 // appendToLog is the part of a commit that waits for the disk.
@@ -276,18 +276,12 @@ func (s *Store) replay() error {
 		}
 	}
 	for _, c := range commits {
-		if err := s.apply(c.batch); err != nil {
+		if err = s.pending.add(c.batch); err == nil && s.pending.size() >= pendingBytes {
+			err = s.applyPending()
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return s.loadPosition()
-}
-
-func (s *Store) apply(encoded []byte) error {
-	batch := s.db.NewBatch()
-	defer batch.Close()
-	if err := batch.SetRepr(slices.Clone(encoded)); err != nil { // which keeps the memory
-		return err
-	}
-	return batch.Commit(pebble.NoSync)
+	return cmp.Or(s.applyPending(), s.loadPosition())
 }
