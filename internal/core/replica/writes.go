@@ -1,28 +1,47 @@
 package replica
 
-// keptWrites bounds the memory that a stage keeps for its next batch.
-const keptWrites = 64
+const (
+	// keptWrites bounds the memory that a stage keeps for its next batch.
+	keptWrites = 64
+	// fewWrites are quicker to search one by one than through an index, and most batches have no more.
+	fewWrites = 8
+)
 
 // writes is the records of one batch, in the order in which their slots came.
 // Its memory is used again and again, since every decision passes through here.
 type writes struct {
 	list  []Write
-	index map[string]int
+	index map[string]int // nil unless there are more than fewWrites
 }
 
-func newWrites() writes { return writes{[]Write{}, map[string]int{}} }
+func newWrites() writes { return writes{list: []Write{}} }
 
 // find returns the slot's write, or nil. It is valid until the next add.
 func (w *writes) find(slot string) *Write {
-	if i, ok := w.index[slot]; ok {
-		return &w.list[i]
+	if w.index != nil {
+		if i, ok := w.index[slot]; ok {
+			return &w.list[i]
+		}
+		return nil
+	}
+	for i := range w.list {
+		if w.list[i].Slot == slot {
+			return &w.list[i]
+		}
 	}
 	return nil
 }
 
 func (w *writes) add(write Write) {
-	w.index[write.Slot] = len(w.list)
-	w.list = append(w.list, write)
+	if w.list = append(w.list, write); len(w.list) <= fewWrites {
+		return
+	}
+	if w.index == nil {
+		w.index = make(map[string]int, 4*fewWrites)
+	}
+	for i := len(w.index); i < len(w.list); i++ {
+		w.index[w.list[i].Slot] = i
+	}
 }
 
 func (w *writes) emptied() writes {
@@ -30,6 +49,5 @@ func (w *writes) emptied() writes {
 		return newWrites()
 	}
 	clear(w.list)
-	clear(w.index)
-	return writes{w.list[:0], w.index}
+	return writes{list: w.list[:0]}
 }
