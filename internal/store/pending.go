@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -79,13 +80,16 @@ func (p *pending) add(batch []byte) error {
 		var prefix [8]byte
 		copy(prefix[:], key)
 		o := op{binary.BigEndian.Uint64(prefix[:]), p.spanOf(key), p.spanOf(value), kind}
-		if kind == pebble.InternalKeyKindRangeDelete {
+		switch kind {
+		case pebble.InternalKeyKindRangeDelete:
 			p.ranges = append(p.ranges, o)
-			continue
+		case pebble.InternalKeyKindSet, pebble.InternalKeyKindMerge, pebble.InternalKeyKindDelete:
+			word, bits := p.place(key)
+			*word |= bits
+			p.ops = append(p.ops, o)
+		default:
+			return fmt.Errorf("a commit holds an operation of kind %v", kind)
 		}
-		word, bits := p.place(key)
-		*word |= bits
-		p.ops = append(p.ops, o)
 	}
 }
 
