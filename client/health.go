@@ -11,8 +11,8 @@ import (
 // Failure detection. A node counts as slow or failed only when another replica has answered a call that it did
 // not.
 //
-// Lateness alone proves nothing, since the whole cluster may be slow. So in each hedge delay a link sends just one
-// late attempt to another replica as well (a hedge). If that replica answers first, the node becomes a suspect,
+// Lateness alone proves nothing, since the whole cluster may be slow. So a link sends just one late attempt to
+// another replica as well (a hedge), in each time that a call usually takes. If that replica answers first, the node becomes a suspect,
 // and all its calls move to other nodes at once. Calls skip a suspect until a background probe clears it, so no
 // caller waits to find out whether it has recovered.
 const (
@@ -126,7 +126,8 @@ func (l *link) hedgeOldest() {
 			if age := time.Since(a.since); age < l.hedgeDelay {
 				l.watchFor(l.hedgeDelay - age)
 			} else {
-				l.watchFor(l.hedgeDelay)
+				// The hedge may find no replica free, or one that still waits for this node's round. The next may not.
+				l.watchFor(max(l.hedgeDelay/hedgeFactor, minHedgeDelay))
 				a.call.hedge(a, age)
 			}
 			return

@@ -122,6 +122,21 @@ func TestWhenAFarRegionIsLostCallsSoonGoStraightToANearReplica(t *testing.T) {
 	})
 }
 
+// When a region is lost, the other replicas too are stalled at first, by the rounds that it has left half done.
+func TestAHedgeThatFindsNoReplicaFreeIsSoonTriedAgain(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		const ms = time.Millisecond
+		s.set(behaviour{sync: 100 * ms})
+		s.offer(1000, time.Second, forever).Wait()
+		s.freeze(0)
+		s.set(behaviour{sync: 350 * ms}, 1, 2, 3, 4)
+		time.AfterFunc(250*ms, func() { s.set(behaviour{sync: 100 * ms}, 1, 2, 3, 4) })
+		calls := s.offer(1000, time.Second, forever)
+		calls.Wait()
+		atMost(t, "the longest wait", calls.longest, 750*ms) // a whole hedge delay later it would be 800
+	})
+}
+
 // A winner's retry is answered from memory, and says nothing of how long the next decision will take.
 func TestQuickRetriesDoNotKeepTheWindowNarrowWhereDecisionsAreSlow(t *testing.T) {
 	for name, c := range map[string]struct {
