@@ -87,7 +87,7 @@ func (d *detector) judge(now instant) (late time.Duration, probe bool) {
 
 // Suspects reports whether the node is late by more than cost, which is the time that it would take to move its
 // work to another node. A caller that waits for a node should call Suspects once in every Timeout, since the call
-// is also what sends probes.
+// is what sends probes on a link without traffic.
 func (n *Network) Suspects(node uint32, cost time.Duration) bool {
 	r := n.find(node)
 	if r == nil {

@@ -11,3 +11,6 @@ func (n *Network) Echoed(node uint32) bool {
 	defer l.mu.Unlock()
 	return l.conn != nil && l.conn.pulse.proven != 0
 }
+
+// Probed reports whether a probe to the node is unanswered. Unlike Suspects, it sends none.
+func (n *Network) Probed(node uint32) bool { return n.find(node).detector.probed.Load() != 0 }

@@ -95,6 +95,12 @@ func (l *link) write() {
 	for l.due && l.conn != nil {
 		c, f, now := l.conn, l.queue, l.network.now()
 		l.queue, l.spare, l.due = l.spare, frame{}, false
+		if d := &l.remote.detector; l.lane == Urgent {
+			// A frame that leaves anyway carries the probe, so that a silent node is suspected before anybody asks.
+			if _, overdue := d.judge(now); overdue && d.probed.CompareAndSwap(0, int64(now)) {
+				l.probing = true
+			}
+		}
 		stamps := c.pulse.send(now, f.messages > 0 || l.probing || l.steady.Load())
 		if stamps.Probe, l.probing = l.probing, false; stamps.asks() {
 			l.remote.used.Store(int64(now))

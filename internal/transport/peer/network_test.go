@@ -125,6 +125,22 @@ func TestAStrangerIsPresumedUpUntilItFails(t *testing.T) {
 	one.sees(t, 9, true)
 }
 
+// A replica that is asked to take over a silent node's round would otherwise only then begin to find out.
+func TestTrafficProbesASilentNodeBeforeAnybodyAsksAboutIt(t *testing.T) {
+	t.Parallel()
+	var b book
+	var c cable
+	one, _ := start(t, &b, 1), start(t, &b, 2)
+	c.inFrontOf(t, &b, 2)
+	one.Keep([]uint32{2})
+	one.sees(t, 2, true)
+	c.mute.Store(1)
+	eventually(t, "a probe is sent", func() bool {
+		one.tell(2, peer.Urgent, "swallowed")
+		return one.Probed(2)
+	})
+}
+
 func TestAOneWayCutIsDownAtBothEndsUntilItHeals(t *testing.T) {
 	t.Parallel()
 	for name, lasts := range map[string]time.Duration{"as soon as it is noticed": 0, "after dials have failed": 3 * time.Second} {
