@@ -111,9 +111,13 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if r.ProtoMajor == 1 {
 		// The end of input looks the same whether the caller has gone, or has closed only its half and wants the answer.
-		ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
-		defer cancel()
-		defer context.AfterFunc(r.Context(), func() { time.AfterFunc(halfCloseGrace, cancel) })()
+		ctx := context.WithoutCancel(r.Context())
+		if r.URL.RawQuery != "" { // perhaps a read that waits; any other call ends within callTimeout
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithCancel(ctx)
+			defer cancel()
+			defer context.AfterFunc(r.Context(), func() { time.AfterFunc(halfCloseGrace, cancel) })()
+		}
 		r = r.WithContext(ctx)
 	}
 	if r.URL.Path == stream.ListPath {
