@@ -94,6 +94,11 @@ Now a new holder forgets a copy when that link goes down, and its pages say that
 any other catch-up must be able to end while links flap. What is left is the decisions between its last copy and its claim. To keep those too, it would
 have to copy the old holder after the claim, which takes a second source in one seat and another use of the timer. The page on failures lists it instead.
 
+Twelve schedules of faults during a replacement or a change of home then broke no promise in `verdict chaos --tls`: losses of power
+to all, two rollbacks, a wiped or mute newcomer, a frozen majority. Each ran once, at 700 slots a second.
+Emptying the five founders of a cluster that had grown to ten did not form any group again whose seat had moved, in 14 tries, since the
+others reached them first. The groups that had never moved were formed again, silently. That is as documented, but the page had spoken only of whole clusters.
+
 ## How it is tested
 
 | | on the old rule |

@@ -408,3 +408,23 @@ func (c *cluster) voters(want, at int) {
 		return nil
 	})
 }
+
+// The newcomer has copied n0 and n1, whose disks are then lost. The node that it replaces is dead.
+func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
+	c := startCluster(t, 5, 4)
+	c.stop(3, 4)
+	c.decide(0, "s", 50)
+	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newcomer()}, begun)
+	c.join(5, 0)
+	c.holds(50+1, 5) // with the map
+	c.stop(0, 1, 2)
+	c.voters(0, 5)
+	c.setDisk(0, vfs.NewCrashableMem())
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.start(0, 1, 3, 4)
+	c.voters(2, 5)
+
+	c.members[5].Replicas().AcceptLoss([]string{"n2"})
+	c.follow(2, 0, 1, 3, 4, 5)
+	c.challenge(0, "s", 50)
+}

@@ -50,3 +50,16 @@ func TestAStoreMayBeClosedAtAnyMomentOfTheCompactionAfterADiscard(t *testing.T) 
 		n.open()
 	}
 }
+
+func TestADiscardGivesTheSpaceBackWithNoFurtherWrites(t *testing.T) {
+	n := newNode(t)
+	n.decide(0, 5000)
+	must(t, n.FlushTables())
+	before := n.TableBytes()
+	must(t, n.Group(0).Discard())
+	for end := time.Now().Add(time.Minute); n.TableBytes() > before/4; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatalf("the tables still have %d of %d bytes", n.TableBytes(), before)
+		}
+	}
+}

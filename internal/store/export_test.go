@@ -28,6 +28,9 @@ func (g *Group) ChangesAround(after replica.Cursor, have replica.Summary, meanwh
 // FlushTables moves what is in memory to a table.
 func (s *Store) FlushTables() error { return errors.Join(s.applyPending(), s.db.Flush()) }
 
+// TableBytes returns the size of the live tables.
+func (s *Store) TableBytes() int64 { return s.db.Metrics().Total().TablesSize }
+
 // Busy reports whether a flush or a compaction is in progress.
 func (s *Store) Busy() bool {
 	m := s.db.Metrics()

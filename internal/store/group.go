@@ -241,6 +241,9 @@ func (s *Store) compact(keys *pebble.IterOptions) {
 		}
 	}()
 	_ = s.use(func() error {
+		if err := s.applyPending(); err != nil { // or Pebble would not know of the deletion yet
+			return err
+		}
 		_ = s.db.Compact(ctx, keys.LowerBound, keys.UpperBound, false)
 		return nil
 	})
