@@ -177,7 +177,7 @@ type call struct {
 	done     func(Result) // nil once called
 	admitted bool
 	attempts [paxos.MaxSeats]attempt // by seat
-	timer    *time.Timer
+	timer    timer
 }
 
 // attempt is a call's request to one replica.
@@ -242,16 +242,13 @@ func (c *call) admit(out *OutputBatch) {
 }
 
 func (c *call) setTimer(delay time.Duration) {
-	if c.timer == nil {
-		c.timer = time.AfterFunc(delay, c.expired)
-	} else {
-		c.timer.Reset(delay)
+	if c.timer.expired == nil {
+		c.timer.expired = c.expired
 	}
+	c.node.timers.set(&c.timer, delay)
 }
 
-func (c *call) expired() {
-	out := c.node.outbox.Begin()
-	defer out.End()
+func (c *call) expired(out *OutputBatch) {
 	if c.node.admission.withdraw(c) {
 		c.finish(out, c.shed())
 	} else {
@@ -417,8 +414,8 @@ func (c *call) shed() Result {
 func (c *call) finish(out *OutputBatch, result Result) {
 	c.mu.Lock()
 	done, admitted := c.done, c.admitted
-	if c.done = nil; done != nil && c.timer != nil {
-		c.timer.Stop()
+	if c.done = nil; done != nil && c.timer.expired != nil {
+		c.node.timers.stop(&c.timer)
 		c.node.forwards.remove(c.attempts[:])
 	}
 	c.mu.Unlock()

@@ -136,7 +136,7 @@ func (g *group) close() {
 		out.Answer(a.asker, replica.Refused, "")
 	}
 	for slot, s := range g.open {
-		s.timer.Stop()
+		g.node.timers.stop(&s.timer)
 		g.sendAbandoned(out, slot) // the node's links may stay up, and then nothing else would show it
 		for _, p := range s.parked {
 			out.Answer(p.asker, replica.Refused, "")

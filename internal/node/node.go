@@ -78,6 +78,7 @@ type Node struct {
 	outbox        *Outbox
 	replicas      *Replicas
 
+	timers    timers
 	admission admission
 	forwards  forwards
 	watches   *watches
@@ -145,6 +146,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.outbox = NewOutbox()
+	n.timers.outbox = n.outbox
 	n.rpc = &RPC{node: n}
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)

@@ -45,7 +45,7 @@ func backoff(timeout, waited time.Duration) time.Duration {
 
 // openSlot is a slot for which requests wait here.
 type openSlot struct {
-	timer *time.Timer
+	timer timer
 	asked time.Time // when the replica last asked the other seats
 	asks  []replica.RequestID
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
@@ -66,7 +66,8 @@ func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
 	if s == nil {
 		s = &openSlot{pin: g.pin(slot), asked: time.Now()}
-		s.timer = time.AfterFunc(g.nextLook(0), func() { g.look(slot, s) })
+		s.timer.expired = func(out *OutputBatch) { g.look(out, slot, s) }
+		g.node.timers.set(&s.timer, g.nextLook(0))
 		g.open[slot] = s
 	}
 	return s
@@ -88,7 +89,7 @@ func (g *group) closeIfDone(out *OutputBatch, slot string) {
 		g.sendAbandoned(out, slot)
 	}
 	if s.prepared = false; len(s.parked) == 0 {
-		s.timer.Stop()
+		g.node.timers.stop(&s.timer)
 		g.unpin(s.pin)
 		delete(g.open, slot)
 	}
@@ -119,9 +120,7 @@ func (rs *Replicas) receiveAbandoned(from uint32, r *wire.Reader) error {
 	return nil
 }
 
-func (g *group) look(slot string, s *openSlot) {
-	out := g.node.outbox.Begin()
-	defer out.End()
+func (g *group) look(out *OutputBatch, slot string, s *openSlot) {
 	if !g.enter() {
 		return
 	}
@@ -144,7 +143,7 @@ func (g *group) look(slot string, s *openSlot) {
 		g.host.metrics.retries.Inc()
 		g.replica.Timeout(slot)
 	}
-	s.timer.Reset(g.nextLook(now.Sub(s.asked)))
+	g.node.timers.set(&s.timer, g.nextLook(now.Sub(s.asked)))
 	g.closeIfDone(out, slot)
 }
 
@@ -251,7 +250,7 @@ func (g *group) noteRival(m *replica.Message) {
 	case replica.Reject:
 		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
 			s.rejectedFor = m.Other
-			s.timer.Reset(g.nextLook(0)) // the back-off was for replies that will now not come
+			g.node.timers.set(&s.timer, g.nextLook(0)) // the back-off was for replies that will now not come
 		}
 	}
 }

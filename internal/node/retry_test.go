@@ -42,7 +42,7 @@ func TestARoundAsksAgainAsSoonAsANewEpochIsFlushed(t *testing.T) {
 	}
 
 	g.ask(&replicaRequest{Slot: "slot", Propose: true}, nil)
-	g.open["slot"].timer.Stop()
+	g.node.timers.stop(&g.open["slot"].timer)
 	if preparesAfterFlush() {
 		t.Error("a round asks again, though it has lost nothing")
 	}

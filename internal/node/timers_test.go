@@ -1,0 +1,58 @@
+package node
+
+import (
+	"runtime"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestTimersExpireOnTimeUnlessMovedOrStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ts, began, expiries := &timers{outbox: NewOutbox()}, time.Now(), make(chan time.Duration, 10)
+		start := func(delay time.Duration) *timer {
+			timer := &timer{expired: func(*OutputBatch) { expiries <- time.Since(began) }}
+			ts.set(timer, delay)
+			return timer
+		}
+		start(50)
+		ts.set(start(60), 10)
+		ts.set(start(20), 70)
+		ts.stop(start(5))
+		var again timer
+		again.expired = func(*OutputBatch) {
+			again.expired = func(*OutputBatch) { expiries <- time.Since(began) }
+			ts.set(&again, 1)
+		}
+		ts.set(&again, 30)
+		time.Sleep(100)
+		start(1)
+		time.Sleep(100)
+
+		var got []time.Duration
+		for len(expiries) > 0 {
+			got = append(got, <-expiries)
+		}
+		if want := []time.Duration{10, 31, 50, 70, 101}; !slices.Equal(got, want) {
+			t.Errorf("expired at %v, want %v", got, want)
+		}
+	})
+}
+
+func TestACrowdOfTimersTakesOneGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const crowd = 1000
+		ts, before, lock := &timers{outbox: NewOutbox()}, runtime.NumGoroutine(), make(chan struct{})
+		for range crowd {
+			ts.set(&timer{expired: func(*OutputBatch) { <-lock }}, time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		if more := runtime.NumGoroutine() - before; more > crowd/2 {
+			t.Errorf("%d goroutines wait for one lock", more)
+		}
+		for range crowd {
+			lock <- struct{}{} // which would block for ever if a timer were lost
+		}
+	})
+}
