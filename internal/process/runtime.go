@@ -14,8 +14,9 @@ import (
 const (
 	// minThreads is how many goroutines may run at once, however few the cores.
 	// With one, a compaction or a system call keeps every request waiting until Go
-	// takes the thread back. With several, the kernel chooses among them.
-	minThreads = 4
+	// takes the thread back. With two, the kernel chooses. More than that, on fewer
+	// cores, and it often sets aside one that holds a lock which the others need.
+	minThreads = 2
 
 	// garbageRoom is how much more garbage may pile up between collections. A
 	// node's heap is small, so Go would collect every second, and that is often

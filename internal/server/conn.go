@@ -23,6 +23,8 @@ type connSet struct {
 	log    *slog.Logger
 	budget budget
 
+	pooled, multiplexed *turns
+
 	batchGap      func() time.Duration
 	memoryIsShort func() bool
 	unchecked     atomic.Int64 // bytes received since the last check of memory
@@ -35,7 +37,10 @@ type connSet struct {
 }
 
 func newConnSet(log *slog.Logger) *connSet {
-	return &connSet{log: log, budget: budget{callers: map[string]int{}}, memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{}}
+	return &connSet{
+		log: log, budget: budget{callers: map[string]int{}}, pooled: newTurns(), multiplexed: newTurns(),
+		memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{},
+	}
 }
 
 func (s *connSet) add(socket net.Conn) *conn {
@@ -82,6 +87,8 @@ type conn struct {
 	reserved       int          // bytes, under the budget's lock
 
 	backpressure backpressure
+	unpaid       int // bytes read since it last waited for a turn
+	midTurn      bool
 
 	handshaking      bool
 	endHandshakeWork func() // set while the connection holds a place in the handshake limit
@@ -101,6 +108,9 @@ func (c *conn) Read(b []byte) (int, error) {
 	}
 	if err := c.noteArrival(n); err != nil {
 		return 0, err
+	}
+	if n > 0 && !c.handshaking {
+		c.awaitTurn(n, n == len(b))
 	}
 	return n, err
 }

@@ -4,6 +4,7 @@
 // A request passes these files in turn:
 //
 //	accept.go   accepts its connection (conn.go), and does the TLS handshake (handshake.go)
+//	turns.go    keeps it waiting while the processor is behind
 //	server.go   identifies its caller, and reserves memory for it (memory.go)
 //	routes.go   passes it to slots.go, batch.go, grpc.go, stream.go or operator.go
 //	gate.go     checks its rights (audit.go) and rate (tenant.go), and asks the node
