@@ -157,7 +157,7 @@ type limits struct {
 }
 
 var defaultLimits = limits{
-	logChanges: 1024, chunkChanges: 32, journalEntries: 128,
+	logChanges: 1024, chunkChanges: 32, journalEntries: 24,
 	pageEntries: 256, pageBytes: 256 << 10, searchChanges: 8192, siftRecords: 2048,
 }
 

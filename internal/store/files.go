@@ -318,7 +318,7 @@ func (f *zeroedLog) growth() int64 {
 	case slow && spare == 0:
 		return min(16*f.written, slowStep)
 	case !slow && spare < f.written/2:
-		return min(f.written/2, quickStep)
+		return min(4*f.written, quickStep)
 	}
 	return 0
 }
@@ -332,10 +332,10 @@ func (f *zeroedLog) SyncData() error {
 
 const (
 	// paceBytes is how much of a table is written between pauses of a millisecond.
-	paceBytes = 8 << 10
+	paceBytes = 4 << 10
 	// tableLead is the least ratio of the rate at which tables are written to the rate of commits. It exceeds
 	// Pebble's write amplification, so compactions keep up.
-	tableLead = 8
+	tableLead = 4
 )
 
 // pacedTables spreads the writing of Pebble's tables over time. In one piece a table takes half
