@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -28,6 +29,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 // This file makes etcd do Verdict's job, under Verdict's load driver.
@@ -170,6 +172,7 @@ func serveEtcd(endpoints []string, self, dir, certificate string) error {
 // driveEtcd drives the members at the given endpoints. Without cfg.Inject someone else does the
 // faults. No leader is then looked for: at the time of a fault it has just been struck.
 func driveEtcd(ctx context.Context, endpoints []string, as access.Client, cfg load.Config) (*load.Report, error) {
+	defer runtime.KeepAlive(process.Ballast()) // as in "verdict bench", so that both systems have the same load
 	var members []*member
 	for _, endpoint := range endpoints {
 		m, err := dial(endpoint, as.TLS)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 type benchCommand struct {
@@ -66,7 +68,11 @@ func newBenchCommand() *cobra.Command {
 		ValidArgsFunction: func(*cobra.Command, []string, string) ([]string, cobra.ShellCompDirective) {
 			return workload.BuiltIn(), cobra.ShellCompDirectiveDefault
 		},
-		RunE: func(_ *cobra.Command, args []string) error { return b.run(append(args, "peak")[0]) },
+		RunE: func(_ *cobra.Command, args []string) error {
+			// The load's heap is tiny, so it would collect twenty times a second, and count that as the cluster's wait.
+			defer runtime.KeepAlive(process.Ballast())
+			return b.run(append(args, "peak")[0])
+		},
 	}
 	flags := b.Flags()
 	flags.StringVar(&b.endpoints.flag, "endpoints", "", "drive a running cluster through these nodes, as `HOST:PORT,...`")
