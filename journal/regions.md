@@ -67,6 +67,62 @@ On an idle machine at `b5de5c7`, the Go client's p99 was 34.6, 34.3 and 34.2 ms,
 39.1 and 39.4, which does not. Its median is 33. The rest is the tail that a node of one core has at any distance
 ([one try at it](runtime-settings.md#four-times-the-room-on-one-core)).
 
+### Where the slowest hundredth goes
+
+We switched off one suspect at a time, in `verdict bench regions --deployed` at `08e36e2`, on a machine that ran nothing else.
+Each cell is the proposals' p99 in ms, for three runs. Each change in the first table is on top of the row above it, except the last.
+
+| 8 s, one cluster | |
+|---|---|
+| as it was | 43.1, 41.6, 40.5 |
+| the rig's links timed by `timerfd` (their lateness at p99 fell from 1.2 ms to 0.6) | 41.9, 42.1, 40.1 |
+| 512 MiB of ballast in the load generator | 42.9, 40.8, 49.1 |
+| **the nodes' garbage collector off** | **41.8, 38.0, 38.5** |
+| the collector on, and no batching gap (the median fell by 0.7 ms, for 11% more processor time) | 41.5, 42.8, 45.9 |
+
+| 10 s, three clusters at once, data in memory | |
+|---|---|
+| as it was | 44.6, 40.4, 39.7 |
+| a scheduler's slice of 0.3 ms | 40.3, 39.6, 41.4 |
+| `SCHED_NORMAL` in place of `SCHED_BATCH` | 41.5, 40.1, 41.8 |
+| `GOMAXPROCS=2` | 41.1, 40.7, 41.9 |
+| `GOMAXPROCS=1` | 53.2, 46.9, 52.2 |
+
+Only the collector stood out, and none of the other changes was kept. An execution trace of one node agreed. In five seconds the only
+long pauses were one collection (21 ms of marking and 10 of sweeping, on the node's only core) and one memtable's flush
+(2 to 7 ms at a stretch). That is 0.6% of the time, but a call meets it up to four times: going in and out of the node that was asked, and of
+the home. The Go client goes straight to the home, and makes less garbage there. So the cure had nothing to do with regions: it was
+[fewer pointers and less garbage](runtime-settings.md).
+
+## When a region is cut off
+
+A region that loses power resets its connections on one machine, and callers move at once. One that is cut off is silent. With
+`regions-cut-off --deployed --go-client`, callers in B waited 0.93 to 1.18 s in seven runs, where a second is allowed. Over HTTP/2 it
+was 0.6 s. A log of the client's hedges showed two delays.
+
+- **The first hedge was often not sent.** A hedge avoids a replica that is itself stalled, and B's nodes were: reads waited there for the rounds that A
+  had left half done. The next try came a whole hedge delay later, which is three usual calls, or 190 to 350 ms at these distances.
+- **A hedge that was sent took up to 280 ms, not 125,** and so did not convict the lost node. The replica would not take over from a rival that it did not
+  suspect, and it sent its first probe only when somebody asked about that rival.
+
+| the longest wait in ms, three runs | callers in B | in C |
+|---|---|---|
+| before (two runs) | 926, 999 | 584, 559 |
+| a waiting read does not make a replica stalled (two runs) | 846, 785 | 918, 933 |
+| that, and any frame carries an overdue probe | 463, 463, 458 | 837, 701, 849 |
+| those, and a hedge after each usual call | 488, 449, 445 | 686, 617, 668 |
+| **only the last two** (`559570a`) | **645, 644, 647** | **510, 504, 502** |
+
+The rule about reads sent C's hedges to its own node, which is the slowest to suspect A, being the farthest. It only moved the worst case, so it was dropped.
+
+## Moving a home out of a lost region
+
+In the sixth audit `verdict home set` took 20 to 29 s with a region lost. It asked its endpoints in turn, and gave each silent one the
+whole of `--timeout`. Six other commands first asked all endpoints which was ready, but each had to remember to. Now every request of an
+operator does (`86b2812`), and it speaks HTTP/2, so that it does not queue behind a storm of HTTP/1.1 handshakes. With region A frozen and cut
+off at the peak, the command took 10.6 s before and 0.4 s after, and B's callers needed one round trip again within a second of it. The rest of the audit's 20 s did not
+recur on one machine. That cluster was overloaded too.
+
 ## On separate machines
 
 [docs/regions.md](../docs/regions.md#measured) has the table. Before there were rules (`9d2984a`, over HTTPS), callers in A, B and C
@@ -76,6 +132,7 @@ call, where the Go client sends one for many ([batching](../docs/flow-control.md
 
 ## Wrong guesses
 
+- *"The tail is the rig's: its links share a process with the load."* They were late by 0.04 ms at the median, and making them exact changed nothing.
 - *"A fast round needs four of five, so it must reach farther than a majority."* In a layout of 2 + 2 + 1 the fourth replica
   is as near as the third.
 - *"etcd with its leader in A will answer A in one round trip."* Its median was 97 to 147 ms. On two cores with TLS, at
