@@ -32,7 +32,7 @@ type acceptor struct {
 func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *slog.Logger) *acceptor {
 	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
-	a.handshakes = newHandshakeLimit(process.Cores, new(process.CPUMeter).Share)
+	a.handshakes = newHandshakeLimit(process.Cores)
 	if guard != nil {
 		a.tls = guard.ForClients()
 		a.tls.GetConfigForClient = a.handshakes.admit
@@ -67,11 +67,14 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
-	for {
+	for backlog := 0; ; {
 		// Yield to the requests in progress. On a saturated node, new connections then wait in the kernel's accept
 		// queue, where they cost nothing.
-		runtime.Gosched()
-		a.handshakes.awaitRoom()
+		if xY==1 {runtime.Gosched()}
+		if room := a.handshakes.awaitRoom(); room != backlog {
+			backlog = room
+			socket.SetBacklog(a.Listener, backlog)
+		}
 		tcp, err := a.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):

@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"log/slog"
 	"maps"
 	"net"
 	"net/http"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -26,6 +28,7 @@ type connSet struct {
 	pooled, multiplexed *turns
 
 	batchGap      func() time.Duration
+	busy          func() bool
 	memoryIsShort func() bool
 	unchecked     atomic.Int64 // bytes received since the last check of memory
 
@@ -90,14 +93,12 @@ type conn struct {
 	unpaid       int // bytes read since it last waited for a turn
 	midTurn      bool
 
-	handshaking      bool
-	endHandshakeWork func() // set while the connection holds a place in the handshake limit
+	handshaking bool
+	turn        handshakeTurn
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	if c.endHandshakeWork != nil {
-		c.yieldHandshake()
-	}
+	c.turn.yield()
 	most, ok := c.backpressure.await(c.closed)
 	if !ok {
 		return 0, errFlooding
@@ -142,6 +143,9 @@ func (c *conn) settle() { c.received.Store(0) }
 type connKey struct{}
 
 func withConn(ctx context.Context, served net.Conn) context.Context {
+	if h, ok := served.(*http1Conn); ok {
+		h.requests, h.endRequests = context.WithCancelCause(ctx)
+	}
 	return context.WithValue(ctx, connKey{}, beneath(served))
 }
 
@@ -171,6 +175,10 @@ var errFraming = BadRequest.Because("send either Content-Length or, in HTTP/1.1,
 // begin notes that a request has reached its handler. It returns a problem if the request's headers give its
 // length in two ways (see [http1Conn]).
 func (c *conn) begin(w http.ResponseWriter, r *http.Request) *Problem {
+	if r.Method == "PRI" { // net/http's HTTP/1 server passes it on as HTTP/2, and then goes on in HTTP/1
+		w.Header().Set("Connection", "close")
+		return errUnparsable
+	}
 	if r.ProtoMajor == 2 && c.out.Load() == nil {
 		c.out.CompareAndSwap(nil, newCoalescer(c.Conn, c.set.batchGap))
 	}
@@ -207,6 +215,9 @@ type http1Conn struct {
 	switched  atomic.Bool // to HTTP/2 without TLS, or to the Go client's stream
 	answering atomic.Bool // what is written now comes from a handler
 
+	requests    context.Context // for a node's handlers, in place of net/http's: see inputEnded
+	endRequests context.CancelCauseFunc
+
 	line                        []byte // the start of the line being read
 	hasLength, hasEncoding      bool   // among the lines since the last empty one
 	sawEncoding, sawBothLengths atomic.Bool
@@ -221,11 +232,27 @@ func (c *http1Conn) Read(b []byte) (int, error) {
 		return n, nil
 	}
 	n, err := c.Conn.Read(b)
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.inputEnded()
+	}
 	if passed := c.watchLengths(b[:n]); passed < n {
 		c.unread = bytes.Clone(b[passed:n])
 		return passed, nil // an error will come again
 	}
 	return n, err
+}
+
+var errHalfClosed = errors.New("the client has closed its half of the connection")
+
+// inputEnded ends the connection's requests after requestTimeout. A server cannot tell a client that has gone from
+// one that has only shut down its sending side and still wants the answer, so it allows for the second. A busy node
+// cannot afford that, and ends them at once, as net/http would.
+func (c *http1Conn) inputEnded() {
+	if end := c.endRequests; c.base.set.busy() {
+		end(nil)
+	} else {
+		time.AfterFunc(requestTimeout, func() { end(errHalfClosed) })
+	}
 }
 
 // watchLengths looks at the lines of input, and returns how much of it net/http may have. After

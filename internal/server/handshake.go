@@ -3,9 +3,12 @@ package server
 import (
 	"crypto/tls"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -20,13 +23,15 @@ var (
 )
 
 func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
-	defer c.yieldHandshake()
+	defer c.turn.yield()
 	c.SetDeadline(time.Now().Add(requestTimeout))
 	defer c.SetDeadline(time.Time{})
 	secure := tls.Server(c, a.tls)
 	c.handshaking = true
 	err := secure.Handshake()
-	c.handshaking = false
+	if c.handshaking = false; err == nil {
+		c.turn.complete()
+	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		c.Write(errNeedsTLS.lastResponse())
 		_ = linger(c)
@@ -37,60 +42,91 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 }
 
 // handshakeLimit defends against clients that speak only HTTP/1.1. Their connection pools dial once for each
-// request that finds no idle connection, so a node that falls behind gets thousands of TLS handshakes, and falls
-// further behind. And if it is short of processor time, the extra connections get no more requests served.
+// request that finds no idle connection, so a node that falls behind gets thousands of TLS handshakes, and both ends
+// fall further behind. More connections help if calls are waiting for a disk or a peer. They do not if requests are
+// waiting for a processor, whether the node's or the client's.
 //
-// So only a few handshakes do their cryptography at once, in order of arrival, and on a saturated processor they
-// are limited to a trickle after a first burst. Otherwise their rate is not limited: after a short stall, or on a
-// slow disk, a pool does need its new connections, and many clients wait for the very one that they dialled.
+// A handshake tells which it is. Between the node's reply to a hello and the client's answer it passes through the
+// run queues of both ends, so the requests that are served meanwhile measure those queues. Handshakes are spaced by
+// about the time that so many requests take, and dials that would wait for over a second are dropped.
 type handshakeLimit struct {
-	// pools holds the free tokens for HTTP/1.1 clients, and others those for clients that need only one
-	// connection, so that a flood of the first cannot keep the second out. Each token is also a rate limiter: its
-	// value is the time until which its earlier handshakes have used up the allowed rate.
-	pools, others chan time.Time
-	cpuShare      func() float64
-	waiting       chan struct{} // an element for each handshake that waits, as far as there is room
+	// pools is for HTTP/1.1 clients, and others for clients that need only one connection, so that a flood of the
+	// first cannot keep the second out.
+	pools, others handshakeQueue
+	waiting       chan struct{} // an element for each handshake that waits in pools, as far as there is room
 }
 
-const (
-	// While the processor is saturated, each token allows a burst of stormBurst handshakes, which covers a short
-	// stall at the planned peak. After that it allows one in each stormGap, which takes about a fortieth of a
-	// core.
-	saturatedShare = 0.9
-	stormBurst     = 300
-	stormGap       = 20 * time.Millisecond
-	// maxHandshakeWait bounds the wait for a token, and matches how long clients are told to wait for a node. A
-	// connection is closed after it, so that its client asks another node before an answer is due under promise 4.
-	maxHandshakeWait = 3 * time.Second
-	// maxWaiting is how many may wait before the node stops accepting. In the kernel's backlog a client costs
-	// nothing. Accepted and then closed, it costs a goroutine and a hello, and it dials again.
-	maxWaiting = 256
+// handshakeQueue lets a few handshakes do their cryptography at once, in order of arrival.
+type handshakeQueue struct {
+	tokens   chan time.Time // the free ones, each with the time until which its earlier handshakes have spaced it
+	cores    float64
+	requests atomic.Int64 // that have come on the connections of this queue's clients
+
+	answers atomic.Int64
+	mu         sync.Mutex
+	congestion float64 // a moving average, from 0 to 1: the requests that overtook a handshake, over longQueue
+	measured   time.Time
+}
+
+var (
+	// longQueue is how many requests for each core overtake a handshake when either end is saturated. At the planned
+	// peak about ten do.
+	longQueue = float64(env("XC", 128))
+	// maxGap keeps handshakes going however long the queues are. They then take about a fortieth of a core.
+	maxGap = time.Duration(env("XG", 20)) * time.Millisecond
+	// handshakeBurst is how far handshakes may run ahead of their spacing, so that a few new clients never wait.
+	handshakeBurst = time.Duration(env("XBURST", 250)) * time.Millisecond
+	// redialDelay is when TCP repeats a dial that was dropped.
+	redialDelay = time.Duration(env("XRE", 1000)) * time.Millisecond
+	// maxWaiting is how many may wait before the node stops accepting, and leaves the rest with the kernel.
+	maxWaiting = env("XWAIT", 64)
 )
 
-func newHandshakeLimit(cores int, cpuShare func() float64) *handshakeLimit {
-	tokens := max(1, cores/2)
-	l := &handshakeLimit{make(chan time.Time, tokens), make(chan time.Time, tokens), cpuShare, make(chan struct{}, maxWaiting)}
-	for range tokens {
-		l.pools <- time.Time{}
-		l.others <- time.Time{}
+// maxHandshakeWait bounds the wait for a token, and matches how long clients are told to wait for a node. A
+// connection is closed after it, so that its client asks another node before an answer is due under promise 4.
+const maxHandshakeWait = 3 * time.Second
+
+func newHandshakeLimit(cores int) *handshakeLimit {
+	l := &handshakeLimit{waiting: make(chan struct{}, maxWaiting)}
+	for _, q := range []*handshakeQueue{&l.pools, &l.others} {
+		q.tokens, q.cores = make(chan time.Time, max(1, cores/2)), float64(cores)
+		for range cap(q.tokens) {
+			q.tokens <- time.Time{}
+		}
 	}
+	xLog(l)
 	return l
 }
 
-// awaitRoom returns once fewer than maxWaiting handshakes wait, which takes maxHandshakeWait at most.
-func (l *handshakeLimit) awaitRoom() {
+// awaitRoom returns once fewer than maxWaiting handshakes wait, which takes maxHandshakeWait at most. It returns
+// how many more the kernel is to keep: as many as will have had their turn by the time that a dropped dial is
+// repeated. A client computes its key share as soon as the kernel has taken its connection, and thousands of
+// those would stall it for longer than the node was ever behind.
+func (l *handshakeLimit) awaitRoom() (backlog int) {
 	l.waiting <- struct{}{}
 	<-l.waiting
+	return cap(l.pools.tokens) * int(redialDelay/max(l.pools.gap(), 10*time.Microsecond))
+}
+
+// gap returns the time between one token's handshakes. It goes with the square of the congestion, so that the short
+// queues of a healthy node cost next to nothing.
+func (q *handshakeQueue) gap() time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if time.Since(q.measured) > redialDelay {
+		q.congestion = 0
+	}
+	return time.Duration(math.Pow(min(q.congestion,1), float64(xP)) * float64(maxGap))
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
 // connection gives back when it next reads, so none is held while a client is awaited.
 func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, tokens, began := hello.Conn.(*conn), l.pools, time.Now()
+	c, q, began := hello.Conn.(*conn), &l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
 		// These do not stop the acceptor. Go's HTTP/2 client dials thousands of times at a node that is frozen, and
 		// needs only the first. The rest are not dialled again once closed, and must not stand before other clients.
-		tokens = l.others
+		q = &l.others
 	} else {
 		select {
 		case l.waiting <- struct{}{}:
@@ -98,34 +134,62 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 		default: // it was accepted before the others had sent their hellos
 		}
 	}
-	var paid time.Time
 	select {
-	case paid = <-tokens:
-		c.endHandshakeWork = func() { tokens <- paid }
+	case c.turn.spacedUntil = <-q.tokens:
+		c.turn.queue, c.turn.hasToken = q, true
 	case <-time.After(maxHandshakeWait):
 		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	silence, closed := socket.LastHeard(c.Conn)
-	if closed {
+	path := socket.Inspect(c.Conn)
+	if path.Closed {
 		return nil, errClientLeft
 	}
-	if heard := time.Now().Add(-silence); heard.Before(began) {
+	if heard := time.Now().Add(-path.Silence); heard.Before(began) {
 		began = heard // the hello has waited in the kernel too
 	}
-	if l.cpuShare() > saturatedShare {
-		debt := max(time.Until(paid), 0) + stormGap
-		paid = time.Now().Add(debt)
-		time.Sleep(debt - stormBurst*stormGap)
-	}
+	ahead := max(time.Until(c.turn.spacedUntil), 0)
+	c.turn.spacedUntil, c.turn.roundTrip = time.Now().Add(ahead+q.gap()), path.RoundTrip
+	time.Sleep(ahead - handshakeBurst)
 	c.queued.Store(int64(time.Since(began)))
 	return nil, nil
 }
 
-func (c *conn) yieldHandshake() {
-	if c.endHandshakeWork != nil {
-		c.endHandshakeWork()
-		c.endHandshakeWork = nil
+// handshakeTurn is one handshake's way through a handshakeQueue.
+type handshakeTurn struct {
+	queue       *handshakeQueue // nil until it has had a token
+	hasToken    bool
+	spacedUntil time.Time // of the token
+	roundTrip   time.Duration
+
+	replied  time.Time
+	requests int64 // the queue's count at that time
+}
+
+// yield gives the token back, if it is held, once the node has replied to the hello.
+func (t *handshakeTurn) yield() {
+	if t.hasToken {
+		t.hasToken, t.replied, t.requests = false, time.Now(), t.queue.requests.Load()
+		t.queue.tokens <- t.spacedUntil
+	}
+}
+
+// complete adds a finished handshake to its queue's average. The time that it spent on the network does not count.
+func (t *handshakeTurn) complete() {
+	q, took := t.queue, max(time.Since(t.replied), 1)
+	overtaken := float64(q.requests.Load()-t.requests) * float64(max(took-t.roundTrip, 0)) / float64(took)
+	xOver.Store(int64(overtaken))
+	xHS.Add(1)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.congestion += (min(overtaken/(q.cores*longQueue+xH*float64(q.requests.Load()-q.answers.Load())), 3) - q.congestion) / 16
+	q.measured = time.Now()
+}
+
+// countRequest counts a request on the connection of this handshake, if there was one.
+func (t *handshakeTurn) countRequest() {
+	if t.queue != nil {
+		t.queue.requests.Add(1)
 	}
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"io"
 	"log/slog"
@@ -20,71 +19,123 @@ import (
 
 // crowd is clients that send their hellos to a node of one core, on which a handshake takes a millisecond.
 type crowd struct {
-	sync.WaitGroup
+	hellos   int
+	offer    []string
+	requests int           // in each millisecond, on the connections that they have already
+	queues   time.Duration // what a handshake loses in run queues between the node's reply and the client's
+	network  time.Duration // and on the way
+
 	served atomic.Int64
-	took   atomic.Int64 // until the last had its turn
+	took   atomic.Int64  // until the last had its turn
+	gone   chan struct{} // closed once all are served or closed
 }
 
-func sendHellos(t *testing.T, limit *handshakeLimit, count int, offer ...string) *crowd {
-	c, set, began := new(crowd), newConnSet(slog.New(slog.DiscardHandler)), time.Now()
-	for range count {
-		c.Go(func() {
+// storm is a pool whose node is saturated by the requests of its other connections.
+func storm(offer ...string) *crowd {
+	return &crowd{hellos: 3500, offer: offer, requests: 8, queues: 20 * time.Millisecond}
+}
+
+func (c *crowd) arrive(t *testing.T, limit *handshakeLimit) *crowd {
+	set, began := newConnSet(slog.New(slog.DiscardHandler)), time.Now()
+	c.gone = make(chan struct{})
+	var clients sync.WaitGroup
+	var traffic sync.Once
+	for range c.hellos {
+		clients.Go(func() {
 			conn := openConn(t, set)
-			defer conn.yieldHandshake()
-			if _, err := limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: offer}); err == nil {
-				c.served.Add(1)
-				time.Sleep(time.Millisecond)
+			_, err := limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: c.offer})
+			if err != nil {
+				c.took.Store(int64(time.Since(began)))
+				return
 			}
+			traffic.Do(func() { go c.sendRequests(&conn.turn) })
+			c.served.Add(1)
+			time.Sleep(time.Millisecond)
 			c.took.Store(int64(time.Since(began)))
+			conn.turn.yield()
+			time.Sleep(c.queues + c.network)
+			conn.turn.roundTrip = c.network
+			conn.turn.complete()
 		})
 	}
+	go func() {
+		clients.Wait()
+		close(c.gone)
+	}()
 	return c
 }
 
-func TestHandshakesAreHeldBackOnlyInAStormOnASaturatedProcessor(t *testing.T) {
-	for _, c := range []struct {
-		name             string
-		hellos           int
-		cpuShare         float64
+func (c *crowd) sendRequests(on *handshakeTurn) {
+	for {
+		select {
+		case <-c.gone:
+			return
+		case <-time.After(time.Millisecond):
+		}
+		for range c.requests {
+			on.countRequest()
+		}
+	}
+}
+
+func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		*crowd
 		least, most, end int64 // served in the first second; milliseconds until the last is served or closed
 	}{
-		{"a hiccup", 280, 1, 280, 280, 280},
-		{"a crowd at a node with time to spare", 2500, 0.8, 999, 1001, 2500},
-		{"a crowd too large to serve", 9000, 0.8, 999, 1001, 3001},
-		{"a storm", 3500, 1, 349, 351, 3011},
+		"a hiccup at the peak":                 {&crowd{hellos: 280, requests: 2, queues: 5 * ms}, 280, 280, 280},
+		"slow disks at the peak":               {&crowd{hellos: 2500, requests: 2, queues: 5 * ms}, 999, 1001, 2500},
+		"a saturated node that has just begun": {&crowd{hellos: 2500, queues: 200 * ms}, 999, 1001, 2500},
+		"distant clients":                      {&crowd{hellos: 2500, requests: 2, queues: 5 * ms, network: 150 * ms}, 999, 1001, 2500},
+		"a crowd too large to serve":           {&crowd{hellos: 9000, requests: 2, queues: 5 * ms}, 999, 1001, 3001},
+		"a storm":                              {storm(), 50, 110, 3011},
+		"a client stalled by its own dials":    {&crowd{hellos: 3500, requests: 1, queues: 150 * ms}, 50, 230, 3011},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			crowd := sendHellos(t, newHandshakeLimit(1, func() float64 { return c.cpuShare }), c.hellos, "http/1.1")
+			c.arrive(t, newHandshakeLimit(1))
 			time.Sleep(time.Second)
-			served := crowd.served.Load()
-			crowd.Wait()
-			if end := crowd.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-11 || end > c.end+11 {
-				t.Errorf("%s: %d were served in a second, and it was over after %d ms", c.name, served, end)
+			served := c.served.Load()
+			<-c.gone
+			if end := c.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-11 || end > c.end+11 {
+				t.Errorf("%s: %d were served in a second, and it was over after %d ms", name, served, end)
 			}
-			time.Sleep(stormGap)
 		})
 	}
 }
 
 func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newHandshakeLimit(1, func() float64 { return 1 })
-		pool := sendHellos(t, limit, 3500)
+		limit := newHandshakeLimit(1)
+		pool := storm().arrive(t, limit)
 		time.Sleep(time.Second)
 		for _, offer := range [][]string{{"h2", "http/1.1"}, {"http/1.1", stream.ALPN}} {
-			one := sendHellos(t, limit, 1, offer...)
-			if one.Wait(); one.served.Load() != 1 || one.took.Load() != int64(time.Millisecond) {
+			one := (&crowd{hellos: 1, offer: offer}).arrive(t, limit)
+			if <-one.gone; one.served.Load() != 1 || one.took.Load() != int64(time.Millisecond) {
 				t.Errorf("a client that offers %v waited %v", offer, time.Duration(one.took.Load()))
 			}
 		}
-		pool.Wait()
-		time.Sleep(stormGap)
+		<-pool.gone
+	})
+}
+
+func TestTheKernelKeepsOnlyASecondsWorthOfDials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limit := newHandshakeLimit(1)
+		<-storm().arrive(t, limit).gone
+		if backlog := limit.awaitRoom(); backlog != int(time.Second/maxGap) {
+			t.Errorf("in a storm the backlog is %d", backlog)
+		}
+		time.Sleep(2 * time.Second)
+		if backlog := limit.awaitRoom(); backlog < 1<<16 {
+			t.Errorf("after a storm the backlog is still %d", backlog)
+		}
 	})
 }
 
 func TestASilentClientHoldsNoToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit, set := newHandshakeLimit(1, func() float64 { return 0 }), newConnSet(slog.New(slog.DiscardHandler))
+		limit, set := newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler))
 		began := time.Now()
 		for range 2 {
 			c := openConn(t, set)
@@ -109,7 +160,7 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
 	defer listener.Close()
-	limit, set := newHandshakeLimit(1, func() float64 { return 0 }), newConnSet(slog.New(slog.DiscardHandler))
+	limit, set := newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler))
 	for _, want := range []error{errClientLeft, nil} { // the second needs the token of the first
 		client, err := net.Dial("tcp", listener.Addr().String())
 		check(err)
@@ -125,7 +176,7 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 		if _, err := limit.admit(&tls.ClientHelloInfo{Conn: c}); err != want {
 			t.Errorf("got %v, want %v", err, want)
 		}
-		c.yieldHandshake() // as every handshake does at its end
+		c.turn.yield() // as every handshake does at its end
 	}
 }
 
@@ -186,21 +237,22 @@ func TestACoalescerSpacesItsPacketsOnlyOnABusyConnection(t *testing.T) {
 	})
 }
 
-type load bool
-
-func (l load) Busy() bool { return bool(l) }
-
 func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for busy, want := range map[load]time.Duration{true: 0, false: requestTimeout} {
-			input, end := context.WithCancel(t.Context())
-			request, stop := outlastHalfClose(input, busy)
+		for busy, want := range map[bool]time.Duration{true: 0, false: requestTimeout} {
+			near, far := net.Pipe()
+			c := &http1Conn{Conn: near, base: &conn{set: &connSet{busy: func() bool { return busy }}}}
+			withConn(t.Context(), c)
+			c.SetReadDeadline(time.Now()) // as net/http does after each request
+			c.Read(make([]byte, 1))
+			c.SetReadDeadline(time.Time{})
+			time.Sleep(time.Minute)
 			began := time.Now()
-			end()
-			if <-request.Done(); time.Since(began) != want {
+			far.Close()
+			c.Read(make([]byte, 1))
+			if <-c.requests.Done(); time.Since(began) != want {
 				t.Errorf("busy is %v, and the request went on for %v", busy, time.Since(began))
 			}
-			stop()
 		}
 	})
 }
@@ -208,27 +260,28 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) {
 	for hellos, pauses := range map[int]bool{maxWaiting / 2: false, 3500: true} {
 		synctest.Test(t, func(t *testing.T) {
-			limit := newHandshakeLimit(1, func() float64 { return 1 })
-			crowd, began := sendHellos(t, limit, hellos), time.Now()
+			limit := newHandshakeLimit(1)
+			pool, began := storm(), time.Now()
+			pool.hellos = hellos
+			pool.arrive(t, limit)
 			synctest.Wait()
 			limit.awaitRoom()
 			if paused := time.Since(began); paused > 0 != pauses || paused > maxHandshakeWait {
 				t.Errorf("after %d hellos, accepting paused for %v", hellos, paused)
 			}
-			crowd.Wait()
+			<-pool.gone
 		})
 	}
 }
 
 func TestTheSpareDialsOfAnHTTP2ClientKeepNobodyFromBeingAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newHandshakeLimit(1, func() float64 { return 1 })
-		crowd, began := sendHellos(t, limit, 3500, "h2", "http/1.1"), time.Now()
+		limit := newHandshakeLimit(1)
+		spare, began := storm("h2", "http/1.1").arrive(t, limit), time.Now()
 		synctest.Wait()
 		if limit.awaitRoom(); time.Since(began) > 0 {
 			t.Errorf("accepting paused for %v", time.Since(began))
 		}
-		crowd.Wait()
-		time.Sleep(stormGap)
+		<-spare.gone
 	})
 }

@@ -157,6 +157,19 @@ func TestARequestWithTwoLengthsIsRefusedWithWhatItCarries(t *testing.T) {
 	a.read("hidden").isProblem(404, "undecided")
 }
 
+// net/http's HTTP/1 server lets "PRI * HTTP/2.0" reach a handler, which must not take the connection for one in HTTP/2.
+func TestARequestThatPosesAsHTTP2EndsItsConnection(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c := a.dial().send("PRI * HTTP/2.0\r\nHost: localhost\r\n\r\n")
+	c.receive().isProblem(400, "bad-request")
+	io.WriteString(c, head("PUT", "/v1/slots/carrier", "Content-Length: 99", "Transfer-Encoding: chunked", "Connection: close")+"1\r\ny\r\n0\r\n\r\n")
+	if rest, _ := io.ReadAll(c.answers); len(rest) > 0 {
+		t.Errorf("after the refusal came %q", rest)
+	}
+	a.read("carrier").isProblem(404, "undecided")
+}
+
 func TestChunksInHTTP10DecideNothing(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)

@@ -15,7 +15,6 @@ package server
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -75,8 +74,11 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 	api := &api{node: s.Node, gate: gate, metrics: s.Registry}
 	clients := newAcceptor(listener, s.Guard, s.MaxConns, s.Log)
 	routes := api.handler()
-	web := newHTTPServer(s.Guard == nil, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(routes, w, r) })
-	clients.conns.batchGap = s.Node.BatchGap
+	web := newHTTPServer(s.Guard == nil, s.Log, func(w http.ResponseWriter, r *http.Request) {
+		growStack(0)
+		s.serveRequest(routes, w, r)
+	})
+	clients.conns.batchGap, clients.conns.busy = s.Node.BatchGap, s.Node.Busy
 	s.registerGauges(clients.conns)
 
 	var serving sync.WaitGroup
@@ -91,7 +93,7 @@ func (s Server) Serve(ctx context.Context, listener net.Listener) {
 // length, and the same watch on the process's memory. It returns as [Server.Serve] does.
 func ServeProxy(ctx context.Context, listener net.Listener, log *slog.Logger, handler http.Handler) {
 	clients := newAcceptor(listener, nil, math.MaxInt, log)
-	clients.conns.batchGap = func() time.Duration { return 0 }
+	clients.conns.batchGap, clients.conns.busy = func() time.Duration { return 0 }, func() bool { return true }
 	serveClients(ctx, newHTTPServer(true, log, func(w http.ResponseWriter, r *http.Request) {
 		c := connOf(r)
 		defer containPanic(log, c)
@@ -145,26 +147,41 @@ func newHTTPServer(plain bool, log *slog.Logger, handler http.HandlerFunc) *http
 	}
 }
 
-// exchange is one HTTP request or gRPC call, from its headers to the end of its handler.
+// exchange is one HTTP request or gRPC call, from its headers to the end of its handler. It is also the
+// request's context, and holds what would otherwise be allocated piece by piece.
 type exchange struct {
+	context.Context
+	request      http.Request // as the routes see it
+	body         meteredBody
 	conn         *conn
 	writer       http.ResponseWriter
 	caller       credentials
 	identity     *access.Identity // nil without TLS, or for a stranger
 	unidentified error            // why the caller is a stranger
-	memory       *reservation
+	memory       reservation
 	answerCopies int // how often a value is in memory while it is being written
 }
 
 type exchangeKey struct{}
 
+// Value implements context.Context.
+func (x *exchange) Value(key any) any {
+	if key == (exchangeKey{}) {
+		return x
+	}
+	return x.Context.Value(key)
+}
+
 func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{}).(*exchange) }
 
 // serveRequest does what every request needs, whatever its route.
 func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http.Request) {
-	growStack(0)
 	c := connOf(r)
 	defer containPanic(s.Log, c)
+	if q := c.turn.queue; q != nil && r.URL.RawQuery == "" {
+ q.requests.Add(1)
+ defer q.answers.Add(1)
+}
 	p := c.begin(w, r)
 	if p == nil && s.Guard == nil {
 		p = checkHost(r, s.isKnownAs)
@@ -175,7 +192,7 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 		x.identity, x.unidentified = s.Guard.Identify(x.caller.authorization, x.caller.chain)
 		c.backpressure.noteCaller(x.identity)
 	}
-	x.memory = c.reserveFor(x.identity)
+	x.memory = *c.reserveFor(x.identity)
 	defer x.memory.release()
 	// A probe's answer takes no more than a refusal, which would get the node restarted.
 	probe := r.URL.Path == "/livez" || r.URL.Path == "/readyz"
@@ -187,15 +204,12 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 		return
 	}
 
-	ctx := r.Context()
-	if r.ProtoMajor == 1 {
-		var stop func()
-		ctx, stop = outlastHalfClose(ctx, s.Node)
-		defer stop()
+	if x.Context = r.Context(); r.ProtoMajor == 1 && c.http1 != nil {
+		x.Context = c.http1.requests
 	}
-	r = r.WithContext(context.WithValue(ctx, exchangeKey{}, x))
-	r.Body = meteredBody{r.Body, x.memory}
-	routes.ServeHTTP(w, r)
+	x.request, x.body = *r.WithContext(x), meteredBody{r.Body, &x.memory}
+	x.request.Body = &x.body
+	routes.ServeHTTP(w, &x.request)
 }
 
 // growStack gives the calling goroutine the stack that a request needs, while there is little on it. In HTTP/2 each
@@ -214,26 +228,6 @@ func (s Server) isKnownAs(name string) bool {
 			host, _, _ := net.SplitHostPort(n.Address)
 			return strings.EqualFold(strings.TrimSuffix(host, "."), name)
 		})
-}
-
-var errHalfClosed = errors.New("the client has closed its half of the connection")
-
-// outlastHalfClose returns a context that ends requestTimeout after an HTTP/1 client's input has ended. A server
-// cannot tell a client that has gone from one that has only shut down its sending side and still wants the answer,
-// so it allows for the second. A busy node cannot afford that, and ends the context at once.
-func outlastHalfClose(input context.Context, n interface{ Busy() bool }) (ctx context.Context, stop func()) {
-	ctx, cancel := context.WithCancelCause(context.WithoutCancel(input))
-	unwatch := context.AfterFunc(input, func() {
-		if n.Busy() {
-			cancel(nil)
-		} else {
-			time.AfterFunc(requestTimeout, func() { cancel(errHalfClosed) })
-		}
-	})
-	return ctx, func() {
-		unwatch()
-		cancel(nil)
-	}
 }
 
 // allowMoreTime postpones the write timeout, which net/http counts from the start of the request.

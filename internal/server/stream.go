@@ -37,7 +37,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	x := exchangeOf(r.Context())
 	x.memory.shrink(requestBytes) // an idle stream is bounded by the limit on connections, and needs no reservation
-	s := &clientStream{api: a, from: x.caller, calls: x.memory, replies: x.memory.sibling()}
+	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: x.memory.sibling()}
 	defer s.replies.release()
 	conn, err := stream.Accept(meteredHijacker{w, s.replies}, a.node.Map().Cluster.String())
 	if err != nil {
@@ -47,6 +47,8 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 	x.conn.http1.switched.Store(true)
 	defer conn.Close()
 	defer context.AfterFunc(a.gate.stopping, conn.Close)()
+	open, cancel := context.WithCancel(r.Context())
+	defer cancel()
 	for deadline := time.Now(); ; {
 		if time.Until(deadline) < idleTimeout/2 {
 			deadline = time.Now().Add(idleTimeout)
@@ -63,7 +65,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		x.conn.settle()
 		burst := a.gate.beginBurst()
 		for i := range calls {
-			s.serveCall(r.Context(), burst, &calls[i])
+			s.serveCall(open, burst, &calls[i])
 		}
 		burst.End()
 	}
@@ -82,7 +84,7 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
-	s := &clientStream{api: a, from: x.caller, calls: x.memory, replies: x.memory, deliver: func(out stream.Reply) { replies <- out }}
+	s := &clientStream{api: a, from: x.caller, calls: &x.memory, replies: &x.memory, deliver: func(out stream.Reply) { replies <- out }}
 	burst := a.gate.beginBurst()
 	s.serveCall(r.Context(), burst, &call)
 	burst.End()

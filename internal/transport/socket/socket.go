@@ -182,11 +182,27 @@ func (s *Outlet) takeBacklog() []byte {
 	return b
 }
 
-// LastHeard returns how long ago the last data reached this machine, whether or not it
-// has been read, and whether the other end has closed since. Only Linux tells.
-func LastHeard(conn net.Conn) (silence time.Duration, closed bool) {
-	if c, ok := conn.(*Conn); ok && c.raw.Control(func(fd uintptr) { silence, closed = lastHeard(fd) }) != nil {
-		return 0, true
+// State is what the kernel knows of a connection. Only Linux tells; elsewhere it is zero.
+type State struct {
+	Silence   time.Duration // since the last data reached this machine, whether or not it has been read
+	RoundTrip time.Duration // the shortest so far
+	Closed    bool          // by the other end
+}
+
+// Inspect returns a connection's State.
+func Inspect(conn net.Conn) (s State) {
+	if c, ok := conn.(*Conn); ok && c.raw.Control(func(fd uintptr) { s = inspect(fd) }) != nil {
+		return State{Closed: true}
 	}
-	return silence, closed
+	return s
+}
+
+// SetBacklog changes how many connections the kernel completes before they are accepted, up to the system's limit.
+// It drops further dials, and their clients repeat them. It works only on Linux.
+func SetBacklog(listener net.Listener, n int) {
+	if l, ok := listener.(syscall.Conn); ok {
+		if raw, err := l.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { setBacklog(fd, n) }) // it fails only on a closed socket
+		}
+	}
 }

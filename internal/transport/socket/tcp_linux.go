@@ -1,0 +1,26 @@
+package socket
+
+import (
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func inspect(fd uintptr) State {
+	var info unix.TCPInfo
+	size := uint32(unsafe.Sizeof(info))
+	_, _, errno := syscall.RawSyscall6(unix.SYS_GETSOCKOPT, fd, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	if errno != 0 {
+		return State{}
+	}
+	return State{
+		Silence:   time.Duration(info.Last_data_recv) * time.Millisecond,
+		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		Closed:    info.State != unix.BPF_TCP_ESTABLISHED,
+	}
+}
+
+func setBacklog(fd uintptr, n int) { _ = unix.Listen(int(fd), n) } // it fails only on a closed socket
