@@ -34,6 +34,10 @@ const (
 	fewGoroutines = 16
 )
 
+// Cores is how many cores the process may use, by its affinity and its container's limit.
+// It is read before TuneRuntime raises GOMAXPROCS.
+var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+
 // TuneRuntime sets Go's runtime up for a node, unless the environment does.
 // journal/runtime-settings.md has the measurements. It returns a [Ballast].
 func TuneRuntime() (ballast []byte) {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"time"
@@ -33,11 +34,23 @@ func newAcceptor(listener net.Listener, guard *access.Guard, maxConns int, log *
 	a := &acceptor{Listener: listener, maxConns: maxConns, conns: newConnSet(log), log: log, ready: make(chan net.Conn)}
 	a.open, a.stop = context.WithCancel(context.Background())
 	a.handshakes = newHandshakeLimit(process.Cores)
+	a.conns.storm.cores, a.conns.storm.changed = process.Cores, a.shortenBacklog
 	if guard != nil {
 		a.tls = guard.ForClients()
 		a.tls.GetConfigForClient = a.handshakes.admit
 	}
 	return a
+}
+
+// shortenBacklog has the kernel keep only a second's worth of dials during a storm. It drops the others, and TCP
+// repeats them after that second. A client computes its key share as soon as the kernel has taken its connection, and
+// thousands of those would stall it for longer than the node was ever behind.
+func (a *acceptor) shortenBacklog(storm bool) {
+	backlog := math.MaxInt32
+	if storm {
+		backlog = int(a.handshakes.trickle.Limit())
+	}
+	socket.SetBacklog(a.Listener, backlog)
 }
 
 // maxConns leaves descriptors for the store and the peers, since a store that
@@ -67,14 +80,11 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
-	for backlog := 0; ; {
-		// Yield to the requests in progress. On a saturated node, new connections then wait in the kernel's accept
-		// queue, where they cost nothing.
-		if xY==1 {runtime.Gosched()}
-		if room := a.handshakes.awaitRoom(); room != backlog {
-			backlog = room
-			socket.SetBacklog(a.Listener, backlog)
+	for accepted := 0; ; accepted++ {
+		if accepted%(maxWaiting/8) == 0 {
+			runtime.Gosched() // so that the hellos of those accepted are read, and count as waiting
 		}
+		a.handshakes.awaitRoom(&a.conns.storm)
 		tcp, err := a.Listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):

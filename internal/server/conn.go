@@ -24,6 +24,7 @@ import (
 type connSet struct {
 	log    *slog.Logger
 	budget budget
+	storm  stormDetector
 
 	pooled, multiplexed *turns
 
@@ -93,12 +94,13 @@ type conn struct {
 	unpaid       int // bytes read since it last waited for a turn
 	midTurn      bool
 
-	handshaking bool
-	turn        handshakeTurn
+	handshaking      bool
+	endHandshakeWork func() // set while the connection holds a place in the handshake limit
+	replied          replyMark
 }
 
 func (c *conn) Read(b []byte) (int, error) {
-	c.turn.yield()
+	c.yieldHandshake()
 	most, ok := c.backpressure.await(c.closed)
 	if !ok {
 		return 0, errFlooding

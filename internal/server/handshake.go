@@ -3,13 +3,14 @@ package server
 import (
 	"crypto/tls"
 	"errors"
-	"math"
 	"net"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/socket"
@@ -23,14 +24,14 @@ var (
 )
 
 func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
-	defer c.turn.yield()
+	defer c.yieldHandshake()
 	c.SetDeadline(time.Now().Add(requestTimeout))
 	defer c.SetDeadline(time.Time{})
 	secure := tls.Server(c, a.tls)
 	c.handshaking = true
 	err := secure.Handshake()
 	if c.handshaking = false; err == nil {
-		c.turn.complete()
+		c.set.storm.observe(c.replied, socket.Inspect(c.Conn).RoundTrip)
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		c.Write(errNeedsTLS.lastResponse())
@@ -43,90 +44,63 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 
 // handshakeLimit defends against clients that speak only HTTP/1.1. Their connection pools dial once for each
 // request that finds no idle connection, so a node that falls behind gets thousands of TLS handshakes, and both ends
-// fall further behind. More connections help if calls are waiting for a disk or a peer. They do not if requests are
-// waiting for a processor, whether the node's or the client's.
+// fall further behind.
 //
-// A handshake tells which it is. Between the node's reply to a hello and the client's answer it passes through the
-// run queues of both ends, so the requests that are served meanwhile measure those queues. Handshakes are spaced by
-// about the time that so many requests take, and dials that would wait for over a second are dropped.
+// So only a few handshakes do their cryptography at once, in order of arrival, and in a storm (see [stormDetector])
+// only a trickle of connections is accepted. Otherwise their rate is not limited: on a slow disk, or far from
+// its majority, a node's callers do need their new connections, and many wait for the very one that they dialled.
 type handshakeLimit struct {
-	// pools is for HTTP/1.1 clients, and others for clients that need only one connection, so that a flood of the
-	// first cannot keep the second out.
-	pools, others handshakeQueue
-	waiting       chan struct{} // an element for each handshake that waits in pools, as far as there is room
+	// pools holds the free tokens for HTTP/1.1 clients, and others those for clients that need only one
+	// connection, so that a flood of the first cannot keep the second out.
+	pools, others chan struct{}
+	waiting       chan struct{} // an element for each handshake that waits for pools, as far as there is room
+	trickle       *rate.Limiter
 }
 
-// handshakeQueue lets a few handshakes do their cryptography at once, in order of arrival.
-type handshakeQueue struct {
-	tokens   chan time.Time // the free ones, each with the time until which its earlier handshakes have spaced it
-	cores    float64
-	requests atomic.Int64 // that have come on the connections of this queue's clients
-
-	answers atomic.Int64
-	mu         sync.Mutex
-	congestion float64 // a moving average, from 0 to 1: the requests that overtook a handshake, over longQueue
-	measured   time.Time
-}
-
-var (
-	// longQueue is how many requests for each core overtake a handshake when either end is saturated. At the planned
-	// peak about ten do.
-	longQueue = float64(env("XC", 128))
-	// maxGap keeps handshakes going however long the queues are. They then take about a fortieth of a core.
-	maxGap = time.Duration(env("XG", 20)) * time.Millisecond
-	// handshakeBurst is how far handshakes may run ahead of their spacing, so that a few new clients never wait.
-	handshakeBurst = time.Duration(env("XBURST", 250)) * time.Millisecond
-	// redialDelay is when TCP repeats a dial that was dropped.
-	redialDelay = time.Duration(env("XRE", 1000)) * time.Millisecond
-	// maxWaiting is how many may wait before the node stops accepting, and leaves the rest with the kernel.
-	maxWaiting = env("XWAIT", 64)
+const (
+	// In a storm stormRate connections a second are accepted for each token, which take about a fortieth of a core,
+	// after a first stormBurst, which covers a false alarm.
+	stormRate  = 50
+	stormBurst = 128
+	// maxHandshakeWait bounds the wait for a token, and matches how long clients are told to wait for a node. A
+	// connection is closed after it, so that its client asks another node before an answer is due under promise 4.
+	maxHandshakeWait = 3 * time.Second
+	// maxWaiting is how many may wait before the node stops accepting. In the kernel's backlog a client costs
+	// nothing. Accepted and then closed, it costs a goroutine and a hello, and it dials again.
+	maxWaiting = 64
 )
 
-// maxHandshakeWait bounds the wait for a token, and matches how long clients are told to wait for a node. A
-// connection is closed after it, so that its client asks another node before an answer is due under promise 4.
-const maxHandshakeWait = 3 * time.Second
-
 func newHandshakeLimit(cores int) *handshakeLimit {
-	l := &handshakeLimit{waiting: make(chan struct{}, maxWaiting)}
-	for _, q := range []*handshakeQueue{&l.pools, &l.others} {
-		q.tokens, q.cores = make(chan time.Time, max(1, cores/2)), float64(cores)
-		for range cap(q.tokens) {
-			q.tokens <- time.Time{}
-		}
+	tokens := max(1, cores/2)
+	l := &handshakeLimit{
+		pools: make(chan struct{}, tokens), others: make(chan struct{}, tokens), waiting: make(chan struct{}, maxWaiting),
+		trickle: rate.NewLimiter(rate.Limit(tokens*stormRate), tokens*stormBurst),
 	}
-	xLog(l)
+	for range tokens {
+		l.pools <- struct{}{}
+		l.others <- struct{}{}
+	}
 	return l
 }
 
-// awaitRoom returns once fewer than maxWaiting handshakes wait, which takes maxHandshakeWait at most. It returns
-// how many more the kernel is to keep: as many as will have had their turn by the time that a dropped dial is
-// repeated. A client computes its key share as soon as the kernel has taken its connection, and thousands of
-// those would stall it for longer than the node was ever behind.
-func (l *handshakeLimit) awaitRoom() (backlog int) {
+// awaitRoom returns when the next connection may be accepted: once fewer than maxWaiting handshakes wait, which
+// takes maxHandshakeWait at most, and in a storm only so often.
+func (l *handshakeLimit) awaitRoom(storm *stormDetector) {
 	l.waiting <- struct{}{}
 	<-l.waiting
-	return cap(l.pools.tokens) * int(redialDelay/max(l.pools.gap(), 10*time.Microsecond))
-}
-
-// gap returns the time between one token's handshakes. It goes with the square of the congestion, so that the short
-// queues of a healthy node cost next to nothing.
-func (q *handshakeQueue) gap() time.Duration {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if time.Since(q.measured) > redialDelay {
-		q.congestion = 0
+	if storm.raging() {
+		time.Sleep(l.trickle.Reserve().Delay())
 	}
-	return time.Duration(math.Pow(min(q.congestion,1), float64(xP)) * float64(maxGap))
 }
 
 // admit is called once a client's hello has been read. It waits for a token, which the
 // connection gives back when it next reads, so none is held while a client is awaited.
 func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	c, q, began := hello.Conn.(*conn), &l.pools, time.Now()
+	c, tokens, began := hello.Conn.(*conn), l.pools, time.Now()
 	if slices.Contains(hello.SupportedProtos, "h2") || slices.Contains(hello.SupportedProtos, stream.ALPN) {
 		// These do not stop the acceptor. Go's HTTP/2 client dials thousands of times at a node that is frozen, and
 		// needs only the first. The rest are not dialled again once closed, and must not stand before other clients.
-		q = &l.others
+		tokens = l.others
 	} else {
 		select {
 		case l.waiting <- struct{}{}:
@@ -135,61 +109,95 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 		}
 	}
 	select {
-	case c.turn.spacedUntil = <-q.tokens:
-		c.turn.queue, c.turn.hasToken = q, true
+	case <-tokens:
 	case <-time.After(maxHandshakeWait):
 		return nil, os.ErrDeadlineExceeded
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	path := socket.Inspect(c.Conn)
-	if path.Closed {
+	c.endHandshakeWork = func() {
+		c.replied = c.set.storm.mark()
+		tokens <- struct{}{}
+	}
+	state := socket.Inspect(c.Conn)
+	if state.Closed {
 		return nil, errClientLeft
 	}
-	if heard := time.Now().Add(-path.Silence); heard.Before(began) {
-		began = heard // the hello has waited in the kernel too
-	}
-	ahead := max(time.Until(c.turn.spacedUntil), 0)
-	c.turn.spacedUntil, c.turn.roundTrip = time.Now().Add(ahead+q.gap()), path.RoundTrip
-	time.Sleep(ahead - handshakeBurst)
-	c.queued.Store(int64(time.Since(began)))
+	c.queued.Store(int64(max(time.Since(began), state.Silence))) // the hello may have waited in the kernel too
 	return nil, nil
 }
 
-// handshakeTurn is one handshake's way through a handshakeQueue.
-type handshakeTurn struct {
-	queue       *handshakeQueue // nil until it has had a token
-	hasToken    bool
-	spacedUntil time.Time // of the token
-	roundTrip   time.Duration
-
-	replied  time.Time
-	requests int64 // the queue's count at that time
-}
-
-// yield gives the token back, if it is held, once the node has replied to the hello.
-func (t *handshakeTurn) yield() {
-	if t.hasToken {
-		t.hasToken, t.replied, t.requests = false, time.Now(), t.queue.requests.Load()
-		t.queue.tokens <- t.spacedUntil
+func (c *conn) yieldHandshake() {
+	if c.endHandshakeWork != nil {
+		c.endHandshakeWork()
+		c.endHandshakeWork = nil
 	}
 }
 
-// complete adds a finished handshake to its queue's average. The time that it spent on the network does not count.
-func (t *handshakeTurn) complete() {
-	q, took := t.queue, max(time.Since(t.replied), 1)
-	overtaken := float64(q.requests.Load()-t.requests) * float64(max(took-t.roundTrip, 0)) / float64(took)
-	xOver.Store(int64(overtaken))
-	xHS.Add(1)
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	q.congestion += (min(overtaken/(q.cores*longQueue+xH*float64(q.requests.Load()-q.answers.Load())), 3) - q.congestion) / 16
-	q.measured = time.Now()
+// stormDetector tells whether more connections would help the callers that speak HTTP/1.1. They do if calls are
+// waiting for a disk or a distant replica. They do not if requests are waiting for a processor, whether the node's or
+// the client's, and then the dials are a storm. The node's own use of its processor does not tell: a small machine
+// is nearly full at the plain peak, and half idle while its client is stalled by dialling.
+//
+// A handshake does tell. Between the node's reply to a hello and the client's answer it passes through the run queues
+// of both ends, so the requests that overtake it measure those queues.
+type stormDetector struct {
+	cores        int
+	changed      func(raging bool)
+	begun, ended atomic.Int64 // requests in HTTP/1.1, other than reads that wait
+
+	mu       sync.Mutex
+	excess   float64 // a moving average of how many more overtook a handshake than is normal. Above 0 is a storm
+	measured time.Time
 }
 
-// countRequest counts a request on the connection of this handshake, if there was one.
-func (t *handshakeTurn) countRequest() {
-	if t.queue != nil {
-		t.queue.requests.Add(1)
+const (
+	// It is normal for shortQueue requests a core to overtake a handshake; at the planned peak about ten do.
+	shortQueue = 32
+	// So it is for a share of the calls at work. If those wait only for processors, a third of their number overtake;
+	// with a majority 60 ms away, a sixteenth. A storm ends only at a lower share, since it takes just a moment's
+	// lull to let thousands of dials in.
+	stormBegins, stormEnds = 1.0 / 8, 1.0 / 32
+	// stormMemory is about how many handshakes the average spans.
+	stormMemory = 32
+)
+
+// replyMark is the moment at which the node replied to a hello.
+type replyMark struct {
+	at    time.Time
+	begun int64
+}
+
+func (d *stormDetector) mark() replyMark { return replyMark{time.Now(), d.begun.Load()} }
+
+// observe is told of each handshake that has succeeded. Its time on the network does not count.
+func (d *stormDetector) observe(replied replyMark, roundTrip time.Duration) {
+	took, begun := max(time.Since(replied.at), 1), d.begun.Load()
+	overtaken := float64(begun-replied.begun) * float64(max(took-roundTrip, 0)) / float64(took)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	share := stormBegins
+	if d.excess > 0 {
+		share = stormEnds
 	}
+	normal := float64(shortQueue*d.cores) + share*float64(begun-d.ended.Load())
+	d.measured = time.Now()
+	d.setExcess(d.excess + (overtaken-normal-d.excess)/stormMemory)
+}
+
+// raging reports whether there is a storm. A second without a handshake ends it.
+func (d *stormDetector) raging() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(d.measured) > time.Second {
+		d.setExcess(float64(-shortQueue * d.cores))
+	}
+	return d.excess > 0
+}
+
+func (d *stormDetector) setExcess(excess float64) {
+	if excess > 0 != (d.excess > 0) {
+		d.changed(excess > 0)
+	}
+	d.excess = excess
 }

@@ -17,119 +17,136 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// crowd is clients that send their hellos to a node of one core, on which a handshake takes a millisecond.
+// crowd is clients that dial a node of one core, on which a handshake takes a millisecond.
 type crowd struct {
-	hellos   int
+	dials    int
+	accepted bool // all at once, as they are if none has sent its hello yet
 	offer    []string
-	requests int           // in each millisecond, on the connections that they have already
+	requests int64         // in each millisecond, on the connections that there are already
+	atWork   int64         // of those requests, at any time
 	queues   time.Duration // what a handshake loses in run queues between the node's reply and the client's
 	network  time.Duration // and on the way
 
-	served atomic.Int64
-	took   atomic.Int64  // until the last had its turn
-	gone   chan struct{} // closed once all are served or closed
+	limit        *handshakeLimit
+	set          *connSet
+	served       atomic.Int64
+	took         atomic.Int64 // until the last had its turn
+	shortBacklog atomic.Bool
+	gone         chan struct{} // closed once all are served or closed
 }
 
-// storm is a pool whose node is saturated by the requests of its other connections.
-func storm(offer ...string) *crowd {
-	return &crowd{hellos: 3500, offer: offer, requests: 8, queues: 20 * time.Millisecond}
-}
-
-func (c *crowd) arrive(t *testing.T, limit *handshakeLimit) *crowd {
-	set, began := newConnSet(slog.New(slog.DiscardHandler)), time.Now()
-	c.gone = make(chan struct{})
-	var clients sync.WaitGroup
-	var traffic sync.Once
-	for range c.hellos {
-		clients.Go(func() {
-			conn := openConn(t, set)
-			_, err := limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: c.offer})
-			if err != nil {
-				c.took.Store(int64(time.Since(began)))
-				return
-			}
-			traffic.Do(func() { go c.sendRequests(&conn.turn) })
-			c.served.Add(1)
-			time.Sleep(time.Millisecond)
+func (c *crowd) arrive() *crowd {
+	c.limit, c.set, c.gone = newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler)), make(chan struct{})
+	storm, began := &c.set.storm, time.Now()
+	storm.cores, storm.changed = 1, c.shortBacklog.Store
+	storm.begun.Store(c.atWork)
+	shakeHands := func() {
+		conn := c.set.add(nil)
+		if _, err := c.limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: c.offer}); err != nil {
 			c.took.Store(int64(time.Since(began)))
-			conn.turn.yield()
-			time.Sleep(c.queues + c.network)
-			conn.turn.roundTrip = c.network
-			conn.turn.complete()
-		})
+			return
+		}
+		c.served.Add(1)
+		time.Sleep(time.Millisecond)
+		c.took.Store(int64(time.Since(began)))
+		conn.yieldHandshake()
+		time.Sleep(c.queues + c.network)
+		storm.observe(conn.replied, c.network)
 	}
 	go func() {
+		var clients sync.WaitGroup
+		for range c.dials {
+			if !c.accepted {
+				time.Sleep(time.Microsecond)
+				c.limit.awaitRoom(storm)
+			}
+			clients.Go(shakeHands)
+		}
 		clients.Wait()
 		close(c.gone)
 	}()
+	go func() {
+		for {
+			select {
+			case <-c.gone:
+				return
+			case <-time.After(time.Millisecond):
+				storm.begun.Add(c.requests)
+				storm.ended.Add(c.requests)
+			}
+		}
+	}()
 	return c
-}
-
-func (c *crowd) sendRequests(on *handshakeTurn) {
-	for {
-		select {
-		case <-c.gone:
-			return
-		case <-time.After(time.Millisecond):
-		}
-		for range c.requests {
-			on.countRequest()
-		}
-	}
 }
 
 func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		*crowd
-		least, most, end int64 // served in the first second; milliseconds until the last is served or closed
+		served, end int64 // in the first second; milliseconds until the last is served or closed
+		storm       bool
 	}{
-		"a hiccup at the peak":                 {&crowd{hellos: 280, requests: 2, queues: 5 * ms}, 280, 280, 280},
-		"slow disks at the peak":               {&crowd{hellos: 2500, requests: 2, queues: 5 * ms}, 999, 1001, 2500},
-		"a saturated node that has just begun": {&crowd{hellos: 2500, queues: 200 * ms}, 999, 1001, 2500},
-		"distant clients":                      {&crowd{hellos: 2500, requests: 2, queues: 5 * ms, network: 150 * ms}, 999, 1001, 2500},
-		"a crowd too large to serve":           {&crowd{hellos: 9000, requests: 2, queues: 5 * ms}, 999, 1001, 3001},
-		"a storm":                              {storm(), 50, 110, 3011},
-		"a client stalled by its own dials":    {&crowd{hellos: 3500, requests: 1, queues: 150 * ms}, 50, 230, 3011},
+		"a hiccup at the peak":                 {&crowd{dials: 280, requests: 2, queues: 5 * ms}, 280, 280, false},
+		"a majority that is far away":          {&crowd{dials: 2500, requests: 6, atWork: 700, queues: 10 * ms}, 1000, 2500, false},
+		"a saturated node that has just begun": {&crowd{dials: 1500, queues: 200 * ms}, 1000, 1500, false},
+		"distant clients":                      {&crowd{dials: 1500, requests: 2, queues: 5 * ms, network: 150 * ms}, 1000, 1500, false},
+		"a crowd too large to serve":           {&crowd{dials: 9000, accepted: true, requests: 2, queues: 5 * ms}, 1000, 3001, false},
+		"a hiccup on a saturated node":         {&crowd{dials: 210, requests: 8, atWork: 450, queues: 20 * ms}, 210, 210, true},
+		"a storm":                              {&crowd{dials: 500, requests: 8, atWork: 450, queues: 20 * ms}, 272, 5540, true},
+		"a client stalled by its own dials":    {&crowd{dials: 500, requests: 1, queues: 100 * ms}, 350, 4010, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c.arrive(t, newHandshakeLimit(1))
+			c.arrive()
 			time.Sleep(time.Second)
-			served := c.served.Load()
+			served := c.crowd.served.Load()
 			<-c.gone
-			if end := c.took.Load() / 1e6; served < c.least || served > c.most || end < c.end-11 || end > c.end+11 {
+			// One more or less before the storm is noticed moves the end by 20 ms.
+			if end := c.took.Load() / 1e6; served < c.served-2 || served > c.served+2 || end < c.end-45 || end > c.end+45 {
 				t.Errorf("%s: %d were served in a second, and it was over after %d ms", name, served, end)
+			}
+			if c.shortBacklog.Load() != c.storm {
+				t.Errorf("%s: the backlog is short: %v", name, !c.storm)
+			}
+			if time.Sleep(2 * time.Second); c.set.storm.raging() || c.shortBacklog.Load() {
+				t.Errorf("%s: the storm has outlasted its dials", name)
 			}
 		})
 	}
 }
 
-func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
+func TestAStormOutlastsALullButNotItsCause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newHandshakeLimit(1)
-		pool := storm().arrive(t, limit)
-		time.Sleep(time.Second)
-		for _, offer := range [][]string{{"h2", "http/1.1"}, {"http/1.1", stream.ALPN}} {
-			one := (&crowd{hellos: 1, offer: offer}).arrive(t, limit)
-			if <-one.gone; one.served.Load() != 1 || one.took.Load() != int64(time.Millisecond) {
-				t.Errorf("a client that offers %v waited %v", offer, time.Duration(one.took.Load()))
+		d := &stormDetector{cores: 1, changed: func(bool) {}}
+		d.begun.Store(800)
+		for i, phase := range []struct {
+			overtaken int64
+			want      bool
+		}{{80, false}, {200, true}, {80, true}, {10, false}} {
+			for range 4 * stormMemory {
+				replied := d.mark()
+				d.begun.Add(phase.overtaken)
+				d.ended.Add(phase.overtaken)
+				d.observe(replied, 0)
+			}
+			if d.raging() != phase.want {
+				t.Errorf("after phase %d, a storm: %v", i, !phase.want)
 			}
 		}
-		<-pool.gone
 	})
 }
 
-func TestTheKernelKeepsOnlyASecondsWorthOfDials(t *testing.T) {
+func TestAPoolsHandshakesKeepNoOtherClientsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newHandshakeLimit(1)
-		<-storm().arrive(t, limit).gone
-		if backlog := limit.awaitRoom(); backlog != int(time.Second/maxGap) {
-			t.Errorf("in a storm the backlog is %d", backlog)
+		pool := (&crowd{dials: 3500, accepted: true, requests: 8, queues: 20 * time.Millisecond}).arrive()
+		time.Sleep(time.Second)
+		for _, offer := range [][]string{{"h2", "http/1.1"}, {"http/1.1", stream.ALPN}} {
+			c, began := pool.set.add(nil), time.Now()
+			if _, err := pool.limit.admit(&tls.ClientHelloInfo{Conn: c, SupportedProtos: offer}); err != nil || time.Since(began) > 0 {
+				t.Errorf("a client that offers %v got %v after %v", offer, err, time.Since(began))
+			}
+			c.yieldHandshake()
 		}
-		time.Sleep(2 * time.Second)
-		if backlog := limit.awaitRoom(); backlog < 1<<16 {
-			t.Errorf("after a storm the backlog is still %d", backlog)
-		}
+		<-pool.gone
 	})
 }
 
@@ -176,7 +193,7 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 		if _, err := limit.admit(&tls.ClientHelloInfo{Conn: c}); err != want {
 			t.Errorf("got %v, want %v", err, want)
 		}
-		c.turn.yield() // as every handshake does at its end
+		c.yieldHandshake() // as every handshake does at its end
 	}
 }
 
@@ -260,12 +277,9 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) {
 	for hellos, pauses := range map[int]bool{maxWaiting / 2: false, 3500: true} {
 		synctest.Test(t, func(t *testing.T) {
-			limit := newHandshakeLimit(1)
-			pool, began := storm(), time.Now()
-			pool.hellos = hellos
-			pool.arrive(t, limit)
+			pool, began := (&crowd{dials: hellos, accepted: true}).arrive(), time.Now()
 			synctest.Wait()
-			limit.awaitRoom()
+			pool.limit.awaitRoom(&pool.set.storm)
 			if paused := time.Since(began); paused > 0 != pauses || paused > maxHandshakeWait {
 				t.Errorf("after %d hellos, accepting paused for %v", hellos, paused)
 			}
@@ -276,10 +290,9 @@ func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) 
 
 func TestTheSpareDialsOfAnHTTP2ClientKeepNobodyFromBeingAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit := newHandshakeLimit(1)
-		spare, began := storm("h2", "http/1.1").arrive(t, limit), time.Now()
+		spare, began := (&crowd{dials: 3500, accepted: true, offer: []string{"h2", "http/1.1"}}).arrive(), time.Now()
 		synctest.Wait()
-		if limit.awaitRoom(); time.Since(began) > 0 {
+		if spare.limit.awaitRoom(&spare.set.storm); time.Since(began) > 0 {
 			t.Errorf("accepting paused for %v", time.Since(began))
 		}
 		<-spare.gone

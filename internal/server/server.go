@@ -178,10 +178,10 @@ func exchangeOf(ctx context.Context) *exchange { return ctx.Value(exchangeKey{})
 func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http.Request) {
 	c := connOf(r)
 	defer containPanic(s.Log, c)
-	if q := c.turn.queue; q != nil && r.URL.RawQuery == "" {
- q.requests.Add(1)
- defer q.answers.Add(1)
-}
+	if r.ProtoMajor == 1 && r.URL.RawQuery == "" { // a query is for a read that waits
+		c.set.storm.begun.Add(1)
+		defer c.set.storm.ended.Add(1)
+	}
 	p := c.begin(w, r)
 	if p == nil && s.Guard == nil {
 		p = checkHost(r, s.isKnownAs)
