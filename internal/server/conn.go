@@ -96,7 +96,7 @@ type conn struct {
 
 	handshaking      bool
 	endHandshakeWork func() // set while the connection holds a place in the handshake limit
-	replied          replyMark
+	admitted         stormMark
 }
 
 func (c *conn) Read(b []byte) (int, error) {

@@ -31,7 +31,7 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 	c.handshaking = true
 	err := secure.Handshake()
 	if c.handshaking = false; err == nil {
-		c.set.storm.observe(c.replied, socket.Inspect(c.Conn).RoundTrip)
+		c.set.storm.observe(c.admitted, socket.Inspect(c.Conn).RoundTrip)
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {
 		c.Write(errNeedsTLS.lastResponse())
@@ -115,9 +115,9 @@ func (l *handshakeLimit) admit(hello *tls.ClientHelloInfo) (*tls.Config, error) 
 	case <-c.closed:
 		return nil, net.ErrClosed
 	}
-	c.endHandshakeWork = func() {
-		c.replied = c.set.storm.mark()
-		tokens <- struct{}{}
+	c.endHandshakeWork, c.admitted = func() { tokens <- struct{}{} }, c.set.storm.mark()
+	if tokens == l.pools {
+		c.set.pooled.take(0) // the input of the connections that there are already goes first
 	}
 	state := socket.Inspect(c.Conn)
 	if state.Closed {
@@ -139,8 +139,8 @@ func (c *conn) yieldHandshake() {
 // the client's, and then the dials are a storm. The node's own use of its processor does not tell: a small machine
 // is nearly full at the plain peak, and half idle while its client is stalled by dialling.
 //
-// A handshake does tell. Between the node's reply to a hello and the client's answer it passes through the run queues
-// of both ends, so the requests that overtake it measure those queues.
+// A handshake does tell. Once it has its token, it waits for nothing but the network and the processors of both
+// ends. So the requests that overtake it measure the queues for those processors.
 type stormDetector struct {
 	cores        int
 	changed      func(raging bool)
@@ -160,20 +160,22 @@ const (
 	stormBegins, stormEnds = 1.0 / 8, 1.0 / 32
 	// stormMemory is about how many handshakes the average spans.
 	stormMemory = 32
+	// outlier is how many times the normal number one handshake can count for, so that a lost packet is no storm.
+	outlier = 10
 )
 
-// replyMark is the moment at which the node replied to a hello.
-type replyMark struct {
+// stormMark is the moment at which a handshake got its token.
+type stormMark struct {
 	at    time.Time
 	begun int64
 }
 
-func (d *stormDetector) mark() replyMark { return replyMark{time.Now(), d.begun.Load()} }
+func (d *stormDetector) mark() stormMark { return stormMark{time.Now(), d.begun.Load()} }
 
 // observe is told of each handshake that has succeeded. Its time on the network does not count.
-func (d *stormDetector) observe(replied replyMark, roundTrip time.Duration) {
-	took, begun := max(time.Since(replied.at), 1), d.begun.Load()
-	overtaken := float64(begun-replied.begun) * float64(max(took-roundTrip, 0)) / float64(took)
+func (d *stormDetector) observe(admitted stormMark, roundTrip time.Duration) {
+	took, begun := max(time.Since(admitted.at), 1), d.begun.Load()
+	overtaken := float64(begun-admitted.begun) * float64(max(took-roundTrip, 0)) / float64(took)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	share := stormBegins
@@ -182,7 +184,7 @@ func (d *stormDetector) observe(replied replyMark, roundTrip time.Duration) {
 	}
 	normal := float64(shortQueue*d.cores) + share*float64(begun-d.ended.Load())
 	d.measured = time.Now()
-	d.setExcess(d.excess + (overtaken-normal-d.excess)/stormMemory)
+	d.setExcess(d.excess + (min(overtaken, outlier*normal)-normal-d.excess)/stormMemory)
 }
 
 // raging reports whether there is a storm. A second without a handshake ends it.

@@ -51,7 +51,7 @@ func (c *crowd) arrive() *crowd {
 		c.took.Store(int64(time.Since(began)))
 		conn.yieldHandshake()
 		time.Sleep(c.queues + c.network)
-		storm.observe(conn.replied, c.network)
+		storm.observe(conn.admitted, c.network)
 	}
 	go func() {
 		var clients sync.WaitGroup
@@ -114,19 +114,20 @@ func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) 
 	}
 }
 
-func TestAStormOutlastsALullButNotItsCause(t *testing.T) {
+func TestAStormTakesMoreThanOneSlowHandshakeAndOutlastsALull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &stormDetector{cores: 1, changed: func(bool) {}}
 		d.begun.Store(800)
 		for i, phase := range []struct {
-			overtaken int64
-			want      bool
-		}{{80, false}, {200, true}, {80, true}, {10, false}} {
-			for range 4 * stormMemory {
-				replied := d.mark()
+			handshakes int
+			overtaken  int64
+			want       bool
+		}{{128, 80, false}, {1, 20000, false}, {128, 200, true}, {128, 80, true}, {128, 10, false}} {
+			for range phase.handshakes {
+				admitted := d.mark()
 				d.begun.Add(phase.overtaken)
 				d.ended.Add(phase.overtaken)
-				d.observe(replied, 0)
+				d.observe(admitted, 0)
 			}
 			if d.raging() != phase.want {
 				t.Errorf("after phase %d, a storm: %v", i, !phase.want)
