@@ -109,11 +109,11 @@ var (
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
 	})
 	// An accepted loss must keep all that a replica in reach holds.
-	losses = withoutJoins([]Scenario{
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true},                  // a survivor that is passed over
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, WrongData: true}, // a copy from before the word
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, Salvage: true},   // a copy from before a salvage
-	})
+	losses = []Scenario{
+		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true},                                                  // a survivor that is passed over
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, NoJoins: true, WrongData: true}, // a copy from before the word
+		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, NoJoins: true, Salvage: true},   // a copy from before a salvage
+	}
 	rehomings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Retries: 1},                 // the order of two homes' votes

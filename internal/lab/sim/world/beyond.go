@@ -66,11 +66,9 @@ func (a action) loseMajority() {
 	}
 	a.strike("wipe", lost...)
 	a.restoreService(a.allBut(away))
-	if how != "emptied" {
-		a.awaitOpen(lost)
-		time.Sleep(10 * time.Second) // the operator waits for the salvage, or comes to see the mistake
-	}
 	if how == "mistyped" {
+		a.awaitOpen(lost)
+		time.Sleep(10 * time.Second) // the operator comes to see the mistake
 		a.killAll(lost)
 		for _, m := range lost {
 			m.data.root = real[m]
