@@ -2,6 +2,7 @@ package model_test
 
 import (
 	"context"
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -11,6 +12,12 @@ import (
 	"github.com/verdict-project/verdict/check/search"
 	"github.com/verdict-project/verdict/internal/model"
 )
+
+// These searches allocate much and keep little, and would spend a quarter of their time collecting garbage.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
 
 func TestTheReplicaIsSafeUnderEachKindOfFault(t *testing.T) {
 	scenarios := []model.Scenario{
