@@ -171,8 +171,42 @@ Now the relay drops replies from the moment that the slot is decided, which stil
 | the long fault tests | Packages took turns, though each keeps only one to three cores busy. | Four run at once, after the searches have ended. |
 | the race detector | Under it Pebble records a stack for each look-up, and Go does that for one goroutine at a time. | The test with the most look-ups has a process of its own. |
 
-No count, seed or limit changed. Smaller tables would save the cross-check another 30%; we left them, since the large
-proofs' use of memory was measured with these.
+No count, seed or limit changed.
+
+### At 33 minutes
+
+At `08e36e2` it took 2,001 s. The jobs that need the machine to themselves took 845 s. The rest ran side by side for 1,156 s and
+seem to have kept the cores busy, so no other order could help much: only less work would. Half of that work, 18,600 processor seconds, was the
+search for 93 planted bugs. A bug that a late rung finds costs all the rungs before it, and some twenty of those are most of the sum.
+These figures are processor seconds on a crowded machine, with old and new running at the same time where two are given.
+
+| tried | measured on | before | after | |
+|---|---|--:|--:|---|
+| A ballast for the garbage collector. A small search allocates gigabytes and keeps megabytes, so the write barrier was nearly always on. | the ladder's first 37 rungs | 151, 144 | 106, 101 | kept; it costs 390 MB of memory |
+| Fewer threads for each search, when several share the cores: 4 in place of 32. CI gives each 8. | the same | 97, 92 | 79, 71 | kept |
+| `GOGC=400` for the compiler (measured with two threads), which builds the program again for each bug | one build | 18, 20 | 14, 13 | kept |
+| Tables that grow by 256 rows, not 1,024. With 64 it was 33, 33. | 60 programs of the cross-check | 44, 45 | 37, 36 | kept |
+| `GOGC=400` in the model's tests | those tests | 80 | 56 | kept |
+| Execute a repeated step once. It is executed twice, to tell new memory from shared, and the repeat before could serve as the first. | 37 rungs | 106, 101 | 101, 98 | dropped |
+| Do not hash a key that equals the last one | the same | 101, 98 | 97, 92 | dropped |
+
+The last two changed code that every proof trusts, for 4% each. The first four together took five planted bugs from 820 processor
+seconds to 505. Large searches gained too (`fb76807` against `cb951b8`, in turn on a quiet machine of 32 cores): 5 x 3 with
+`--crashes 0 --restarted --no-joins` took 21.0, 20.7 and 26.6 s, and then 15.9, 17.9 and 17.5 s, for the same 751,580 boxes.
+The cross-check's other 5,000 programs, those of the networks and of Go's values, had all run in one process, for 920 s. The ten
+processes now share them too. We expect about 29 minutes from all this, and have not timed a whole run.
+
+**Twenty minutes is out of reach without checking less.** It would leave 355 s for the computing jobs, under a third of what they had. What we did not do:
+
+- **Skip the test of determinism when hunting a planted bug.** [Repeating steps](comparing-go-values.md) is 49% of a plain check's
+  profile, and cannot change what deterministic code does. But the claim is that a *plain* check finds each bug.
+- **Start each hunt at the rung that is known to find it.** That would save perhaps three quarters, and no longer show that the
+  bug lets the earlier rungs end.
+- **Put the rungs that catch known bugs first.** On paper that saves a third of the searching. It would fit the ladder to the bugs that we already have.
+- **Compute beside the clusters,** at a low priority or on other cores. Those jobs judge deadlines.
+
+`go test ./...` used 580 processor seconds in its tests, before these changes, and 140 more to build with a partly warm cache. The
+largest were the model (106), the searches (96), `test` (63) and `lab/chaos` (54). So three minutes takes about four cores.
 
 ## Wrong guesses
 

@@ -44,6 +44,33 @@ The count is `git ls-files '*.go' | grep -v _test.go | xargs cat | wc -l`; it le
 **What it costs.** Within `node` the compiler no longer keeps the router out of the replicas' state, which was the point of the
 first split. The test of imports holds only between packages.
 
+### A second search for lines
+
+From `08e36e2`, at 58,959 lines, we read all of `check/`, the lab but for the simulator, and `bench/`, and most of the commands, for
+mechanisms to delete. **It gave 51 lines and three packages:** `bench/` became one package (`72b388c`), and two small pieces of the searches
+were folded. Some 130 comments were rewritten, which is counted in that.
+
+`deadcode` lists only the checker's public interface, one option of the client, hooks, and fixtures of tests. Of 113 pairs of
+places that look alike, nearly all are imports, declarations, generated code and tests. The rest are an eight-line `sleep`, and
+two examples that must each stand alone.
+`bench` and `chaos` already share one driver, one rig and one file format for scenes. What is left to delete each has a price:
+
+| mechanism | lines, about | what would go with it |
+|---|--:|---|
+| the proof by cases | 1,390 | [a lost disk at five replicas](choosing-the-search.md#which-searches-stay), and changes of home |
+| sampling | 870 | a fifth of the planted bugs |
+| judging a cluster that somebody else fails | 600 | the audit on separate machines |
+| the plots of `bench/` | 270 | the figures in the docs could not be drawn again |
+| the reductions *covers* and *detours* | 250 | a third to a half more boxes for the first alone, where memory is the limit |
+| the lean HTTP/1.1 client, beside Go's own | 200 | a record of each attempt: Go's client resends some requests unasked |
+| `bench`'s own check of answers | 150 | [runs of tens of millions of slots](auditing.md#one-recorder-and-one-judge) |
+| logging missed deadlines while a run goes on | 110 | seeing at which node and when a run went wrong |
+
+All of those together are 3,840 lines, against the 6,500 that the aim needs. We kept them. Of the 57 packages, nine are examples, three
+are fixtures that the tests of several packages share, and four hold only a comment, an `embed` or a `go:generate` line.
+One fold was undone: `bench footprint` and the load driver each read `/metrics`, but the first must ask for no compression, whose
+buffers would count as the node's memory.
+
 ### The field's words
 
 The code had words of its own, each defined somewhere, and a reader who knew the field still needed a glossary. Most went
