@@ -58,6 +58,18 @@ func (n *Node) openReplicas() (*Replicas, error) {
 	return rs, nil
 }
 
+// awaitFilter returns once the store's filter is filled, or openPatience is used up. Until then each new slot costs a
+// look-up in Pebble. Alone, filling takes a few tenths of a second; beside the callers that have waited through an
+// outage it took four seconds, and their look-ups a quarter of the node.
+func (rs *Replicas) awaitFilter() {
+	if h := rs.host.Load(); h != nil {
+		select {
+		case <-h.filtered:
+		case <-time.After(openPatience - time.Since(h.began)):
+		}
+	}
+}
+
 func (rs *Replicas) open() error {
 	h, err := openHost(rs.node, rs.metrics)
 	rs.host.Store(h)
@@ -128,6 +140,8 @@ type host struct {
 	// the other.
 	records, pages *reader
 	tasks          sync.WaitGroup
+	// filtered is closed once the store's filter is filled.
+	filtered chan struct{}
 	// salvaged is set once nothing more is to be had from damaged files.
 	salvaged atomic.Bool
 	// fault receives the first error that requires the store to be closed.
@@ -145,6 +159,7 @@ func openHost(n *Node, m *metrics) (*host, error) {
 	}
 	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
+	h.filtered = make(chan struct{})
 	h.salvaged.Store(!s.HasDamagedFiles())
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
@@ -250,7 +265,8 @@ func (h *host) close() {
 // scrub fills the filter, and then reads the whole store over and over, slowly, to find rot
 // while the other replicas still have what it destroyed.
 func (h *host) scrub(ctx context.Context) {
-	if err := h.store.FillFilter(ctx); err != nil {
+	err := h.store.FillFilter(ctx)
+	if close(h.filtered); err != nil {
 		h.fail(err)
 		return
 	}

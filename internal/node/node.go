@@ -125,6 +125,7 @@ func Start(cfg Config) (*Node, error) {
 			n.failed <- err
 		}
 	})
+	n.replicas.awaitFilter()
 	return n, nil
 }
 
