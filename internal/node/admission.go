@@ -14,10 +14,6 @@ import (
 // distance. On a node that is short of processor time, more calls at once would only make every one late, so those
 // places are given out only as fast as the scheduler has time to spare (see fill).
 //
-// Calls that each hold a connection have a queue of their own, which gets every other place. After an outage the
-// clients that multiplex send their whole backlog, and waiting costs those nothing. Behind it, a pool would dial
-// for every request.
-//
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or
 // disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
 // answer, and a caller that is refused at once asks again at once.
@@ -37,26 +33,25 @@ const (
 type admission struct {
 	mu      sync.Mutex
 	working int
-	queues  [2]list.List // of *call: the multiplexed, and those that hold a connection
-	last    int          // the queue that had the last place
-	filling bool         // fill is running
+	queue   list.List // of *call
+	filling bool      // fill is running
 }
 
 // enter reports whether c has a place. If not it is queued, until leave returns it or it is withdrawn.
 func (a *admission) enter(c *call) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.working < baseCalls && a.queued() == 0 {
+	if a.working < baseCalls && a.queue.Len() == 0 {
 		a.working++
 		return true
 	}
-	c.queued = a.queueOf(c).PushBack(c)
+	c.queued = a.queue.PushBack(c)
 	a.startFilling()
 	return false
 }
 
 func (a *admission) startFilling() {
-	if !a.filling && a.working < maxCalls && a.queued() > 0 {
+	if !a.filling && a.working < maxCalls && a.queue.Len() > 0 {
 		a.filling = true
 		go a.fill()
 	}
@@ -68,7 +63,7 @@ func (a *admission) fill() {
 	for {
 		runtime.Gosched()
 		a.mu.Lock()
-		if a.filling = a.working < maxCalls && a.queued() > 0; !a.filling {
+		if a.filling = a.working < maxCalls && a.queue.Len() > 0; !a.filling {
 			a.mu.Unlock()
 			return
 		}
@@ -81,22 +76,8 @@ func (a *admission) fill() {
 	}
 }
 
-func (a *admission) queued() int { return a.queues[0].Len() + a.queues[1].Len() }
-
-func (a *admission) queueOf(c *call) *list.List {
-	if c.holdsConn {
-		return &a.queues[1]
-	}
-	return &a.queues[0]
-}
-
-// dequeue takes from the two queues in turn.
 func (a *admission) dequeue() *call {
-	if a.queues[1-a.last].Len() > 0 {
-		a.last = 1 - a.last
-	}
-	queue := &a.queues[a.last]
-	next := queue.Remove(queue.Front()).(*call)
+	next := a.queue.Remove(a.queue.Front()).(*call)
 	next.queued = nil
 	return next
 }
@@ -108,7 +89,7 @@ func (a *admission) withdraw(c *call) bool {
 	if c.queued == nil {
 		return false
 	}
-	a.queueOf(c).Remove(c.queued)
+	a.queue.Remove(c.queued)
 	c.queued = nil
 	return true
 }
@@ -117,7 +98,7 @@ func (a *admission) withdraw(c *call) bool {
 func (a *admission) leave() *call {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.queued() > 0 && a.working <= baseCalls {
+	if a.queue.Len() > 0 && a.working <= baseCalls {
 		return a.dequeue()
 	}
 	a.working--

@@ -30,8 +30,6 @@ type Request struct {
 	// Direct says that the caller chose this node, and will try others by itself. If this node has a replica of
 	// the slot's group, it then answers or refuses, and does not forward the request.
 	Direct bool
-	// HoldsConnection says that the caller's connection carries nothing else until the answer, as in HTTP/1.1.
-	HoldsConnection bool
 	// Deadline, unless zero, is when the caller stops waiting. No more is done for it after that.
 	Deadline time.Time
 	// Queued is how long the node has already kept the caller waiting. It counts towards the node's own deadline.
@@ -128,7 +126,7 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 	}
 	c := &call{
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, holdsConn: req.HoldsConnection, done: done,
+		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
 	}
 	c.start(out)
 }
@@ -167,14 +165,13 @@ func (n *Node) decided(ctx context.Context, slot string) (bool, error) {
 // refused, is suspected, or has had Patience. It ends as Unavailable once all that are
 // in reach have refused, or at its deadline. docs/flow-control.md has the whole design.
 type call struct {
-	node      *Node
-	req       replicaRequest
-	direct    bool            // as in Request
-	holdsConn bool            // likewise
-	caller    context.Context // ends when nobody waits for the result
-	route     topology.Route
-	deadline  time.Time
-	queued    *list.Element // guarded by the node's admission
+	node     *Node
+	req      replicaRequest
+	direct   bool            // as in Request
+	caller   context.Context // ends when nobody waits for the result
+	route    topology.Route
+	deadline time.Time
+	queued   *list.Element // guarded by the node's admission
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called

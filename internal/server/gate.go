@@ -54,7 +54,6 @@ func (g *gate) ask(ctx context.Context, from credentials, req node.Request) (nod
 	case ctx.Err() != nil:
 	case req.Wait == 0:
 		req.Queued = time.Duration(exchangeOf(ctx).conn.queued.Swap(0))
-		req.HoldsConnection = exchangeOf(ctx).conn.pooled()
 		result = g.node.Do(ctx, req)
 	default:
 		result = g.wait(ctx, req)
@@ -112,7 +111,6 @@ func (g *gate) DoAll(ctx context.Context, reqs []node.Request) []Answer {
 	}
 	ended, burst := make(chan numbered, len(reqs)), g.beginBurst()
 	for i, req := range reqs {
-		req.HoldsConnection = x.conn.pooled()
 		burst.Submit(x.caller, req, func(result node.Result, p *Problem) {
 			if p = x.holdAnswer(result, p); p != nil {
 				result = node.Result{}

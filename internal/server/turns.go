@@ -37,7 +37,7 @@ func (t *turns) take(bytes int) {
 func (c *conn) awaitTurn(n int, more bool) {
 	if c.unpaid += n; !c.midTurn || c.unpaid >= turnBytes {
 		line := c.set.multiplexed
-		if c.pooled() {
+		if c.http1 != nil && !c.http1.switched.Load() {
 			line = c.set.pooled
 		}
 		line.take(c.unpaid)
@@ -45,6 +45,3 @@ func (c *conn) awaitTurn(n int, more bool) {
 	}
 	c.midTurn = more
 }
-
-// pooled reports whether the connection carries one request at a time.
-func (c *conn) pooled() bool { return c.http1 != nil && !c.http1.switched.Load() }
