@@ -128,6 +128,7 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
 		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
 	}
+	c.mayOverrun = req.Queued < overtime && (req.Deadline.IsZero() || req.Deadline.Sub(c.deadline) >= overtime)
 	c.start(out)
 }
 
@@ -176,8 +177,10 @@ type call struct {
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	admitted bool
-	attempts [paxos.MaxSeats]attempt // by seat
-	timer    timer
+	// mayOverrun is set until the call gets overtime, unless the caller's own limit or its queueing has cut it short.
+	mayOverrun bool
+	attempts   [paxos.MaxSeats]attempt // by seat
+	timer      timer
 }
 
 // attempt is a call's request to one replica.
@@ -264,6 +267,9 @@ func (c *call) advance(out *OutputBatch) {
 		c.mu.Unlock()
 		return
 	}
+	if !now.Before(c.deadline) && c.mayOverrun && c.lostReplica() {
+		c.deadline, c.mayOverrun = c.deadline.Add(overtime), false
+	}
 	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.ctx.Err() == nil
 	var next *attempt
 	if wanted && !c.hopeful(now) {
@@ -303,10 +309,9 @@ func (c *call) hopeful(now time.Time) (hopeful bool) {
 
 // avoids reports whether a node is suspected, and the group can do without those that are. If it
 // cannot, as when this node's own links have slowed, no other replica would be quicker.
-func (c *call) avoids(id uint32) bool {
-	if !c.node.suspects(id) {
-		return false
-	}
+func (c *call) avoids(id uint32) bool { return c.node.suspects(id) && c.majorityIsWell() }
+
+func (c *call) majorityIsWell() bool {
 	well := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {
 		if !c.node.suspects(seat.Node) {
@@ -314,6 +319,18 @@ func (c *call) avoids(id uint32) bool {
 		}
 	}
 	return well >= paxos.Majority(c.route.Size)
+}
+
+// lostReplica reports whether a replica that the group can do without has failed since the call began, or just before.
+func (c *call) lostReplica() bool {
+	links := c.node.peers
+	for seat, s := range c.node.Map().Groups[c.route.Group] {
+		longGone := links.Down(s.Node) && c.attempts[seat].since.IsZero() && time.Since(links.LastUp(s.Node)) > Deadline
+		if !longGone && (c.node.suspects(s.Node) || links.BrokeWithin(s.Node, Deadline)) {
+			return c.majorityIsWell()
+		}
+	}
+	return false
 }
 
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.

@@ -116,6 +116,24 @@ func TestACallGetsPastTwoReplicasThatTalkButDoNotAnswerAndNotAtOnce(t *testing.T
 	})
 }
 
+func TestACallUnderWhichAReplicaFailsMayTakeLongerThanTheDeadline(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	replicas := c.standInsFor("slot")
+	c.start(outsider)
+	c.eventually(func() error {
+		for _, r := range replicas {
+			r.settle(c, outsider)
+		}
+		replicas[0].frozen.Lock()
+		defer replicas[0].frozen.Unlock()
+		began := time.Now()
+		if r := c.do(outsider, read("slot")); time.Since(began) < node.Deadline*6/5 {
+			return fmt.Errorf("the call got %+v after %v", r, time.Since(began))
+		}
+		return nil
+	})
+}
+
 func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	replicas := c.standInsFor("slot")

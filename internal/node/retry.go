@@ -29,6 +29,9 @@ const (
 	// Deadline is when a call is given up. Clients are promised 2 s, and a request
 	// may have queued in the kernel before a node sees it.
 	Deadline = 1500 * time.Millisecond
+	// overtime is added for a call under which a replica has failed, if the rest are a majority. That call is owed
+	// an answer, and its work has begun all over again.
+	overtime = Deadline / 5
 	// Patience is how long a call waits for a node that is not suspected, before it tries the next. It is a third
 	// of Deadline because two replicas of five may have failed, and the third must still have as long.
 	Patience = Deadline / 3
@@ -46,7 +49,8 @@ func backoff(timeout, waited time.Duration) time.Duration {
 // openSlot is a slot for which requests wait here.
 type openSlot struct {
 	timer timer
-	asked time.Time // when the replica last asked the other seats
+	began time.Time // when the replica began its latest round
+	asked time.Time // when it last asked the other seats
 	asks  []replica.RequestID
 	// parked are the proposals that wait for a rival's round. The replica has not seen them yet.
 	parked      []parked
@@ -65,7 +69,8 @@ type parked struct {
 func (g *group) openSlot(slot string) *openSlot {
 	s := g.open[slot]
 	if s == nil {
-		s = &openSlot{pin: g.pin(slot), asked: time.Now()}
+		now := time.Now()
+		s = &openSlot{pin: g.pin(slot), began: now, asked: now}
 		s.timer.expired = func(out *OutputBatch) { g.look(out, slot, s) }
 		g.node.timers.set(&s.timer, g.nextLook(0))
 		g.open[slot] = s
@@ -132,18 +137,21 @@ func (g *group) look(out *OutputBatch, slot string, s *openSlot) {
 	if g.expire(slot, s, now); !g.canRunRound() {
 		g.refuseWaiting(out, slot, s)
 	}
-	needsBallot, waited := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked)
+	needsBallot, waited, rivalLasts := len(s.parked) > 0 || g.replica.NeedsBallot(slot), now.Sub(s.asked), roundLasts
 	switch {
 	case needsBallot && g.rivalAtWork(slot):
+		rivalLasts -= now.Sub(g.rivals.rounds[slot].heard)
 	case len(s.parked) > 0:
-		s.asked = now
+		s.began, s.asked = now, now
 		g.unpark(slot)
 	case needsBallot || waited >= Patience || g.linkBrokeWithin(waited):
-		s.asked = now
+		if s.asked = now; needsBallot {
+			s.began = now
+		}
 		g.host.metrics.retries.Inc()
 		g.replica.Timeout(slot)
 	}
-	g.node.timers.set(&s.timer, g.nextLook(now.Sub(s.asked)))
+	g.node.timers.set(&s.timer, min(g.nextLook(now.Sub(s.asked)), rivalLasts))
 	g.closeIfDone(out, slot)
 }
 
@@ -192,7 +200,7 @@ func (g *group) proposes(slot string) bool {
 // expire cancels the requests whose callers were told Unavailable long ago. Until
 // then the round goes on, so that on very slow disks a retry finds it finished.
 func (g *group) expire(slot string, s *openSlot, now time.Time) {
-	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline })
+	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline+overtime })
 	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
 		a, waiting := g.asks[id]
 		if waiting && now.Sub(a.since) < 2*Deadline {
@@ -250,9 +258,19 @@ func (g *group) noteRival(m *replica.Message) {
 	case replica.Reject:
 		if s := g.open[m.Slot]; s != nil && s.rejectedFor.Less(m.Other) {
 			s.rejectedFor = m.Other
-			g.node.timers.set(&s.timer, g.nextLook(0)) // the back-off was for replies that will now not come
+			g.node.timers.set(&s.timer, g.afterRejection(m.Slot, s))
 		}
 	}
+}
+
+// afterRejection returns how soon to look at a slot whose round has been preempted. The rival may be alive though
+// this replica cannot hear it, and then needs about as long as this round took: a quicker retry would preempt it in
+// turn, for ever. A ballot that a dead round has left behind shows at once, and so costs no wait.
+func (g *group) afterRejection(slot string, s *openSlot) time.Duration {
+	if g.rivalAtWork(slot) {
+		return g.nextLook(0)
+	}
+	return max(g.nextLook(0), min(time.Since(s.began), Patience))
 }
 
 // rivalAtWork reports whether another replica's round is likely to decide the slot. A round does not count if its

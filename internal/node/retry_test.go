@@ -222,6 +222,26 @@ func TestARoundDoesNotWaitForARivalThatIsAsStuck(t *testing.T) {
 	})
 }
 
+// Two replicas that are cut off from each other, and share a third whose disk is slow.
+func TestAPreemptedRoundLeavesARivalThatItCannotHearAsLongAsItTookItself(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDistantReplica(t)
+		r.read()
+		r.hear(replica.Message{Kind: replica.HasVote})
+		r.roundAfter(aLook)
+		var own paxos.Record
+		r.event(func(*OutputBatch) { own, _ = r.replica.Record("slot") })
+		time.Sleep(3 * roundTrip)
+		r.hear(replica.Message{Kind: replica.Reject, Ballot: own.Promised, Other: paxos.Ballot{Round: 5}})
+		if r.roundAfter(3*roundTrip) != 1 {
+			t.Error("it preempts the rival in turn")
+		}
+		if r.roundAfter(3*roundTrip) != 6 {
+			t.Error("it waits for longer than that")
+		}
+	})
+}
+
 func TestRoundsThatAreOverAreForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDistantReplica(t)

@@ -69,6 +69,7 @@ func (d *device) enter(kind call) error {
 		<-d.mended
 	}
 	if kind == syncing {
+		w.delayCatchUp(w.caller().machine, d.condition.Flush)
 		time.Sleep(d.condition.Flush + w.setup.Sync/2 + time.Duration(w.random.Int64N(int64(w.setup.Sync))))
 	} else if kind == reading && d.condition.Read+w.setup.Read > 0 {
 		time.Sleep(d.condition.Read + time.Duration(w.random.Int64N(int64(w.setup.Read)+1)))

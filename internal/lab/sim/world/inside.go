@@ -286,19 +286,6 @@ func (w *world) caughtUp(s *shadow) {
 	s.forgot = time.Time{}
 }
 
-// pageIsFetched lifts the deadlines for catching up once small pages have cost a node seconds in round trips alone. It
-// is then copying the equivalent of a store that docs/failures.md allows more time for.
-func (w *world) pageIsFetched(m *machine) {
-	if w.record == nil || len(hook.Constants) == 0 || !m.harm.rebooted && !m.harm.lossy {
-		return
-	}
-	m.process.copying += 2*(w.setup.Latency+w.setup.Far+w.setup.Read) + w.setup.Sync
-	if m.process.copying > history.Settling/2 {
-		w.result.Faults["slow-copy"] = 1
-		w.record.AllowSlowCopies()
-	}
-}
-
 // trace logs a message, and leaves no mark on the run: neither in its hash nor in its count of branches.
 func (w *world) trace(m *machine, message *replica.Message) {
 	defer func(countdown int) { hook.Countdown = countdown }(hook.Countdown)
@@ -312,7 +299,7 @@ func (w *world) messageLeaves(m *machine, message *replica.Message) {
 		w.trace(m, message)
 	}
 	if message.Kind == replica.Pull && !message.Pull.Probe {
-		w.pageIsFetched(m)
+		w.delayCatchUp(m, 2*(w.setup.Latency+w.setup.Far+w.setup.Read)+w.setup.Sync)
 	}
 	said := paxos.Record{Promised: message.Ballot}
 	if message.Kind == replica.Accepted {

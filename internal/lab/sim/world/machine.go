@@ -68,7 +68,7 @@ type process struct {
 	leaving   bool               // it is on its way out, for that or for a failed call
 	exited    chan struct{}
 	admission reflect.Value
-	copying   time.Duration // about how long its fetches would take, one after the other
+	delayed   time.Duration // see delayCatchUp
 	starting  *shadow       // of the last replica that it began to start
 }
 
@@ -181,4 +181,16 @@ func (w *world) newLog() *slog.Logger {
 		return a
 	}
 	return slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{ReplaceAttr: shorten}))
+}
+
+// delayCatchUp lifts the deadlines for catching up once a node has spent half of its time on nothing but the round
+// trips of small pages, or the syncs of a slowed disk. It then stands for a store that docs/failures.md allows longer.
+func (w *world) delayCatchUp(m *machine, by time.Duration) {
+	if w.record == nil || m.process == nil || len(hook.Constants) == 0 || !m.harm.rebooted && !m.harm.lossy {
+		return
+	}
+	if m.process.delayed += by; m.process.delayed > history.Settling/2 {
+		w.result.Faults["slow-copy"] = 1
+		w.record.AllowSlowCopies()
+	}
 }
