@@ -327,7 +327,7 @@ func (c *call) lostReplica() bool {
 	for seat, s := range c.node.Map().Groups[c.route.Group] {
 		longGone := links.Down(s.Node) && c.attempts[seat].since.IsZero() && time.Since(links.LastUp(s.Node)) > Deadline
 		if !longGone && (c.node.suspects(s.Node) || links.BrokeWithin(s.Node, Deadline)) {
-			return c.majorityIsWell()
+			return c.majorityIsWell() && c.node.replicas.flushTime() < Patience // a hung disk suspects nobody
 		}
 	}
 	return false
