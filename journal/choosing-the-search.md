@@ -121,6 +121,14 @@ back. So no reduction needs a proof of its own, and the verifier caught each sli
 being written. One slip would have hidden runs, and had passed the tests on random programs: views that behave alike
 share one cached summary, and it carried the muted messages of one view over to another.
 
+A rest of that slip came out much later, when the verifier rejected the search of `--wrong-data`. An exit keeps as roots only those
+targets that no silent step reaches from another. The search took a step for silent because its message had been sent long
+before, and then dropped that message from the next view's list, because no state in between could send it. So the proof
+lacked a root. The search was wrong, the verifier and the model were right, and the result was an error, never "safe".
+
+The random programs could not show it. Every rule of theirs is a goal, so no two rules had the same effect, and no exit had
+targets from two rules. They now run a second time without goals. 200 of them still miss this slip, so it has a program of its own, of four rules.
+
 The price is that a wrong guess starts the search again. While the epoch does not change, the guesses are nearly always
 right. After a lost disk they are not: a reply that seems useless still brings news of the epoch, and a replica that
 ignored everything begins to listen once it has caught up. Such a search restarts five to ten times, once after 6

@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/check"
@@ -248,10 +249,24 @@ func (p program) system(name string, budgets map[string]int, newMonitor func() c
 	return sys
 }
 
+// withoutGoals lets two rules have the same effect, which their goals otherwise prevent. Only then does
+// the merging search put the states that they lead to in one set.
+func withoutGoals(sys *check.System) *check.System {
+	plain := *sys
+	plain.Goals = nil
+	plain.NewNode = func(id int) check.Node {
+		a := sys.NewNode(id).(*actor)
+		a.noGoals = true
+		return a
+	}
+	return &plain
+}
+
 func goal(node, rule int) string { return fmt.Sprintf("%c%d", 'a'+node, rule) }
 
 type actor struct {
 	id, state int
+	noGoals   bool
 	rules     []rule `check:"-"`
 }
 
@@ -278,7 +293,9 @@ func (a *actor) fire(env *check.Env, on, action string) {
 		panic("rule " + goal(a.id, i))
 	}
 	a.state = r.to
-	env.Reach(goal(a.id, i))
+	if !a.noGoals {
+		env.Reach(goal(a.id, i))
+	}
 	for _, m := range r.send {
 		env.Send(m.to, m.body)
 	}
@@ -316,6 +333,11 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 			sys, want := smallProgram(rand.New(rand.NewPCG(uint64(seed), 0)))
 			requireAgreement(t, sys, want, append(turnOf(seed, stride), byCases(t, &count)))
 			requireEndingsEverywhere(t, sys, want)
+
+			sys = withoutGoals(sys)
+			want, _ = plainSearch(sys, mostStates)
+			merging := slices.DeleteFunc(turnOf(seed, stride), func(s method) bool { return !strings.HasPrefix(s.name, "merge") })
+			requireAgreement(t, sys, want, append(merging, byCases(t, new(tally))))
 		})
 	}
 }

@@ -16,9 +16,9 @@ import (
 // walk visits the states of one view.
 type walk struct {
 	*merger
-	view  *view
 	base  *base
 	inbox local.Bits
+	muted []local.Output
 
 	reached local.Set
 	// ways says how each point of reached was first reached.
@@ -62,7 +62,7 @@ func (s *merger) newWalk(v *view) *walk { return s.walkUpTo(v, math.MaxInt64) }
 // walkUpTo abandons the walk once it has visited so many states.
 func (s *merger) walkUpTo(v *view, most int64) *walk {
 	w := walkPool.Get().(*walk)
-	w.merger, w.view, w.base = s, v, s.bases.At(v.base)
+	w.merger, w.muted, w.base = s, v.muted, s.bases.At(v.base)
 	w.inbox, w.ways, w.wants = local.BitsOf(w.base.inbox), w.ways[:0], [local.MostBudgets]uint8{}
 	w.initiatives, w.active, w.abandoned = nil, w.active[:0], false
 	w.reached.Reset()
@@ -97,7 +97,7 @@ func (s *merger) edges(from local.State, inbox local.Bits, spent local.Spent) ([
 }
 
 func (w *walk) release() {
-	w.merger, w.view, w.base = nil, nil, nil
+	w.merger, w.muted, w.base = nil, nil, nil
 	walkPool.Put(w)
 }
 
@@ -164,7 +164,7 @@ func (w *walk) isSilent(effect local.Effect) bool {
 
 func (w *walk) isMuted(o local.Output) bool {
 	info := w.graph.Output(o)
-	return w.base.open || info.Kind == local.Goal || slices.Contains(w.view.muted, o) || w.uses(Fold) && w.isNoise(info, false)
+	return w.base.open || info.Kind == local.Goal || slices.Contains(w.muted, o) || w.uses(Fold) && w.isNoise(info, false)
 }
 
 // summary is what a view's states can do, as the rest of the system sees it.
@@ -224,11 +224,11 @@ func (w *walk) summarise() *summary {
 	effects := slices.SortedFunc(maps.Keys(w.effects), w.graph.CompareEffects)
 	sum := &summary{abandoned: w.abandoned, viewOutputs: w.outputsOf(effects)}
 	// Views that differ only in what never occurs share this summary, so none of
-	// that may show in it.
-	muted := sum.occurring(w.view.muted)
+	// that may show in it. Nor is it muted after an exit, where it may well occur: see sources.
+	w.muted = sum.occurring(w.muted)
 	for _, effect := range effects {
 		if !w.effects[effect].silent {
-			sum.exits = w.appendExits(sum.exits, effect, muted)
+			sum.exits = w.appendExits(sum.exits, effect)
 		}
 	}
 	sum.exits = slices.Clone(sum.exits)
@@ -303,8 +303,8 @@ func appendCosts(list []costed, o local.Output, steps []walkStep) []costed {
 
 // appendExits sums up the steps with one effect. What it sends is muted from
 // then on, because sending it again changes nothing.
-func (w *walk) appendExits(exits []exit, effect local.Effect, muted []local.Output) []exit {
-	muted, sendsOnly := slices.Clone(muted), w.uses(Fold)
+func (w *walk) appendExits(exits []exit, effect local.Effect) []exit {
+	muted, sendsOnly := slices.Clone(w.muted), w.uses(Fold)
 	for _, o := range w.graph.Outputs(effect) {
 		if kind := w.graph.Output(o).Kind; kind == local.Message && w.uses(Fold) {
 			muted = append(muted, o)

@@ -142,6 +142,23 @@ func TestNoSearchFallsIntoATrap(t *testing.T) {
 	}
 }
 
+// Sending q leads to state 2 or 3, and p leads from the one to the other. That p was sent before does not make
+// that step silent after q, since no state in between can send p. So 3 must be a root of its own.
+func TestAMessageThatIsSentAgainAfterAPauseDoesNotSpoilTheProof(t *testing.T) {
+	p, q := []send{{b, "p"}}, []send{{b, "q"}}
+	sys := program{
+		a: {
+			{in: 0, action: "p", to: 1, send: p},
+			{in: 1, action: "q", to: 2, send: q}, {in: 1, action: "q, for good", to: 3, send: q},
+			{in: 2, action: "p", to: 3, send: p},
+		},
+		b: {{in: 0, on: "p", to: 1}, {in: 1, on: "q", to: 2}},
+	}.system("sent again", nil, nil)
+	sys = withoutGoals(sys)
+	want, _ := plainSearch(sys, mostStates)
+	requireAgreement(t, sys, want, append(everySearch(), byCases(t, new(tally))))
+}
+
 func TestABoundedSearchFindsJustWhatLiesWithinItsBound(t *testing.T) {
 	crash := func(in int, send ...send) rule {
 		return rule{in: in, action: "crash", budget: "crashes", to: in + 1, send: send}
