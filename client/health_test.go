@@ -196,3 +196,21 @@ func TestAClientWithNoMapGetsPastDeadEndpointsToOnesThatHaveReturned(t *testing.
 		atMost(t, "the wait", calls.longest, 2*time.Second)
 	})
 }
+
+// By the time that the third dial has failed, the first endpoint is due again.
+func TestAClientWithNoMapGetsPastFarDeadEndpointsToOneThatItHasNeverDialled(t *testing.T) {
+	simulated(t, func(t *testing.T, s *simulation) {
+		s.Close()
+		s.Client, _ = New([]string{"0:1", "1:1", "2:1", "3:1", "4:1"})
+		s.dial = func(ctx context.Context, address string) (stream.Caller, string, error) {
+			time.Sleep(110 * time.Millisecond)
+			return s.accept(ctx, address)
+		}
+		for _, l := range s.endpoints[:3] {
+			s.set(behaviour{down: true}, int(l.address[0]-'0'))
+		}
+		calls := s.offer(1, time.Second, time.Minute)
+		calls.Wait()
+		atMost(t, "the wait", calls.longest, 2*time.Second)
+	})
+}

@@ -75,12 +75,12 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	return cmp.Or(suspect, opening), suspect != nil
 }
 
-// dialLongestFailed dials the endpoint whose last failure is the oldest, so that every endpoint is tried. In the
-// order of the list, two dead ones at its head would take every dial.
+// dialLongestFailed dials the endpoint whose last failure is the oldest, or one that has never failed, so that every
+// endpoint is tried. In the order of the list, two dead ones at its head would take every dial.
 func (c *Client) dialLongestFailed(slot string) {
 	var longest *link
 	for _, l := range c.endpoints {
-		if l.fault != nil && !l.dialling && !l.connected() && (longest == nil || l.failedAt.Before(longest.failedAt)) {
+		if !l.dialling && !l.connected() && (longest == nil || l.failedAt.Before(longest.failedAt)) {
 			longest = l
 		}
 	}
