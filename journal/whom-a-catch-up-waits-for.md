@@ -79,7 +79,7 @@ of that, and two holes had been found there by reading. Now `AcceptLoss` does al
 The hard part was to say in the model that the operator acts *after* another node has its real disk back, since a node's actions
 cannot see other nodes. A monitor that excused earlier acceptances broke the lemmas in the excused runs. So the operator's
 word is a message, which the node with the real disk sends. Then nothing is excused, and every promise holds as it stands.
-The merging search does not end on these scenarios (949,000 states in 37 s), and on one its verifier rejects its result. The proof by
+The merging search does not end on these scenarios (949,000 states in 37 s), and on one [its verifier rejected its result](choosing-the-search.md#guess-then-check). The proof by
 cases takes 2 to 7 s.
 
 ## While a seat changes hands
@@ -98,6 +98,31 @@ Twelve schedules of faults during a replacement or a change of home then broke n
 to all, two rollbacks, a wiped or mute newcomer, a frozen majority. Each ran once, at 700 slots a second.
 Emptying the five founders of a cluster that had grown to ten did not form any group again whose seat had moved, in 14 tries, since the
 others reached them first. The groups that had never moved were formed again, silently. That is as documented, but the page had spoken only of whole clusters.
+
+## A group that formed again beside the living
+
+That last result was a wrong answer with the evidence at hand: 153 of 1,000 decided slots read as undecided, from five nodes
+that were refusing for their other groups at that very moment. Each replica judged its own group, and nothing passed between them.
+
+| a blank node forms a group | result |
+|---|---|
+| unless one of its groups has already shown that it ran before | A race, which the group with the five nearest disks can win. Not built. |
+| once every node of all its groups has said that it is new | No timer, and sound while any neighbour keeps its disk. But one machine that is dead on arrival keeps nearly all of a new cluster from forming, and a group must form once its own five have started. Not built. |
+| once half of its neighbours outside the group have said so | No timer either, but five of ten still do not form, and a sixth empty disk can outrun the evidence. Not built. |
+| **once every such node has said so, or is gone** | Chosen. It uses the catch-up's own test (`Replica.Missing`), and no new constant. |
+
+We wanted no timer here, and that cannot be had. Five new nodes whose neighbours have yet to start, and five emptied ones whose
+neighbours are cut off, see the same. So the timer that already bears on an answer bears on this one too, only where no evidence is in reach.
+
+The rule is `replica/past.go`. A page says whether its source still hesitates, since the evidence may lie with only one of the five.
+The node does no more than take the worst of its replicas' findings. Forming takes one more round of probes, up to 0.2 s, and 3 s more beside a node that is late.
+The ten-node run now refuses those 153 reads and names `accept-loss`, in 18 tries of 18. Its five start with the first cluster file, so there it is
+still a race, which the living nodes won each time. To undo a founding afterwards, a group would need an identity that outlasts its founders. That was not built.
+
+The checker runs one group, so it sees this rule only as never holding a group back. `past_test.go` and the simulator's `lose-majority unmounted` test it.
+
+The `503` also used to advise `accept-loss` at an empty disk while a seat's old holder was dead, though the new holder must come first.
+It now names the new holder, until that has claimed the seat.
 
 ## How it is tested
 

@@ -190,6 +190,9 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	cfg, _ := seating(layout, id, h.node.id)
 	cfg.Boot = rand.Uint64() | 1
 	cfg.Unsalvaged = !h.salvaged.Load()
+	if len(layout.Groups) > 1 {
+		cfg.NodePast = replica.Unheard
+	}
 	saved, evidence := disk.Saved()
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
 		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe

@@ -428,3 +428,38 @@ func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
 	c.follow(2, 0, 1, 3, 4, 5)
 	c.challenge(0, "s", 50)
 }
+
+// The advice must not send an operator to an empty disk, which would go on without what only the newcomer holds.
+func TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.layout = c.members[0].Map()
+	c.holds(21, 0) // with the map's own slot
+	c.stop(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(1, 2)
+	c.holds(21, 1, 2)
+	c.stop(0)
+	c.start(3)
+
+	advises := func(at int, node string) {
+		t.Helper()
+		target, _ := c.layout.NodeNamed(node)
+		c.eventually(func() error {
+			if advice := c.members[at].Replicas().WhyUnavailable(0); !strings.HasSuffix(advice, "accept-loss --endpoints "+target.Address) {
+				return fmt.Errorf("node %d should name %s, and says: %s", at, node, advice)
+			}
+			return nil
+		})
+	}
+	for _, at := range []int{1, 2, 3} {
+		advises(at, "n3")
+	}
+	c.members[3].Replicas().AcceptLoss([]string{"n0"})
+	advises(2, "n1")
+	c.members[1].Replicas().AcceptLoss(nil)
+	c.ready(1, 2, 3)
+	c.challenge(2, "s", 20)
+}

@@ -86,13 +86,29 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	next = idleTick
 	out := r.host.node.outbox.Begin()
 	defer out.End()
-	for _, g := range r.host.all() {
+	groups := r.host.all()
+	past := worstPast(groups)
+	for _, g := range groups {
 		if g.enter() {
+			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
 			g.leave(out)
 		}
 	}
 	return next
+}
+
+// worstPast returns the worst that any of a node's groups shows of its past.
+func worstPast(groups []*group) (worst replica.Past) {
+	for _, g := range groups {
+		past := replica.Unheard
+		if g.enter() {
+			past = g.replica.Past()
+			g.mu.Unlock()
+		}
+		worst = max(worst, past)
+	}
+	return worst
 }
 
 // beginFetch takes one of the places to fetch in, if one is free.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // hungDisk is longer than any flush whose votes a caller still waits for.
@@ -150,8 +151,12 @@ func (g *group) explain(c census, m missing) string {
 	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
 	list := func(names []string) string { return strings.Join(names, ", ") }
+	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0 && g.replica.Past() != replica.Used
 	switch {
-	case len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0:
+	case allBlank && len(c[Blank]) == size && g.replica.Hesitant() != 0:
+		return text + "; a new group forms once its nodes have found their other groups to be new too. If this lasts, see /readyz at " +
+			list(g.holderNames(g.replica.Hesitant()))
+	case allBlank:
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
@@ -166,7 +171,7 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a loss has been accepted at " + list(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
-			"Check their --data. If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
+			"Check their --data. If no current disk can be brought back, %s", len(lost), g.lossAdvice(lost))
 	case voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
@@ -177,6 +182,26 @@ func (g *group) explain(c census, m missing) string {
 			"Start another node of the group or, if that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
 	}
 	return text + "; start or reconnect the others"
+}
+
+// lossAdvice says where to accept a loss next. A seat's new holder comes first if the old one's disk is not to be
+// had. It may hold the last copy of what the lost disks did, and nobody copies from it until it has claimed the seat.
+func (g *group) lossAdvice(lost []string) string {
+	const command = "run: verdict node accept-loss --endpoints "
+	layout, epoch := g.node.Map(), g.replica.Header().Epoch
+	inReach := func(id uint32) bool { return id == g.node.id || g.node.up(id) }
+	for i, seat := range layout.Groups[g.id] {
+		if !seat.Moving() || epoch[i].Term >= seat.Term || !inReach(seat.Node) {
+			continue
+		}
+		old, _ := layout.Node(epoch[i].Holder)
+		heir, _ := layout.Node(seat.Node)
+		if !inReach(epoch[i].Holder) || slices.Contains(lost, old.Address) {
+			return fmt.Sprintf("begin with %s, which is taking over from %s and may hold the last copy. With %[2]s stopped, ", heir.Name, g.holderName(paxos.Seat(i))) +
+				command + heir.Address
+		}
+	}
+	return command + lost[0]
 }
 
 // Overruled is what an operator is told after Vouch or AcceptLoss.
@@ -228,6 +253,15 @@ func (g *group) holderName(seat paxos.Seat) string {
 		return holder.Name
 	}
 	return "#" + strconv.Itoa(int(id))
+}
+
+func (g *group) holderNames(seats paxos.Seats) (names []string) {
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		if seats.Has(seat) {
+			names = append(names, g.holderName(seat))
+		}
+	}
+	return names
 }
 
 // eachGroup enters each group in turn, and counts those for which f is true.

@@ -7,7 +7,7 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 //   - a majority of current disks (progress);
 //   - one more than a majority, counting disks of unknown standing and its own (Settle);
-//   - every seat, if none has ever joined, forgotten or changed hands: then the group is formed (found);
+//   - every seat, if none has ever joined, forgotten or changed hands: then the group is formed (found, and past.go);
 //   - any majority, on an operator's word (Vouch, and AcceptLoss in loss.go).
 //
 // All those copies must end in one epoch. A page of another epoch may come from an
@@ -31,6 +31,8 @@ type source struct {
 	// lost is set if the source is behind or has never joined. Its disk then holds nothing that could show another
 	// to have been rolled back. An heir's does: it copied the group before it claimed the seat.
 	lost bool
+	// used is set if it has joined or is behind, and hesitant if its node does not know itself to be new: see past.go.
+	used, hesitant bool
 	// unsalvaged is set if it had damaged files to read when it was last copied to its end.
 	unsalvaged bool
 	// unreachable holds the seats that it cannot reach.
@@ -106,6 +108,7 @@ func (r *Replica) progress(m *Message) {
 	}
 	s := &r.sources[m.Seat]
 	s.lost = (!m.Page.Joined || m.Page.Standing == Behind) && !m.Page.Heir
+	s.used, s.hesitant = m.Page.Joined || m.Page.Standing == Behind, m.Page.Hesitant
 	s.unreachable = m.Page.Unreachable
 	if !m.Page.End {
 		return
@@ -121,6 +124,7 @@ func (r *Replica) progress(m *Message) {
 	case t.copied < r.size():
 	case t.blank < r.size():
 		r.Settle()
+	case r.Hesitant() != 0:
 	case r.header.Term == 0 && !r.header.Epoch.changedHands():
 		// Otherwise a seat has an earlier holder, who was not asked and may have joined.
 		r.found(r.header.Epoch)

@@ -148,8 +148,8 @@ func readPull(r *wire.Reader) PullRequest {
 }
 
 // flags returns the fields of a page that share one byte, from its lowest bit up.
-func (p *PullReply) flags() [4]*bool {
-	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir}
+func (p *PullReply) flags() [5]*bool {
+	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir, &p.Hesitant}
 }
 
 func (p *PullReply) append(b []byte) []byte {

@@ -30,7 +30,7 @@ func messageOfEachKind() []replica.Message {
 		{Kind: replica.HasVote, Slot: "s", Query: query},
 		{Kind: replica.Pull, Pull: somePull},
 		{Kind: replica.Page, Pull: somePull, Page: &replica.PullReply{
-			Standing: replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true,
+			Standing: replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true, Hesitant: true,
 			Changes: replica.Changes{Next: "next", End: true, Entries: []replica.Entry{
 				{Slot: "s", Record: paxos.Decision(someProposal)},
 				{Slot: "t", Record: paxos.Record{Promised: someBallot, Voted: otherBallot, Proposal: someProposal}},

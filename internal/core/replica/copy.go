@@ -42,6 +42,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
 	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting()
 	page.Page.Heir = r.heir && !r.header.Joined
+	page.Page.Hesitant = r.hesitates()
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
 	}

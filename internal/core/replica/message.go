@@ -78,4 +78,6 @@ type PullReply struct {
 	Accepting, Unsalvaged bool
 	// Heir is set if the source is taking its seat over, and has yet to vote.
 	Heir bool
+	// Hesitant is set if the source has never joined, and its node does not know itself to be new.
+	Hesitant bool
 }

@@ -8,6 +8,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - past.go: when empty disks may be taken for new ones
 //   - loss.go: how a group goes on when too many disks have forgotten
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
@@ -44,6 +45,8 @@ type Config struct {
 	Homes paxos.Homes
 	// Unsalvaged is set if the node has damaged files that it has yet to read: see EndSalvage.
 	Unsalvaged bool
+	// NodePast holds until the first SetNodePast. It must be Unheard if the node may sit in other groups.
+	NodePast Past
 }
 
 // Replica is one member of one group.
@@ -70,6 +73,7 @@ type Replica struct {
 	heir bool
 	// unsalvaged is set while damaged files may hold records that the disk lacks.
 	unsalvaged bool
+	nodePast   Past
 
 	questions map[string]*question // by slot
 
@@ -101,7 +105,7 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged, nodePast: cfg.NodePast}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()

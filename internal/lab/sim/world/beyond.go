@@ -39,12 +39,18 @@ func (w *world) excuseAllBut(survivors []*machine) {
 
 // loseMajority takes a majority of disks, perhaps while another node is away, and accepts the loss.
 // Only disks that are emptied lose anything: damaged files are salvaged, and a mistyped directory is put right.
+// So are the volumes of a whole group that were not mounted, rollback counters and all.
 func (a action) loseMajority() {
 	if !a.goBeyond() {
 		return
 	}
 	lost, how := a.some(a.tolerance()+1), pick(a.r, "emptied", "emptied", "damaged", "mistyped")
 	away := a.allBut(lost)[:a.r.IntN(a.tolerance())]
+	if how == "mistyped" && a.setup.Nodes > len(a.layout.Groups[0]) {
+		if group, witnessed := a.witnessedGroup(); witnessed && a.r.IntN(3) > 0 {
+			lost, away, how = group, nil, "unmounted"
+		}
+	}
 	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
 	if how == "emptied" {
@@ -54,6 +60,9 @@ func (a action) loseMajority() {
 	}
 	real := map[*machine]*inode{}
 	for _, m := range lost {
+		if how == "unmounted" {
+			m.counter.root = newDirectory()
+		}
 		if m.harm, real[m] = (harm{lossy: true}), m.data.root; how != "damaged" {
 			m.data.root = newDirectory()
 			continue
@@ -66,7 +75,7 @@ func (a action) loseMajority() {
 	}
 	a.strike("wipe", lost...)
 	a.restoreService(a.allBut(away))
-	if how == "mistyped" {
+	if how == "mistyped" || how == "unmounted" {
 		a.awaitOpen(lost)
 		time.Sleep(10 * time.Second) // the operator comes to see the mistake
 		a.killAll(lost)
@@ -89,6 +98,14 @@ func (a action) loseMajority() {
 		}
 		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, verb, names(named)) // it is repeated
 	})
+}
+
+// witnessedGroup returns the machines of some group, and whether any other machine holds a seat, and so remembers them.
+func (a action) witnessedGroup() (group []*machine, witnessed bool) {
+	for _, seat := range pick(a.r, a.layout.Groups...) {
+		group = append(group, a.machines[seat.Node-1])
+	}
+	return group, slices.ContainsFunc(a.allBut(group), func(m *machine) bool { return len(a.layout.GroupsOf(uint32(m.number+1))) > 0 })
 }
 
 // rollBackBlind puts two machines back while a third is gone, which nothing can detect.

@@ -1,0 +1,74 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// split returns the nodes of the first group, and the others.
+func (c *cluster) split() (inside, outside []int) {
+	for _, seat := range c.layout.Groups[0] {
+		inside = append(inside, int(seat.Node)-1)
+	}
+	return inside, slices.DeleteFunc(c.all(), func(i int) bool { return slices.Contains(inside, i) })
+}
+
+// Nothing inside the group shows that it has run. Only the other nodes remember its five.
+func TestAGroupWhoseDisksWereAllEmptiedDoesNotFormAgainBesideOtherNodes(t *testing.T) {
+	c := startCluster(t, 6, 6)
+	c.decide(0, "s", 60)
+	emptied, _ := c.split()
+	c.stop(emptied...)
+	c.reboot(emptied...)
+	for _, i := range emptied {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+	c.start(emptied...)
+
+	for _, i := range emptied {
+		c.eventually(func() error {
+			s, _ := c.members[i].Replicas().StatusOf(0)
+			if s.State == node.Voting {
+				t.Fatalf("node %d votes on an empty disk", i)
+			}
+			if !strings.Contains(s.Trouble, "accept-loss") {
+				return fmt.Errorf("node %d says: %s", i, s.Trouble)
+			}
+			return nil
+		})
+	}
+	each("s", 60, func(slot string) {
+		if got := c.do(emptied[0], read(slot)); got.Outcome != node.Unavailable && got.Value != slot {
+			t.Errorf("%s was decided, and a read gets %+v", slot, got)
+		}
+	})
+
+	for _, i := range emptied[:3] {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.ready(c.all()...)
+	c.decide(0, "later", 60)
+}
+
+func TestANewGroupFormsWithoutTheNodesOfOtherGroups(t *testing.T) {
+	c := newCluster(t, 7, 7)
+	first, late := c.split()
+	c.start(first...)
+	for _, i := range first {
+		c.eventually(func() error {
+			if s, _ := c.members[i].Replicas().StatusOf(0); s.State != node.Voting {
+				return fmt.Errorf("node %d: %+v", i, s)
+			}
+			return nil
+		})
+	}
+	c.start(late...)
+	c.ready(c.all()...)
+	c.decide(0, "s", 60)
+}
