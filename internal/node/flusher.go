@@ -190,6 +190,7 @@ func (f *flusher) collect() (groups []*group, updates []store.Update, writes int
 func (f *flusher) release(groups []*group) {
 	out := f.host.node.outbox.Begin()
 	defer out.End()
+	out.Flushed(time.Duration(f.took.Load()))
 	for _, g := range groups {
 		if g.enter() {
 			g.endFlush()

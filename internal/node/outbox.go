@@ -22,7 +22,8 @@ type OutputBatch struct {
 	scratch []byte
 	peers   []uint32 // those with messages queued
 	answers []answer
-	flusher Flusher // set if it has urgent work
+	flusher Flusher       // set if it has urgent work
+	flushed time.Duration // how long the flush took whose replies these are, if any
 }
 
 // An Asker waits for a replica's answer: a local call, or another node.
@@ -70,6 +71,9 @@ func (out *OutputBatch) Answer(to Asker, outcome replica.Outcome, value string) 
 // NeedFlush has f woken after the output batch.
 func (out *OutputBatch) NeedFlush(f Flusher) { out.flusher = f }
 
+// Flushed says that the output batch holds the replies of a flush, which took so long.
+func (out *OutputBatch) Flushed(took time.Duration) { out.flushed = max(took, 1) }
+
 // End lets the output batch's output go. It must be called with no lock held.
 func (out *OutputBatch) End() {
 	// A refusal makes its call try elsewhere, which may add to t.answers.
@@ -77,7 +81,7 @@ func (out *OutputBatch) End() {
 		a := out.answers[i]
 		a.to.Answered(out, a.outcome, a.value)
 	}
-	if len(out.peers) > 0 || out.flusher != nil {
+	if len(out.peers) > 0 || out.flusher != nil || out.flushed > 0 {
 		out.outbox.release(out)
 	}
 	clear(out.answers)
@@ -98,6 +102,9 @@ const (
 // at most one for each round trip to the nearest neighbour, as in Nagle's algorithm. On idle machines with a fast
 // network, that round trip is shorter than the time between events, and nothing is held. Where packets are
 // expensive or wait for a core, it is longer, and the batches grow with it.
+//
+// A batch that is due flushes first and writes afterwards, if its votes would otherwise just miss it, and wait a
+// whole gap for the next. The writes are as far apart as ever, so other messages wait no longer on average.
 type Outbox struct {
 	network OutboxNetwork
 	began   time.Time
@@ -108,6 +115,9 @@ type Outbox struct {
 	flusher Flusher       // set if a flush is due
 	timer   *time.Timer
 	holding bool // the timer is set
+	// flushTook is how long the last flush took, or 0 if it is overdue. awaitsFlush is set while a batch's writes wait for its flush.
+	flushTook   time.Duration
+	awaitsFlush bool
 }
 
 // OutboxNetwork is the part of a [peer.Network] that an Outbox uses.
@@ -133,13 +143,20 @@ func (o *Outbox) release(out *OutputBatch) {
 	o.mu.Lock()
 	o.collect(out)
 	switch {
+	case o.awaitsFlush && out.flushed > 0:
+		o.awaitsFlush, out.peers, o.peers = false, o.peers, out.peers
 	case len(o.peers) == 0 && o.flusher == nil:
 	case now >= o.next:
 		gap := o.Gap()
 		o.next = max(o.next, now-burst*gap) + gap
-		out.peers, o.peers = o.peers, out.peers
-		flusher, o.flusher = o.flusher, nil
-	case !o.holding:
+		if flusher, o.flusher = o.flusher, nil; o.awaitsFlush {
+			o.flushTook = 0
+		}
+		if o.awaitsFlush = flusher != nil && o.flushTook > 0 && now+o.flushTook < o.next; !o.awaitsFlush {
+			out.peers, o.peers = o.peers, out.peers
+		}
+	}
+	if !o.holding && (len(o.peers) > 0 || o.flusher != nil) {
 		o.hold(o.next - now)
 	}
 	o.mu.Unlock()
@@ -162,6 +179,9 @@ func (o *Outbox) collect(out *OutputBatch) {
 	out.peers = out.peers[:0]
 	if out.flusher != nil {
 		o.flusher = out.flusher
+	}
+	if out.flushed > 0 {
+		o.flushTook = out.flushed
 	}
 }
 

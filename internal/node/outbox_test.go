@@ -69,3 +69,47 @@ func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
 		}
 	})
 }
+
+// disk takes a while for each flush, and then has a vote to send.
+type disk struct {
+	*machine
+	takes            time.Duration
+	votes, leftAtEnd atomic.Int64
+}
+
+func (d *disk) Wake() {
+	time.AfterFunc(d.takes, func() {
+		before, out := d.writes.Load(), d.Begin()
+		out.Flushed(d.takes)
+		out.Send(1, peer.Urgent, nil)
+		out.End()
+		d.votes.Add(1)
+		d.leftAtEnd.Add(d.writes.Load() - before)
+	})
+}
+
+// busy asks for a flush and a write ten times in each millisecond.
+func (d *disk) busy(milliseconds int) {
+	for range 10 * milliseconds {
+		time.Sleep(100 * time.Microsecond)
+		out := d.Begin()
+		out.Send(1, peer.Urgent, nil)
+		out.NeedFlush(d)
+		out.End()
+	}
+}
+
+func TestVotesLeaveAsTheirFlushEndsAndCostNoWriteOfTheirOwn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &disk{machine: newMachine(2 * time.Millisecond), takes: 650 * time.Microsecond}
+		d.busy(200)
+		if votes, left, writes := d.votes.Load(), d.leftAtEnd.Load(), d.writes.Load(); left < votes-5 || writes > 105 {
+			t.Errorf("in 100 gaps there were %d writes, and %d of %d votes left at once", writes, left, votes)
+		}
+		d.takes = time.Hour
+		before := d.writes.Load()
+		if d.busy(200); d.writes.Load()-before < 98 {
+			t.Errorf("with the disk hung, 100 gaps had only %d writes", d.writes.Load()-before)
+		}
+	})
+}
