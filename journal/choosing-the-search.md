@@ -127,7 +127,8 @@ before, and then dropped that message from the next view's list, because no stat
 lacked a root. The search was wrong, the verifier and the model were right, and the result was an error, never "safe".
 
 The random programs could not show it. Every rule of theirs is a goal, so no two rules had the same effect, and no exit had
-targets from two rules. They now run a second time without goals. 200 of them still miss this slip, so it has a program of its own, of four rules.
+targets from two rules. They now run a second time without goals. 200 of them still miss this slip, so it has a small program of its own.
+With the slip mended, 5,000 agree, and the search of `--wrong-data` passes its audits for 1.2 million boxes. It still does not end.
 
 The price is that a wrong guess starts the search again. While the epoch does not change, the guesses are nearly always
 right. After a lost disk they are not: a reply that seems useless still brings news of the epoch, and a replica that

@@ -333,9 +333,18 @@ func TestEveryMixOfReductionsAgreesOnRandomPrograms(t *testing.T) {
 			sys, want := smallProgram(rand.New(rand.NewPCG(uint64(seed), 0)))
 			requireAgreement(t, sys, want, append(turnOf(seed, stride), byCases(t, &count)))
 			requireEndingsEverywhere(t, sys, want)
+		})
+	}
+}
 
+func TestTheProofsAgreeOnRandomProgramsWhoseRulesShareEffects(t *testing.T) {
+	const stride = 37 // this and the bound keep a long run short
+	for seed := range min(randomPrograms, 1000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			sys, _ := smallProgram(rand.New(rand.NewPCG(uint64(seed), 0)))
 			sys = withoutGoals(sys)
-			want, _ = plainSearch(sys, mostStates)
+			want, _ := plainSearch(sys, mostStates)
 			merging := slices.DeleteFunc(turnOf(seed, stride), func(s method) bool { return !strings.HasPrefix(s.name, "merge") })
 			requireAgreement(t, sys, want, append(merging, byCases(t, new(tally))))
 		})
