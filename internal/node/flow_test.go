@@ -127,7 +127,7 @@ func TestACallUnderWhichAReplicaFailsMayTakeLongerThanTheDeadline(t *testing.T) 
 		replicas[0].frozen.Lock()
 		defer replicas[0].frozen.Unlock()
 		began := time.Now()
-		if r := c.do(outsider, read("slot")); time.Since(began) < node.Deadline*6/5 {
+		if r := c.do(outsider, read("slot")); time.Since(began) < node.Deadline*7/6 {
 			return fmt.Errorf("the call got %+v after %v", r, time.Since(began))
 		}
 		return nil

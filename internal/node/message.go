@@ -121,7 +121,8 @@ func (rs *Replicas) receive(out *OutputBatch, from uint32, b []byte) error {
 		return errNoReplica
 	}
 	defer g.leave(out)
-	if g.admit(m.Kind, len(b)) {
+	empty := m.Kind == replica.Page && len(m.Page.Entries) == 0 // and so adds nothing to the backlog
+	if empty && !g.host.flusher.full.Load() || g.admit(m.Kind, len(b)) {
 		g.receive(out, &m)
 	}
 	return nil

@@ -31,7 +31,7 @@ const (
 	Deadline = 1500 * time.Millisecond
 	// overtime is added for a call under which a replica has failed, if the rest are a majority. That call is owed
 	// an answer, and its work has begun all over again.
-	overtime = Deadline / 5
+	overtime = Deadline / 6
 	// Patience is how long a call waits for a node that is not suspected, before it tries the next. It is a third
 	// of Deadline because two replicas of five may have failed, and the third must still have as long.
 	Patience = Deadline / 3

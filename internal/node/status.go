@@ -114,6 +114,8 @@ func (g *group) status() (ReplicaStatus, bool) {
 		s.Trouble = g.explain(reach, g.missing())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
+	} else if saved, evidence := g.disk.Saved(); stateOf(saved.Joined, max(saved.Standing, evidence)) != Voting {
+		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
 	}
 	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())
 	if g.host.flusher.full.Load() {

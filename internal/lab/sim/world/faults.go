@@ -536,12 +536,16 @@ func (a action) cut() {
 func (a action) impair() {
 	f := pick(a.r, workload.Fault{Do: "delay", Ms: pick(a.r, 60.0, 150, 400)}, workload.Fault{Do: "loss", Share: pick(a.r, 0.02, 0.2)})
 	a.say(a.nodes, f.Do, f.Ms+f.Share)
-	// With disks at their limit, docs/failures.md owes no answer in time to a call under which a replica fails, as these
-	// will again and again. So such disks go just beyond what the judge counts on.
+	a.exceedLimit()
+	a.strikeWith(f, a.nodes...)
+}
+
+// exceedLimit takes disks that are as slow as docs/failures.md allows just beyond what the judge counts on. With such
+// disks no answer is owed in time if replicas keep failing under a call, or if round trips grow too.
+func (a action) exceedLimit() {
 	a.strikeWith(workload.Fault{Do: "slow-disk", Ms: slowestFarDisk + 1}, those(a.members(), func(m *machine) bool {
 		return m.data.condition == local.DiskCondition{Flush: slowestFarDisk * time.Millisecond}
 	})...)
-	a.strikeWith(f, a.nodes...)
 }
 
 // reset breaks connections of some nodes, to clients too. Each end may notice at another time.
@@ -562,6 +566,8 @@ func (a action) reset() {
 
 // burst has many callers come at once.
 func (a action) burst() {
-	a.say(a.nodes[:1], "burst")
+	if a.say(a.nodes[:1], "burst"); a.setup.Window <= 1<<10 {
+		a.exceedLimit() // the crowd fills such links
+	}
 	a.crowd(2*a.setup.Slots, pick(a.r, 0, 50*time.Millisecond, time.Second), a.propose)
 }
