@@ -34,6 +34,8 @@ type Request struct {
 	Deadline time.Time
 	// Queued is how long the node has already kept the caller waiting. It counts towards the node's own deadline.
 	Queued time.Duration
+	// Unread is how long the request has waited in a socket behind others. It counts as waiting for admission.
+	Unread time.Duration
 }
 
 // Outcome is how a Request ended.
@@ -129,7 +131,7 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
 	}
 	c.mayOverrun = req.Queued < overtime && (req.Deadline.IsZero() || req.Deadline.Sub(c.deadline) >= overtime)
-	c.start(out)
+	c.start(out, maxQueueWait-req.Unread)
 }
 
 // deadlineFrom returns the deadline of a call that begins now. However long the request has queued, it gets at
@@ -220,16 +222,20 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 }
 
 // start answers the call at once if the decision is in memory, since that costs no more than refusing it.
-// Otherwise it puts the call through admission control.
-func (c *call) start(out *OutputBatch) {
+// Otherwise it puts the call through admission control, where it may wait for mayWait.
+func (c *call) start(out *OutputBatch, mayWait time.Duration) {
 	n := c.node
 	if c.attempts[0].call = c; n.replicas.askIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
+		return
+	}
+	if mayWait <= 0 {
+		c.finish(out, c.shed())
 		return
 	}
 	c.mu.Lock()
 	admitted := n.admission.enter(c)
 	if !admitted {
-		c.setTimer(min(maxQueueWait, time.Until(c.deadline)))
+		c.setTimer(min(mayWait, time.Until(c.deadline)))
 	}
 	c.mu.Unlock()
 	if admitted {

@@ -44,6 +44,21 @@ func TestCallsBeyondTheLimitWaitInOrderAndAreRefusedOnlyIfNoPlaceComes(t *testin
 	})
 }
 
+func TestTimeInASocketCountsAsWaitingForAdmission(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.expect(0, propose("known", "key", "value"), node.Won, "value")
+	stale := propose("stale", "key", "value")
+	stale.Unread = time.Second
+	if r := c.do(0, stale); r.Outcome != node.Overloaded {
+		t.Errorf("a call that has waited too long gets %+v", r)
+	}
+	c.expect(0, read("stale"), node.Undecided, "")
+	stale.Slot = "known"
+	if r := c.do(0, stale); r.Outcome != node.Won {
+		t.Errorf("a known decision, which needs no place, is answered with %+v", r)
+	}
+}
+
 func TestNothingIsDoneForACallerThatLeftWhileItsCallWasQueued(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	release := c.members[0].Occupy(node.MaxCalls)

@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"os"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // connSet is the connections that clients have open to a node, and the memory that they hold.
@@ -91,6 +93,7 @@ type conn struct {
 	reserved       int          // bytes, under the budget's lock
 
 	backpressure backpressure
+	backlog      backlog
 	unpaid       int // bytes read since it last waited for a turn
 	midTurn      bool
 
@@ -112,11 +115,14 @@ func (c *conn) Read(b []byte) (int, error) {
 	if err := c.noteArrival(n); err != nil {
 		return 0, err
 	}
+	c.backlog.noteRead(n, n == len(b) && most == math.MaxInt, c.bytesArrived) // backpressure is no overload
 	if n > 0 && !c.handshaking {
 		c.awaitTurn(n, n == len(b))
 	}
 	return n, err
 }
+
+func (c *conn) bytesArrived() int64 { return socket.Inspect(c.Conn).Received }
 
 func (c *conn) Write(b []byte) (int, error) {
 	if out := c.out.Load(); out != nil {

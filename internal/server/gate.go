@@ -53,7 +53,8 @@ func (g *gate) ask(ctx context.Context, from credentials, req node.Request) (nod
 	switch {
 	case ctx.Err() != nil:
 	case req.Wait == 0:
-		req.Queued = time.Duration(exchangeOf(ctx).conn.queued.Swap(0))
+		x := exchangeOf(ctx)
+		req.Queued, req.Unread = time.Duration(x.conn.queued.Swap(0)), x.unread
 		result = g.node.Do(ctx, req)
 	default:
 		result = g.wait(ctx, req)

@@ -153,6 +153,7 @@ type exchange struct {
 	context.Context
 	request      http.Request // as the routes see it
 	body         meteredBody
+	unread       time.Duration // how long it waited in the socket, behind other requests in HTTP/2
 	conn         *conn
 	writer       http.ResponseWriter
 	caller       credentials
@@ -206,6 +207,9 @@ func (s Server) serveRequest(routes http.Handler, w http.ResponseWriter, r *http
 
 	if x.Context = r.Context(); r.ProtoMajor == 1 && c.http1 != nil {
 		x.Context = c.http1.requests
+	}
+	if r.ProtoMajor == 2 {
+		x.unread = time.Duration(c.backlog.wait.Load())
 	}
 	x.request, x.body = *r.WithContext(x), meteredBody{r.Body, &x.memory}
 	x.request.Body = &x.body

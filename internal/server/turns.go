@@ -1,6 +1,10 @@
 package server
 
-import "runtime"
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+)
 
 // Go's scheduler has no priorities. After an outage thousands of connections have input at once, and each of their
 // goroutines would stand in the run queue ahead of the few that finish calls: the readers of the peers' links, and
@@ -44,4 +48,42 @@ func (c *conn) awaitTurn(n int, more bool) {
 		c.unpaid = 0
 	}
 	c.midTurn = more
+}
+
+// backlog tells how long a connection's input has waited in the kernel. A socket holds seconds' worth of requests in
+// HTTP/2. A node that worked through them in order would, in an overload and long after it, serve only callers who
+// have left: their cancellations stand further back in the same socket.
+type backlog struct {
+	read     int64        // bytes
+	arrivals []arrival    // that have not all been read, oldest first
+	wait     atomic.Int64 // of what was read last
+}
+
+// arrival says that so many bytes had reached the machine by some time.
+type arrival struct {
+	bytes int64
+	by    time.Time
+}
+
+// backlogPrecision is how often the kernel is asked, while reads leave input behind.
+const backlogPrecision = 10 * time.Millisecond
+
+// noteRead follows a read of n bytes; more says that it may have left some in the kernel.
+func (b *backlog) noteRead(n int, more bool, arrived func() int64) {
+	if b.read += int64(n); !more {
+		b.arrivals = b.arrivals[:0]
+		b.wait.Store(0)
+		return
+	}
+	for len(b.arrivals) > 0 && b.arrivals[0].bytes <= b.read {
+		b.arrivals = b.arrivals[1:]
+	}
+	now, wait := time.Now(), time.Duration(0)
+	if last := len(b.arrivals) - 1; last >= 0 && b.arrivals[last].bytes-b.read > turnBytes { // less is a stall, and no overload
+		wait = now.Sub(b.arrivals[0].by)
+	}
+	b.wait.Store(int64(wait))
+	if len(b.arrivals) == 0 || now.Sub(b.arrivals[len(b.arrivals)-1].by) >= backlogPrecision {
+		b.arrivals = append(b.arrivals, arrival{arrived(), now})
+	}
 }

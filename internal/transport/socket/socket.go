@@ -186,6 +186,7 @@ func (s *Outlet) takeBacklog() []byte {
 type State struct {
 	Silence   time.Duration // since the last data reached this machine, whether or not it has been read
 	RoundTrip time.Duration // the shortest so far
+	Received  int64         // bytes that have reached this machine
 	Closed    bool          // by the other end
 }
 

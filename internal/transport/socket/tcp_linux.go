@@ -19,6 +19,7 @@ func inspect(fd uintptr) State {
 	return State{
 		Silence:   time.Duration(info.Last_data_recv) * time.Millisecond,
 		RoundTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+		Received:  int64(info.Bytes_received),
 		Closed:    info.State != unix.BPF_TCP_ESTABLISHED,
 	}
 }
