@@ -160,6 +160,38 @@ func TestNoClientTakesANodePastOneGiB(t *testing.T) {
 	}
 }
 
+// What a node holds as a replica of others' calls is outside its own clients' budget.
+func TestRivalsWithLargeBatchesAtEveryNodeTakeNonePastOneGiB(t *testing.T) {
+	c := localtest.Start(t, local.Config{Nodes: 5})
+	value := strings.Repeat("v", 64<<10)
+	ctx, stop := context.WithTimeout(t.Context(), 2*attackTime)
+	defer stop()
+	var callers sync.WaitGroup
+	for caller := range 300 {
+		callers.Go(func() {
+			for round := 0; ctx.Err() == nil; round++ {
+				batch := []io.Reader{strings.NewReader(`{"calls": [`)}
+				for i := range 60 {
+					start := fmt.Sprintf(`%s{"propose": {"slot": "%d/%d/%d", "value": "`, ","[:min(i, 1)], caller/5, round, i)
+					batch = append(batch, strings.NewReader(start), strings.NewReader(value), strings.NewReader(`"}}`))
+				}
+				body := io.MultiReader(append(batch, strings.NewReader("]}"))...)
+				if answer, err := c.Client.Do(ctx, http.MethodPost, c.Nodes[caller%5].Addr, "/v2/batch", body); err == nil {
+					io.Copy(io.Discard, answer.Body)
+					answer.Body.Close()
+				}
+			}
+		})
+	}
+	callers.Wait()
+	for _, n := range c.Nodes {
+		peak := peakMiB(t, n)
+		if t.Logf("node %s held %d MiB at most", n.Name, peak); peak > 1024 {
+			t.Fail()
+		}
+	}
+}
+
 func TestNoCallerTakesTheProxyPastOneGiB(t *testing.T) {
 	c := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
 	sidecar, err := c.StartProxy(t.Context(), localtest.Binary(t))
