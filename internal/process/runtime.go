@@ -26,7 +26,7 @@ const (
 
 	// MemoryLimit keeps a node within 1 GiB, with room for the binary and for what Go overshoots.
 	// Near it Go collects garbage sooner, and the server closes the connections that hold most.
-	MemoryLimit = 832 << 20
+	MemoryLimit = 768 << 20
 
 	// A node that allocates less than littleGarbage in restPeriod is at rest.
 	littleGarbage = 1 << 20
