@@ -59,7 +59,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 |---|---|---|
 | [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a frozen majority costs some hundreds of answers, down from 268,000 | One fixed limit suits slow disks and a saturated processor alike. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
-| [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 they all but stop while a storm meets a saturated processor | A node that uses 80% of its core is nearly full. |
+| [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 the kernel drops dials while requests queue for a processor at either end | A node that uses 80% of its core is nearly full. |
 | [Coming back from an outage](coming-back.md) | Reading the newest tables ahead cut the wait after a loss of power from 13.6 s to 6.8, and a start no longer waits for a compaction | Copying should give way to calls. |
 | [Waiting reads](waiting-reads.md) | A slot is polled once for all who wait for it, and many slots only while the node has room | To repeat a poll that was shed is harmless. |
 

@@ -59,6 +59,27 @@ now waits on a channel. The price is that a pool's storm keeps other new clients
 The old rules went together (`880aa56`), so we cannot say what each alone was worth. What follows is the record of
 them, in the words of their day: *the door* is admission, and none of the files named exists any more.
 
+## Twice capacity with TLS
+
+The aim is 80% of capacity, and normal again within 2 s. **It is not met.** Three nodes had a core each, so that one machine could offer twice what they
+decide flat out (17,000 to 24,000 a second), for 5 s, and then a quarter of that load. The callers do not retry, and wait 1 s or 3 s. Each figure is one run, on a busy machine.
+
+| decided a second: during; in the 4 s after, of about 9,500 | callers wait 1 s | 3 s |
+|---|---|---|
+| HTTP/2, `08e36e2` | 2,880; 7,058 | 16,004; not normal after 4 s |
+| with input taking turns | 12,538, 9,548, 9,864; **1,372, 142, 747** | 17,230, 20,316, 20,743; not normal |
+| **and time in the socket counts** | 13,846, 9,223; 8,918, 7,280 | 18,912, 14,986; normal after 0.7 and 3.4 s |
+| the same, but only on a node with 64 calls at work | 10,934, 8,940; 10,908, 6,162 | 14,025, 11,839; after 3.8 and 3.4 s |
+| HTTP/1.1, `08e36e2` | 2,048; 3,598 | 15,037; not normal |
+| HTTP/1.1, with [the present rule for storms](handshake-storms.md#telling-a-storm-by-its-queues) | 8,816; 10,028 | 18,572; not normal |
+
+A socket holds seconds' worth of requests in HTTP/2, and a caller's cancellation stands behind them all. So a node went on deciding for callers who had
+left, long after the overload. It now asks the kernel how much has arrived, and counts the time since towards the 400 ms. A trial at 200 ms was normal after 0.6 and 0.8 s.
+We kept 400, since the surge has waits of 200 ms that end in an answer.
+
+Two things stand in the way. By the profile a refusal through net/http costs about a third of a decision, and if so, refusing the excess leaves half of capacity. And in HTTP/1.1 the
+queue is in the client's pool, where no node can see how old a request is.
+
 ## The first design: Little's law
 
 The aim: at twice what it can serve, a cluster says 429 early, keeps 90% of its best throughput and bounded memory, and

@@ -9,14 +9,17 @@ crowd, with ever more rules; they are the second half of this page, and their co
 **Serve [HTTP/2](serving-http.md),** where waiting calls share a connection. For callers that speak only HTTP/1.1, keep one
 queue (`server/handshake.go`):
 
-- Handshakes compute a few at a time, in order. Nothing is computed for a client that has gone, or has waited 3 s.
-- While the cores are over 90% busy, only fifty a second are done, after a first 300. A short processor gains nothing from
-  more connections, and a pool that hands waiting requests to the next free connection loses nothing.
+- Handshakes compute a few at a time, in order, behind the input of open connections. Nothing is computed for a client that
+  has gone, or has waited 3 s.
+- In a storm, fifty connections a second are accepted, and the kernel drops the other dials. A storm is told by
+  [the requests that overtake a handshake](#telling-a-storm-by-its-queues), and not by the processor's use.
 - A client that offers HTTP/2 needs one handshake, and has a queue of its own. So has the Go client.
 
 The key exchange is the same under any load.
 
 ### How fast should handshakes go?
+
+The first rule spaced them by 20 ms while the cores were over 90% busy, after a first 300. It came of these trials.
 
 `surge --deployed --http 1.1`, with the calm before and after cut to 1.5 and 2.5 s: 98,004 proposals. Go's pool dials 3,500
 times at each node within the first second. Each figure is one run, on twelve cores of a machine whose other twenty were busy.
@@ -83,15 +86,59 @@ place of four changed nothing. `c581ebf` removed it all. It met the target only 
 of `chaos slow-disks --tls --pin` 51 answers took just over 2 s, as a dropped dial would cause. A variant that dropped dials less
 readily had 0 and 1,516 there.
 
+### Telling a storm by its queues
+
+The rule on the processor's use was wrong both ways. In the surge the node was 80 to 85% busy for two seconds, and gave 31 to 44% of
+its core to handshakes, while `perf` showed the *client* saturated. And a machine of two cores is over 90% busy at the plain peak, as
+is a node that takes over a lost region's callers, so there dials that were really needed waited for seconds.
+
+What matters is whether one more connection would get one more request served. A handshake waits for no disk and no replica, only for
+the processors at its two ends. So we logged how many HTTP/1.1 requests began while one was under way:
+
+| | overtake a handshake | calls at work | more connections |
+|---|---|---|---|
+| the peak | 0 to 30 | under 10 | are not asked for |
+| `slow-disks` | mostly under 20 | about 1,500 | are needed |
+| `regions-power-loss`, the node that takes over | about 50 | 500 to 1,000 | are needed |
+| the surge, while the client is stalled | 100 to 1,000 | under 30 | harm |
+| the surge, once the node is saturated | about 150, from 0 to 800 | about 450 | harm |
+
+The trials used the surge with 2 s before it and 3 s after, on eleven cores of a machine whose others were full. There the same
+build's p99 varied by a factor of three, so only large differences count. Proposals late, a figure for each run:
+
+| | late |
+|---|---|
+| `08e36e2` | 85,038; on a machine to itself 87,529, 81,997, 81,029 |
+| Space handshakes by an eighth, or half, of the time that the last took | 54,227; 51,407 |
+| Space them if 32 overtake, with the whole backlog; with a backlog of 16 | 44,834; 37,357 |
+| Space them by 100 µs for each that overtakes, and keep a second's worth of backlog | 0, 0, 42,208 |
+| By a power of that number (`f4ae3d2`): 18 runs of six settings, on a machine to itself | 0 in three, up to 62,477; and `regions-power-loss` failed |
+| On or off, allowing for the calls at work; the handshakes wait | 0, 1,688, 0 |
+| **The same, but the acceptor waits** (`7b6d330`) | 1, 0, 0 in turn with the row above; then 0, 0, 0; as it was landed 0, 37,046, 0 |
+
+- **The dials must be dropped, and not only left waiting.** With just a hundred handshakes done, the client still stalled for 1.5 s
+  on its key shares. This is `c16926e`'s short backlog again. What is new is that slow disks do not set it off.
+- **Waiting in the acceptor beats waiting after the hello.** A stalled client's connections are silent, so they fill no queue, and
+  the acceptor went on emptying the backlog.
+- **A storm must not end at a lull.** In three quarters of a second without it a node took in 2,000 dials, and did not recover. So it
+  ends at a lower threshold than it begins.
+- **Too few connections lose too.** The strictest setting was the worst in two rounds of three. We take it that a
+  client that lags needs some hundreds.
+- *Wrong guess: the overtaking requests alone tell a storm.* A far majority has a third as many, and a spike crossed that gap.
+- *Wrong guess: the kernel knows a connection's round trip once it is accepted.* The count read 0 for seconds in a storm, when
+  dials are repeated, and was right once the round trip was read at the end of the handshake.
+
+The old `9d2984a` was no better here: 21,107 late in one run of the short surge. Making handshakes cheaper was not tried again. A client's
+certificate is already verified once for all its connections, and the stock client keeps no session.
+
 ### What remains
 
-`.ci/run surge-http1` holds the node to the target, and fails. A plain `.ci/run` lists it as unmet.
+**The surge over HTTP/1.1 is at the limit of one core,** and of its client. The dials alone put the callers about a second behind.
 
-**Over HTTP/1.1 the surge is at the limit of one core.** The dials alone put the callers about a second behind, and the node cannot catch
-up until the surge ends. So a slightly slower machine is late. No rule tells a surge from a slow disk at once, since both begin
-as 1,500 dials in a second; the rate of requests might, and was not tried. At twice capacity, callers that give up after 1 s
-close their connections and dial again, and next to nothing is served until the load falls. HTTP/2 and
-[the proxy](../docs/proxy.md) have neither trouble.
+**Twice capacity** is [not met](admission.md#twice-capacity-with-tls) over either protocol.
+
+A flood of hellos that are never answered sets off no storm. It is held back only by taking its turn. And a client far behind a TCP proxy
+seems stalled, since the kernel knows only the round trip to the proxy.
 
 ## First design: a queue, newest first
 

@@ -41,6 +41,10 @@ process also watches its real memory, and closes the heaviest connections (`serv
 One failed at first, with 1,054 MiB. A certificate takes forty times its size once parsed, and all readers that had waited for
 room went on together. Each now checks again: 223, 821 and 842 MiB.
 
+Large batches from 300 rivals at all five nodes took one to 966 and 963 MiB, when other work kept the collector from its cores. The live heap, where we caught it, was under 350 MiB,
+and charging twice as much for each byte of a request changed nothing (937 and 995). So the runtime's limit went from 832 to 768 MiB, and the
+same test left 843, 900 and 853 (`go test -tags long ./test -run RivalsWithLarge -v`).
+
 ## What a request costs
 
 At 12,000 decisions a second on one core each, HTTP/2 was about a third of a node's time. Two things in that were waste.
@@ -56,6 +60,11 @@ are now joined (`server/conn.go`), and the stack is grown once. Six runs in turn
 
 Flat out it gains nothing, and was lower in five pairs of six, by 5 to 13%; it always ran second. Two threads
 in place of four made no difference that showed. Headers, contexts and deadlines are under 2% each, and were left.
+
+A second look, with `perf` in the surge, found little more that is ours. HTTP/2 was about 42% of a node. Our handlers and wrappers, with the
+library calls that they make directly, were 7.6%, and no line over 0.6%; growing stacks was 3%. The rest is net/http's hand-overs between goroutines, its
+two timers for each stream, and its headers. A request's state is now one allocation, and in HTTP/1.1 a connection's requests share one context, which
+had been 1.7% (`f4ae3d2`). Gains so small cannot be told from noise in a whole run, and none is claimed.
 
 ## Conformance
 
@@ -141,6 +150,7 @@ have cost honest clients a handshake each time. The same reader now notes the tw
 gets `400` and ends its connection.
 
 That reader's assumption [let a body be run as a request](#why-the-fast-path-went), and a stray line is refused again.
+To skip it, a reader beneath net/http must know where each body ends before net/http reads ahead, and an error there would drop bytes from a value. So it stays refused.
 
 ### HTTP/2 without gRPC
 
