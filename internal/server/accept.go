@@ -80,9 +80,10 @@ var errTooManyConns = Overloaded.Because("this node has as many connections as i
 
 // run accepts connections until the acceptor is closed.
 func (a *acceptor) run() {
-	for accepted := 0; ; accepted++ {
-		if accepted%(maxWaiting/8) == 0 {
+	for left := 0; ; left-- {
+		if left == 0 {
 			runtime.Gosched() // so that the hellos of those accepted are read, and count as waiting
+			left = a.conns.storm.acceptsPerPass()
 		}
 		a.handshakes.awaitRoom(&a.conns.storm)
 		tcp, err := a.Listener.Accept()

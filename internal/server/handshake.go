@@ -197,6 +197,14 @@ func (d *stormDetector) raging() bool {
 	return d.excess > 0
 }
 
+// acceptsPerPass returns how many connections to accept for each pass through the run queue. It is more the further
+// the node is from a storm: its calls then wait for distant replicas, and their callers need a connection for each.
+func (d *stormDetector) acceptsPerPass() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return min(max(int(-d.excess)/d.cores/4, maxWaiting/8), maxWaiting/2)
+}
+
 func (d *stormDetector) setExcess(excess float64) {
 	if excess > 0 != (d.excess > 0) {
 		d.changed(excess > 0)
