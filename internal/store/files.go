@@ -333,9 +333,12 @@ func (f *zeroedLog) SyncData() error {
 const (
 	// paceBytes is how much of a table is written between pauses of a millisecond.
 	paceBytes = 4 << 10
-	// tableLead is the least ratio of the rate at which tables are written to the rate of commits. It exceeds
-	// Pebble's write amplification, so compactions keep up.
-	tableLead = 4
+	// flushLead and compactionLead are the least ratios of the rate at which a table is written to the rate of
+	// commits. Each exceeds its write amplification, so Pebble keeps up.
+	flushLead, compactionLead = 2, 8
+	// commitsPause is how long after the last commit the pauses end. It must outlast the gaps between commits: on
+	// one core, a table that is written without pauses keeps away the very commit that would bring them back.
+	commitsPause = 20 * time.Millisecond
 )
 
 // pacedTables spreads the writing of Pebble's tables over time. In one piece a table takes half
@@ -351,7 +354,11 @@ func (fs pacedTables) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	if err != nil || !isTable(name) {
 		return file, err
 	}
-	return &pacedTable{File: file, committed: fs.committed, seen: fs.committed.Load()}, nil
+	table := &pacedTable{File: file, committed: fs.committed, seen: fs.committed.Load(), lead: compactionLead}
+	if category == "pebble-memtable-flush" {
+		table.lead = flushLead
+	}
+	return table, nil
 }
 
 func (fs pacedTables) Unwrap() vfs.FS { return fs.FS }
@@ -359,17 +366,22 @@ func (fs pacedTables) Unwrap() vfs.FS { return fs.FS }
 type pacedTable struct {
 	vfs.File
 	committed *atomic.Int64
-	seen      int64 // committed, when it was last read
-	credit    int64 // how much may be written before the next pause
+	lead      int64
+	seen      int64     // committed, when it was last read
+	grewAt    time.Time // when that had last changed
+	credit    int64     // how much may be written before the next pause
 }
 
 func (f *pacedTable) Write(p []byte) (int, error) {
 	if f.credit -= int64(len(p)); f.credit < 0 {
 		committed := f.committed.Load()
 		if committed != f.seen {
+			f.grewAt = time.Now()
+		}
+		if time.Since(f.grewAt) < commitsPause {
 			time.Sleep(time.Millisecond)
 		}
-		f.credit, f.seen = max(paceBytes, tableLead*(committed-f.seen)), committed
+		f.credit, f.seen = max(paceBytes, f.lead*(committed-f.seen)), committed
 	}
 	return f.File.Write(p)
 }
