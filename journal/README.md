@@ -44,7 +44,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [Serving HTTP](serving-http.md) | A stock server with HTTP/2 replaces a fast path that had saved 6 to 8%, and cost a remote crash | Limits on counts bound memory. |
 | [Links between nodes](links-between-nodes.md) | Writing to the socket directly, with no writer goroutine, makes the median 12 to 23% better on several cores | One core gains most. |
 | [Batching](batching.md) | One batch for each round trip, and threads that do not preempt each other, in place of a budget of writes | HTTP/2 needs fewer packets than HTTP/1.1. |
-| [Go's runtime](runtime-settings.md) | Four threads even on one core: a p99 of 13 ms, down from 89 | A small machine does better with fewer threads. |
+| [Go's runtime](runtime-settings.md) | Two threads even on one core, where one had a p99 of 89 ms; four fed a collapse | Spare threads cost nothing. |
 
 ## Answering in time while a node fails
 
@@ -57,7 +57,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 | entry | what came of it | a guess that was wrong |
 |---|---|---|
-| [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a frozen majority costs some hundreds of answers, down from 268,000 | One fixed limit suits slow disks and a saturated processor alike. |
+| [Admission](admission.md) | A limit and a queue, in place of four designs that measured the overload; a collapse on two cores was priority inversion in Go's run queue, so clients' input now takes turns | One fixed limit suits slow disks and a saturated processor alike. |
 | [The Go client's backlog](the-go-clients-backlog.md) | Calls queue in the client, oldest first, behind a window that only distance or slow disks widen | The node can be the only judge of overload. |
 | [Storms of handshakes](handshake-storms.md) | HTTP/2 avoids them, where three designs had managed them; for HTTP/1.1 the kernel drops dials while requests queue for a processor at either end | A node that uses 80% of its core is nearly full. |
 | [Coming back from an outage](coming-back.md) | Reading the newest tables ahead cut the wait after a loss of power from 13.6 s to 6.8, and a start no longer waits for a compaction | Copying should give way to calls. |

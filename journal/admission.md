@@ -79,6 +79,65 @@ We kept 400, since the surge has waits of 200 ms that end in an answer.
 
 Two things stand in the way. By the profile a refusal through net/http costs about a third of a decision, and if so, refusing the excess leaves half of capacity. And in HTTP/1.1 the
 queue is in the client's pool, where no node can see how old a request is.
+## The collapse on two cores
+
+[The sixth audit](auditing.md#the-collapse) found that five nodes of two cores could stay down for as long as the load lasted. We played its
+load at such machines, with five million slots and more: 11,500 requests a second, 40% of them over HTTP/1.1. With no fault they were 85 to 95%
+busy. The node had about one core, and the network's tunnel and the host took the other. After three nodes had been frozen for 8 s,
+`08e36e2` still refused thousands a second when the load ended 19 s later.
+
+### The cause
+
+A line of counters each second showed **1 to 4 flushes a second, and round trips of 1 to 2.5 s between nodes,** on an idle disk and network. An
+execution trace showed why. In 1.5 s of it the flusher ran for 0.2 s, and stood in the run queue or at a lock for the rest. So did the readers of the
+peers' links. Three quarters of the processor went to clients and to timers.
+
+That is priority inversion. Five goroutines end calls, thousands begin them, and Go serves all alike. Each time that one of the five met
+a lock or was preempted it lost a pass through the run queue, 20 to 100 ms. So calls ended as refusals, each refusal came back twice, and the
+queue stayed long. Admission could not help, since the cost of a request is spent before it gets there. Three things fed the loop:
+
+- **Timers.** Each call and open slot had its own, and each expiry was a goroutine that took a group's lock: 17% of the node, and only in an overload.
+- **Four threads on two cores.** The kernel set one aside while it held a group's lock. A reader then waited 25 to 30 ms about once in 70 messages.
+- **The acceptor yielded before each connection,** which took 9 ms. At 110 a second the kernel's backlog was a queue of 37 s, so all who reached its head had left.
+
+### The trials
+
+One run each, of three nodes frozen for 8 s. The machines' speed drifted, and the first six rows had smaller load machines. *Missed* counts owed answers.
+
+| | missed | after the waking |
+|---|---|---|
+| `08e36e2` | | 1 to 4 flushes a second; no recovery in 19 s |
+| Input takes turns of 2 KiB, in one line; handshakes are not paced | | The replicas are well, but HTTP/2 starves behind 4,000 connections of HTTP/1.1. |
+| Two lines, handshakes behind the second, and one goroutine for the timers | 43,126 | 4 to 7 flushes a second; normal after 12 s |
+| and two threads | | **100 flushes a second and round trips of 40 ms within 1 s;** dials stay stuck |
+| Two threads and those timers, but no turns; the acceptor never yields | 455,829 | collapse |
+| Turns of 8 KiB, and hellos that are over 1.5 s old are closed at once | 72,148 | Their retries fill all five nodes. |
+| The same, none closed early, and the acceptor yields at every 32nd | 32,782 | |
+| and a backlog of 256; and turns of 16 KiB | 25,447; 24,103 | Only with 16 KiB is HTTP/2 in time. |
+| 16 KiB, and 2,048 calls at once in place of 512 | 82,260 | So that tier stays. |
+| **16 KiB, with [the present handshakes](handshake-storms.md#the-decision)** | **23,690** | normal after 6 s; all that miss are HTTP/1.1 |
+
+Accepting every dial and serving the newest first missed 41,490, where the same build in order missed 78,710. It keeps a goroutine for each of
+12,000 hellos, and leaving them with the kernel was better than both. Turns of 4 KiB with handshakes that did not wait behind them missed 245,204: nodes took
+7,000 connections and had no time left for those. A second admission queue for calls that hold a connection (`27ce48f`) gained nothing after a loss of
+power, with 864 late against 302, and went in `5abd433`. What did help there is [the filter](coming-back.md#the-filter-comes-first).
+
+RESULTS
+
+### What remains
+
+**HTTP/1.1 callers that dialled a frozen node are still missed.** A freeze of 8 s leaves about 37,000 such requests, each on a connection that has had no
+handshake. By our estimate one costs 1.6 ms with its packets, so they are 60 s of a core, and the three woken machines have about 10 to spare before answers are due. To send
+them away costs a quarter of that, and each comes back twice. So they get what time is left over, and most time out. HTTP/2, the Go client and the proxy have no such crowd.
+
+### Wrong guesses about the collapse
+
+- *It is work for callers who have left, or a duel of retries.* Hardly any call was abandoned. The work was wanted, and done in the wrong order.
+- *With input taking turns, one limit of 2,048 calls will do.* It missed three times as many.
+- *A turn is one read.* A TLS connection that has seen only small records reads a kilobyte at a time, and stayed 15 s behind. A turn is now a number of bytes.
+- *The surplus of threads is harmless, since the kernel chooses among them.* It does not know which holds a lock.
+
+One run was void: a benchmark on other directories had advanced the rollback counters, so all five nodes rightly took their disks for old.
 
 ## The first design: Little's law
 

@@ -765,7 +765,7 @@ It began with the first two kills and rollbacks in run 1, the cut into three in 
 power in run 6. All cores were then full, and the queue of connections too. Nodes had 3,000 to 7,000 goroutines, took each other for down, and refused
 nearly everything after 1.5 s; the status showed five to ten decisions a second. No node passed 790 MiB or exited. Run 3 decided again some 25 s after the load had ended.
 
-The cause is not established. One profile had no peak: 15% in reading from peers, 15% in serving requests, and 13% in the timers of open slots. In one dump
+The audit did not establish the cause, which [was found later](admission.md#the-collapse-on-two-cores). One profile had no peak: 15% in reading from peers, 15% in serving requests, and 13% in the timers of open slots. In one dump
 2,014 goroutines waited for a group's lock. Refusing at once when a majority is known to be missing (`8ac1685`) came between `c581ebf` and `9979e3d`. After it
 run 6 survived the cuts and run 7 the region's return, but each is one run. The fifth audit's round did not collapse. It had quicker machines, a smaller store
 and two recorders, and we did not play `9c82caa` here, so **we cannot say whether this is a regression.**

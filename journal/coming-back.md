@@ -1,6 +1,6 @@
 # Coming back from an outage
 
-**A start reads its newest tables ahead, and puts compactions off for 10 s.** Those two remain. The rules for
+**A start reads its newest tables ahead, puts compactions off for 10 s, and fills its filter before it opens its port.** The rules for
 [the crowd](#the-crowd) that meets a returning node, the port that stayed closed among them, went with the old server and
 admission (`b6b06d7`, `880aa56`); [storms of handshakes](handshake-storms.md) has what took their place. Figures from
 [the crowd](#the-crowd) on are of those rules, and say nothing of the present ones.
@@ -42,6 +42,18 @@ hides it.
 
 **Not measured:** a store well beyond 512 MiB, whose oldest tables stay cold, and a disk that is short of bytes rather
 than of operations. Reads of old slots there cost what the disk charges.
+
+## The filter comes first
+
+With [the collapse](admission.md#the-collapse-on-two-cores) gone, rebooted nodes of two cores with six million slots still missed 3,376 owed answers in two
+returns, nearly all of them HTTP/1.1 callers that waited for a handshake. A profile of the second second showed 12% in filling the Bloom
+filter, and 26% in the look-ups that Pebble serves until it is full. Filling is under a second of work, but with that share it took four.
+
+So **the port opens when the filter is full,** or when the 2 s that a start already allows its store are over (`2a66000`). The replicas
+vote and catch up meanwhile. Two runs of the same returns missed none, and 302 and 864 requests took over 2 s, where 9,406 had. A small store
+waits for nothing. A caller that comes in that second finds the port closed and asks another node.
+
+Making the filling quicker failed: reading 32 words ahead of their atomic writes took 217 ms for six million, against 128.
 
 ## Two audits that missed the time
 

@@ -4,7 +4,7 @@ All runs are of five node processes under `verdict bench`, alternating, on a mac
 average 50-90). Small differences mean nothing there. `GOMAXPROCS`, `GOGC` or `GOMEMLIMIT` in the environment override
 these settings.
 
-## At least four threads, even on one core
+## At least two threads, even on one core
 
 We were looking for fewer threads, since the scheduler's spinning was 30% of the profile. On 12 cores, 2 or 4 saved 4%
 of the processor time and no wait. But the run with one thread had a p99 of 119 ms, and one is what Go picks on a
@@ -21,7 +21,12 @@ Each node pinned to a core of its own, `peak --duration 6s`, at 7bb25cb with `BA
 
 The likely reason, which we did not isolate: with one thread, Go looks at the network only when it has nothing else to
 run, or every 10 ms, and a flush holds the thread until it is taken back. With more, the kernel chooses. Four costs no
-more than two, and leaves a thread free when a flush and a compaction hold one each.
+more than two, we thought, and leaves a thread free when a flush and a compaction hold one each.
+
+**It does cost more, in an overload.** The kernel sets a thread aside for milliseconds, often while it holds a group's lock, and
+each other thread then runs into that lock. On two cores that was part of [a collapse](admission.md#the-collapse-on-two-cores), so
+`83e3386` made the least two. On one core each, `verdict bench surge --deployed` then had a p99 of 242, 203 and 206 ms, against 186, 332
+and 701 with four, side by side. Without that commit's other change two had been the worse: 3,688, 370 and 458 against 2,757, 293 and 291.
 
 ## 64 MiB more room for garbage
 
