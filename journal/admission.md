@@ -79,6 +79,7 @@ We kept 400, since the surge has waits of 200 ms that end in an answer.
 
 Two things stand in the way. By the profile a refusal through net/http costs about a third of a decision, and if so, refusing the excess leaves half of capacity. And in HTTP/1.1 the
 queue is in the client's pool, where no node can see how old a request is.
+
 ## The collapse on two cores
 
 [The sixth audit](auditing.md#the-collapse) found that five nodes of two cores could stay down for as long as the load lasted. We played its
@@ -122,7 +123,31 @@ Accepting every dial and serving the newest first missed 41,490, where the same 
 7,000 connections and had no time left for those. A second admission queue for calls that hold a connection (`27ce48f`) gained nothing after a loss of
 power, with 864 late against 302, and went in `5abd433`. What did help there is [the filter](coming-back.md#the-filter-comes-first).
 
-RESULTS
+### Where it stands
+
+`09c0380` on five fresh machines with five million slots, under the audit's load from eight processes on two machines of eight cores. The losses of power
+were real. It is one run, of 1,520,593 requests, and no answer was wrong or lost.
+
+| fault | missed, about | after the return |
+|---|---|---|
+| Three lose power, and boot 7 s later | **0** | ready after 2.3 to 3.8 s |
+| All five do, and boot after 5 s | **0** | ready after 1.6 to 2.3 s |
+| One is frozen for 6 s | 2,700 | |
+| Three are frozen for 6 s | 25,000 | the median is under 100 ms after 4 s |
+
+All that were missed spoke HTTP/1.1. The counts by fault are a script's, which is stricter than the judge: that found 21,616 in all, and 11,944 requests
+that a running node took over 2 s for. For the single freeze the acceptor's pace matters. Taking 16 connections for each pass through the run queue missed 3,565,
+32 missed 548, and 64 missed 1,026, with room for 64, 128 and 256 waiting hellos. For three nodes it did not help. The present 8 to 32 were not tried on these machines.
+
+An empty disk copied 4.0 of some 5.8 million records in 67 s under that load, **60,000 a second** where the audit saw 16,000. So slow copying was a symptom. We did
+not wait for its end, and 239 requests in HTTP/1.1 were missed meanwhile.
+
+**Was it a regression? We cannot say.** `9d2984a` has no HTTP/2 for slots, so both builds got two thirds HTTP/1.1 and a third of the Go client, on empty stores. After
+the freeze of 8 s it missed 45,143, of which 19,897 were the Go client's, and was normal after 11 s. The present build missed 39,775, none of them the Go client's. But at least two of the eight
+recorders had failed to start against the old one, so it had the lighter load.
+
+With no fault, `verdict bench peak --http 2` at such machines, in turn, had a median of 8.7 to 9.3 ms and a p99 of 44, 22 and 51 ms at `9d2984a`, whose worst second was the first.
+At `5abd433` they were 11 to 12 ms, and 26 and 24; three runs just before had 26 to 27.
 
 ### What remains
 
@@ -132,7 +157,7 @@ them away costs a quarter of that, and each comes back twice. So they get what t
 
 ### Wrong guesses about the collapse
 
-- *It is work for callers who have left, or a duel of retries.* Hardly any call was abandoned. The work was wanted, and done in the wrong order.
+- *It is work for callers who have left, or a duel of retries.* The counters showed hardly any call abandoned. Retries fed it, but the order of work kept it up.
 - *With input taking turns, one limit of 2,048 calls will do.* It missed three times as many.
 - *A turn is one read.* A TLS connection that has seen only small records reads a kilobyte at a time, and stayed 15 s behind. A turn is now a number of bytes.
 - *The surplus of threads is harmless, since the kernel chooses among them.* It does not know which holds a lock.

@@ -133,6 +133,8 @@ certificate is already verified once for all its connections, and the stock clie
 
 ### What remains
 
+On two cores, those that [dialled a frozen node](admission.md#what-remains) cost more than it can clear in time.
+
 **The surge over HTTP/1.1 is at the limit of one core,** and of its client. The dials alone put the callers about a second behind.
 
 **Twice capacity** is [not met](admission.md#twice-capacity-with-tls) over either protocol.

@@ -6,6 +6,8 @@ then added excuses for each case in which that was wrong. **Now no timer learns 
 is late, messages are repeated when a connection has broken, and a replica begins no ballot while another's round is at
 work ([the rules](../docs/flow-control.md#one-way-to-retry), `880aa56`).
 
+All of these timers [share one goroutine](admission.md#the-collapse-on-two-cores). With one each, they took a sixth of an overloaded node.
+
 ## What each rule earns
 
 `verdict bench --deployed` with one rule switched off, three runs in turn, on a host that was short of processors:
