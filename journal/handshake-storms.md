@@ -131,6 +131,16 @@ build's p99 varied by a factor of three, so only large differences count. Propos
 The old `9d2984a` was no better here: 21,107 late in one run of the short surge. Making handshakes cheaper was not tried again. A client's
 certificate is already verified once for all its connections, and the stock client keeps no session.
 
+### A stranger could make a storm
+
+A reader noticed that the client decides how long its own handshake takes. So we tried, with no credential, on an idle node of two cores:
+500 requests a second for `/livez`, and 200 dials a second that hold their last message back for a second. Of 20 new HTTP/2 clients,
+15 had no connection after 4 s. Under the rule by processor use they had needed 12 ms at most.
+
+Now a handshake is evidence only if an open connection from its address has shown a credential, and the 20 need 9 ms at most. A pool
+that dials for lack of idle connections always has such a one. Waiting for each connection's own first request would also cover a
+stranger behind the same load balancer. It was not tried, since it would leave out the dials that a pool no longer needs, and so end storms early.
+
 ### What remains
 
 On two cores, those that [dialled a frozen node](admission.md#what-remains) cost more than it can clear in time.

@@ -38,14 +38,15 @@ type connSet struct {
 	checking sync.Mutex
 	roomMade chan struct{} // nil unless makeRoom runs, and closed at its end
 
-	mu   sync.Mutex
-	open map[*conn]struct{}
+	mu      sync.Mutex
+	open    map[*conn]struct{}
+	callers map[string]int // how many open connections from each host have shown a credential
 }
 
 func newConnSet(log *slog.Logger) *connSet {
 	return &connSet{
 		log: log, budget: budget{callers: map[string]int{}}, pooled: newTurns(), multiplexed: newTurns(),
-		memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{},
+		memoryIsShort: processMemoryIsShort, open: map[*conn]struct{}{}, callers: map[string]int{},
 	}
 }
 
@@ -81,6 +82,7 @@ type conn struct {
 	net.Conn
 	set    *connSet
 	closed chan struct{}
+	host   string        // the client's address without its port; set only with TLS
 	chain  *access.Chain // nil if the client showed no certificate
 	http1  *http1Conn    // nil if TLS has agreed on HTTP/2
 
@@ -139,9 +141,33 @@ func (c *conn) Close() error {
 	if _, open := c.set.open[c]; open {
 		delete(c.set.open, c)
 		close(c.closed)
+		if c.identified.Load() {
+			if c.set.callers[c.host]--; c.set.callers[c.host] <= 0 {
+				delete(c.set.callers, c.host)
+			}
+		}
 	}
 	c.set.mu.Unlock()
 	return c.Conn.Close()
+}
+
+// identify notes that a request has come with a valid credential.
+func (c *conn) identify() {
+	if c.identified.Load() {
+		return
+	}
+	c.set.mu.Lock()
+	defer c.set.mu.Unlock()
+	if _, open := c.set.open[c]; !c.identified.Swap(true) && open {
+		c.set.callers[c.host]++
+	}
+}
+
+// fromKnownHost reports whether some open connection from c's host has shown a credential.
+func (c *conn) fromKnownHost() bool {
+	c.set.mu.Lock()
+	defer c.set.mu.Unlock()
+	return c.set.callers[c.host] > 0
 }
 
 // settle resets the count of received bytes by which closeHeaviest weighs the connection. It is called once all of

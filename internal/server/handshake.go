@@ -28,9 +28,11 @@ func (a *acceptor) handshake(c *conn) (*tls.Conn, error) {
 	c.SetDeadline(time.Now().Add(requestTimeout))
 	defer c.SetDeadline(time.Time{})
 	secure := tls.Server(c, a.tls)
+	c.host, _, _ = net.SplitHostPort(c.RemoteAddr().String()) // it is TCP, and so has a port
 	c.handshaking = true
 	err := secure.Handshake()
-	if c.handshaking = false; err == nil {
+	// Anybody can draw a handshake out, so a stranger's must not make a storm, which keeps all new clients waiting.
+	if c.handshaking = false; err == nil && c.fromKnownHost() {
 		c.set.storm.observe(c.admitted, socket.Inspect(c.Conn).RoundTrip)
 	}
 	if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && header.Conn != nil {

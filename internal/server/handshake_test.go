@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
@@ -135,6 +137,70 @@ func TestAStormTakesMoreThanOneSlowHandshakeAndOutlastsALull(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAHostThatHasShownACredentialCanMakeAStorm(t *testing.T) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	dir, cluster := t.TempDir(), topology.ClusterID{}
+	authority, err := access.OpenAuthority(dir, cluster)
+	check(err)
+	tomorrow := time.Now().Add(24 * time.Hour)
+	_, err = authority.IssueNode("a", []string{"localhost"}, tomorrow)
+	check(err)
+	_, err = authority.IssueClient("caller", access.Rights{}, tomorrow)
+	check(err)
+	guard, err := access.NewGuard(dir, cluster, "a")
+	check(err)
+
+	synctest.Test(t, func(t *testing.T) {
+		a := newAcceptor(nil, guard, 0, slog.New(slog.DiscardHandler))
+		storm := &a.conns.storm
+		// Each client holds its last message back while a great many requests are served.
+		slow := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
+			storm.begun.Add(1e6)
+			storm.ended.Add(1e6)
+			return nil
+		}}
+		dial := func(host string) *conn {
+			near, far := net.Pipe()
+			go func() { io.Copy(io.Discard, tls.Client(far, slow)) }()
+			c := a.conns.add(fromHost{near, host})
+			if _, err := a.handshake(c); err != nil {
+				t.Error(err)
+			}
+			return c
+		}
+		makesStorm := func(host string) bool {
+			time.Sleep(2 * time.Second)
+			storm.raging()
+			for range stormMemory {
+				dial(host).Close()
+			}
+			return storm.raging()
+		}
+		caller := dial("192.0.2.1")
+		caller.reserveFor(&access.Identity{Name: "caller"})
+		if makesStorm("192.0.2.2") {
+			t.Error("a stranger's slow handshakes keep everybody waiting")
+		}
+		if !makesStorm("192.0.2.1") {
+			t.Error("a caller's slow handshakes are not noticed")
+		}
+		if caller.Close(); makesStorm("192.0.2.1") || len(a.conns.callers) > 0 {
+			t.Error("a host is still known after its caller has left")
+		}
+	})
+}
+
+type fromHost struct {
+	net.Conn
+	host string
+}
+
+func (c fromHost) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host), Port: 1} }
 
 func TestAPoolsHandshakesKeepNoOtherClientsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

@@ -72,7 +72,7 @@ func (c *conn) reserveFor(id *access.Identity) *reservation {
 	if id == nil {
 		return &reservation{conn: c}
 	}
-	c.identified.Store(true)
+	c.identify()
 	return &reservation{conn: c, caller: id.Name}
 }
 
