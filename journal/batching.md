@@ -73,6 +73,21 @@ flush, and the tunnel. The store is a sixth of a node, so fewer writes would not
 Three of those runs reported wrong answers, on both builds and both clusters at the same second. Our script had begun
 20 s late, so its next turn wiped every disk while the load was still running. They were discarded.
 
+### Votes were held twice
+
+Where the round trip is 2 ms the gap is always in force. A request for a vote then waited for one batch to start the flush, and the
+vote, ready just after that batch had left, waited a whole gap for the next. Now such a batch flushes first and writes afterwards
+(`2f76873`), with as many packets and flushes as before. On one machine, with relays that put the nodes 2 ms apart, in turn:
+
+| proposal p50, ms | before | after |
+|---|---|---|
+| data in memory | 13.0, 12.8, 12.6 | 10.1, 11.1, 11.5 |
+| on a shared disk | 13.2, 12.4, 13.6 | 11.5, 12.4, 12.2 |
+| on that disk while it was crowded | 14.8, 19.2, 12.5 | 15.4, 13.7, 11.2 |
+
+That machine was too busy to show anything of the p99, and the change was not timed by itself on separate machines. On loopback a
+flush takes longer than the gap, so nothing changes there.
+
 ## Earlier: a budget of writes
 
 ### A collapse on one-core machines

@@ -68,6 +68,29 @@ and in the commit's one journal key. A mock-up that never stored votes under the
 11.0, 9.7 and 10.0 µs against 11.6, 10.9 and 11.5, and 2 to 5% less elapsed time. That does not pay for a second place
 in which every scan, copy and salvage must look for votes.
 
+### Commits wait for Pebble
+
+Once the store had [its own log](the-cheapest-flush.md), that idea needed no second place. A commit is durable in the log, so
+Pebble can have it later. **Up to 24 commits, or 2 MiB, are applied as one batch,** in order of key and with only the last
+write of each (`5c2e044`, `store/pending.go`). Every read first applies what it could miss, so scans, copies and digests know
+nothing of it, and no format changed. The journal of change logs now empties at the same moment, so its entries seldom reach
+Pebble at all. A decision takes about half as much of a memtable, and memtables were halved to match.
+
+Flat out, applying commits fell from 10% of a node's profile to 4%, the sorting included. With
+[the cache as bytes](runtime-settings.md#what-the-tail-on-one-core-is-made-of), in turn:
+
+| | `08e36e2` | `212bc50` or later |
+|---|---|---|
+| `flat-out --go-client` on 12 quiet cores, thousands a second | 61, 82, 84 | 70, 91, 84 |
+| on 11 cores of a busy machine | 58, 68, 57, 49 | 67, 71, 62, 57 |
+| `BenchmarkFlatOut` on a busy machine, µs | 13.9, 18.5, 14.8 | 14.6, 12.9, 13.6 |
+
+That is about a tenth, and near the noise. The first version applied 128 commits at once. At the peak that held a node's one
+core for a millisecond twelve times a second, and it showed: the p99 was 5.9, 8.5 and 7.4 ms, against 5.1, 4.9 and 5.6 with 24.
+
+**Wrong guess:** that every read was the only thing to look at Pebble. The compaction that follows a discarded group ran before
+the deletion had arrived, and freed nothing. A review found it.
+
 ### The tail
 
 **Zeroed logs.** Pebble recycles logs only once it has filled a few; until then each sync also grows a file. Writing

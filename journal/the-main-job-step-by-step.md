@@ -122,6 +122,26 @@ Single runs with 20 groups, four threads, `GOGC=400` or 4,096 callers gave 77 to
 only in the log is missing from digests and copies, on which a catch-up's safety rests, and the checker does not run the store.
 Asking only a majority gives up the two votes that hide a failing machine, which is what Verdict is for.
 
+### A third attempt
+
+[Commits that wait for Pebble](store-speed.md#commits-wait-for-pebble) keep most votes out of it, and leave digests and copies as
+they were. With a cheaper cache, and no index for a small batch of writes (`212bc50`), that gave about a tenth. It does not show
+against etcd: at `2f76873`, in turn on 12 cores, the Go client had 72, 81, 76 and 73 thousand a second, and etcd 26, 28, 27 and 25.
+**That is still 2.8 times.**
+
+Four other things were tried in throwaway builds, three runs each, on machines whose speed moved by a third between runs:
+
+| | |
+|---|---|
+| asking only a majority, as in `8b6874f`, with and without a timer that asks the rest | Processor time for 1,000 decisions was 0.14, 0.18 and 0.11 s with it, and 0.15, 0.18 and 0.12 without the timer. The run after each, which asked all five but kept no note of rivals, had 0.16, 0.18 and 0.12. In the one quiet run at the peak it doubled the p99. |
+| two or three threads for a node | 0.10 s against 0.10 to 0.13, and no steady gain in throughput |
+| no gap between batches, in the node or in the client; no `SCHED_BATCH` | nothing that we could tell from the noise |
+| [notices that wait](batching.md#notices-that-wait-and-other-attempts), at the peak on one core | p99 6.2 and 5.3 ms against 5.4 and 5.4, and slower reads |
+
+The profile's largest entries are single loads and locks, each 2 to 4%: the filter, a group's maps, a link's queue. We take them
+for misses in the processor's cache, as a group's state passes between six goroutines. A node on one thread needs 16 to 18 µs a
+decision, against 20 to 26. Four times etcd seems to need groups that each stay on one core, which is another design of the node.
+
 ## The last comparison before HTTP/2
 
 This is what the docs published until the server and the flow control were replaced. All of it is of those older designs;

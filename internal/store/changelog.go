@@ -147,6 +147,7 @@ func (l *changeLog) backwards(s *Store, group uint32, visit func(change) bool) (
 type limits struct {
 	logChanges     uint64 // kept even in a small group, and between stored sketches
 	chunkChanges   uint64
+	// journalEntries is also how many commits go to Pebble at once. On one core, requests wait while they do.
 	journalEntries uint32
 	// A page ends once it reaches either of these.
 	pageEntries, pageBytes int

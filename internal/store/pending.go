@@ -15,7 +15,7 @@ import (
 
 // A commit is durable once it is in the log, so Pebble need not have it at once. Commits wait in memory, and are
 // applied many at a time, as one batch in order of key. Most votes have been replaced by their decisions by then,
-// and are left out. The rest go into the memtable side by side, which costs a third of what it does at random.
+// and are left out. The rest go into the memtable side by side, where each is quick to place.
 //
 // Nobody sees the delay, because every read of Pebble first applies what it might otherwise miss.
 
