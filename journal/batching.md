@@ -85,8 +85,9 @@ vote, ready just after that batch had left, waited a whole gap for the next. Now
 | on a shared disk | 13.2, 12.4, 13.6 | 11.5, 12.4, 12.2 |
 | on that disk while it was crowded | 14.8, 19.2, 12.5 | 15.4, 13.7, 11.2 |
 
-That machine was too busy to show anything of the p99, and the change was not timed by itself on separate machines. On loopback a
-flush takes longer than the gap, so nothing changes there.
+That machine was too busy to show anything of the p99. On five slow two-core machines the median did not move (18.2, 17.9 and 16.4 ms
+before; 17.3, 17.4 and 17.4 after), and the p99 went from 46, 41 and 32 to 36, 34 and 34, which three runs cannot tell from chance.
+On loopback a flush takes longer than the gap, so nothing changes there.
 
 ## Earlier: a budget of writes
 

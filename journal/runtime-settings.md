@@ -73,14 +73,14 @@ an idle machine, 10 s each unless it says otherwise, and each row's builds ran i
 | the cache of writes as bytes (`6293dc4`), and [commits that wait](store-speed.md#commits-wait-for-pebble) | 10.9, 7.1, 7.4 | 6.2, 5.6, 5.7 | kept |
 | then no collector at all | 6.2, 5.6, 5.7 | 5.9, 4.3, 6.6 | |
 | a ballast for the load generator (`6b0a68b`): its own lateness at p99 | 0.69, 0.63, 0.71 | 0.46, 0.42, 0.49 | kept |
-| logs written beforehand, so that they never grow | 5.9, 6.6, 5.8 | 6.0, 5.8, 5.6 | not kept |
+| logs written beforehand, so that they never grow; both with a ballast of 256 MiB | 5.9, 6.6, 5.8 | 6.0, 5.8, 5.6 | not kept |
 | `GOGC=1000`, which is about 200 MiB of room; 15 s | 6.6, 6.1, 5.8, 7.2 | 6.8, 7.1, 7.1, 10.4 | not kept |
 | one thread | 6.2, 5.6, 5.7 | 8.1, 7.2, 6.8 | not kept |
 
 - **What a collection costs is the live heap's pointers, and not the garbage.** The cache of 25,600 records was two thirds of all
-  live objects. As bytes it is not scanned, and marking takes about 4 ms, where it took 6 to 20. What is left is spread over 200
+  live objects. As bytes it is not scanned, and marking takes about 4 ms of the core, where it took 6 or more. What is left is spread over 200
   groups' buffers. After that, switching the collector off gained nothing that three runs could show, and neither did more room.
-- **Less garbage was not worth pursuing.** Most of it is `net/http`'s, and no one place of ours makes more than 5%.
+- **Less garbage was not worth pursuing.** Most of it is `net/http`'s, and no one place of ours makes more than 5%, once the logs have grown.
 - **The generator collected twenty times a second,** on a heap of a few megabytes. Its ballast serves every build and etcd alike,
   and left the p99 of `9d2984a` where it was.
 - **What remains** is the first quarter of a second, the writing of a table, and syncs that are slow on all five nodes at once,

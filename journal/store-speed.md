@@ -74,7 +74,7 @@ Once the store had [its own log](the-cheapest-flush.md), that idea needed no sec
 Pebble can have it later. **Up to 24 commits, or 2 MiB, are applied as one batch,** in order of key and with only the last
 write of each (`5c2e044`, `store/pending.go`). Every read first applies what it could miss, so scans, copies and digests know
 nothing of it, and no format changed. The journal of change logs now empties at the same moment, so its entries seldom reach
-Pebble at all. A decision takes about half as much of a memtable, and memtables were halved to match.
+Pebble at all. By our count a decision takes about half as much of a memtable, and memtables were halved to match.
 
 Flat out, applying commits fell from 10% of a node's profile to 4%, the sorting included. With
 [the cache as bytes](runtime-settings.md#what-the-tail-on-one-core-is-made-of), in turn:

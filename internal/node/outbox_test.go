@@ -73,14 +73,18 @@ func TestTheSameTrafficIsBatchedOnlyWherePacketsAreSlow(t *testing.T) {
 // disk takes a while for each flush, and then has a vote to send.
 type disk struct {
 	*machine
-	takes            time.Duration
+	hung             atomic.Bool
 	votes, leftAtEnd atomic.Int64
 }
 
 func (d *disk) Wake() {
-	time.AfterFunc(d.takes, func() {
+	const takes = 650 * time.Microsecond
+	if d.hung.Load() {
+		return
+	}
+	time.AfterFunc(takes, func() {
 		before, out := d.writes.Load(), d.Begin()
-		out.Flushed(d.takes)
+		out.Flushed(takes)
 		out.Send(1, peer.Urgent, nil)
 		out.End()
 		d.votes.Add(1)
@@ -101,12 +105,12 @@ func (d *disk) busy(milliseconds int) {
 
 func TestVotesLeaveAsTheirFlushEndsAndCostNoWriteOfTheirOwn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &disk{machine: newMachine(2 * time.Millisecond), takes: 650 * time.Microsecond}
+		d := &disk{machine: newMachine(2 * time.Millisecond)}
 		d.busy(200)
 		if votes, left, writes := d.votes.Load(), d.leftAtEnd.Load(), d.writes.Load(); left < votes-5 || writes > 105 {
 			t.Errorf("in 100 gaps there were %d writes, and %d of %d votes left at once", writes, left, votes)
 		}
-		d.takes = time.Hour
+		d.hung.Store(true)
 		before := d.writes.Load()
 		if d.busy(200); d.writes.Load()-before < 98 {
 			t.Errorf("with the disk hung, 100 gaps had only %d writes", d.writes.Load()-before)
