@@ -145,8 +145,8 @@ func (l *changeLog) backwards(s *Store, group uint32, visit func(change) bool) (
 
 // limits bounds a change log and the pages that are made from it.
 type limits struct {
-	logChanges     uint64 // kept even in a small group, and between stored sketches
-	chunkChanges   uint64
+	logChanges   uint64 // kept even in a small group, and between stored sketches
+	chunkChanges uint64
 	// journalEntries is also how many commits go to Pebble at once. On one core, requests wait while they do.
 	journalEntries uint32
 	// A page ends once it reaches either of these.
