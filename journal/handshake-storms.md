@@ -146,6 +146,17 @@ stranger behind the same load balancer. It was not tried, since it would leave o
 On two cores, those that [dialled a frozen node](admission.md#what-remains) cost more than it can clear in time.
 
 **The surge over HTTP/1.1 is at the limit of one core,** and of its client. The dials alone put the callers about a second behind.
+`verdict bench surge --deployed`, `9d2984a` and `8e3790a` in turn, on a machine of their own; the two protocols ran side by side, on twelve cores each:
+
+| | `9d2984a` | `8e3790a` |
+|---|---|---|
+| `--http 1.1`: proposals late | 119,015, 80,295, 69,196, 49,186, 60,657 | **none in five runs** |
+| the longest wait, ms | 2,970 to 9,781 | 1,841, 1,596, 1,343, 1,233, 1,493 |
+| HTTP/2 is offered: p99, ms | 7,385, 2,669, 2,742, 2,499, 2,781 | 184, 161, 241, 131, 157 |
+| `flat-out --duration 3s`: decisions a second | 22,322 to 23,442 | 30,200 to 36,441 |
+
+The node's other work had grown cheaper too. With 160 ms to spare in the worst run, and late runs whenever the machine's other cores were full,
+`.ci/run surge-http1` stays out of a plain `.ci/run`. After the surge the dropped dials come back in waves, and in one run waits were over 100 ms on and off for ten seconds.
 
 **Twice capacity** is [not met](admission.md#twice-capacity-with-tls) over either protocol.
 
