@@ -159,7 +159,7 @@ func (n *Node) seatingReport() seatingReport {
 	for _, id := range layout.Arrivals()[n.id] {
 		s, _ := n.replicas.StatusOf(id)
 		rep.records += s.Records
-		if s.State == Voting && s.Term == layout.Groups[id][s.Seat].Term {
+		if s.State == Voting && s.durable && s.Term == layout.Groups[id][s.Seat].Term {
 			rep.seated++
 		}
 	}

@@ -57,6 +57,7 @@ type ReplicaStatus struct {
 	Trouble string `json:"trouble,omitempty"`
 
 	outOfReach []string
+	durable    bool // it would vote after a crash too
 }
 
 // Status describes the node's replicas.
@@ -105,6 +106,8 @@ func (g *group) status() (ReplicaStatus, bool) {
 		State: g.state(), Records: g.disk.Count(), Voters: len(reach[Voting]),
 		Heir: g.heir(), Conflicts: g.disk.Conflicts(),
 	}
+	saved, evidence := g.disk.Saved()
+	s.durable = saved.Term == header.Term && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		if s.State != Voting && s.State != Retired && incarnation.Holder != g.node.id && !g.node.up(incarnation.Holder) {
 			s.outOfReach = append(s.outOfReach, g.holderName(paxos.Seat(seat)))
@@ -114,7 +117,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 		s.Trouble = g.explain(reach, g.missing())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
-	} else if saved, evidence := g.disk.Saved(); stateOf(saved.Joined, max(saved.Standing, evidence)) != Voting {
+	} else if !s.durable {
 		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
 	}
 	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())

@@ -180,7 +180,7 @@ func (s situation) holdsBack(holders, few []int) bool {
 	return count(func(node int) bool { return s.memory[node] == rebooted }) >= 2 && slices.ContainsFunc(few, func(fifth int) bool {
 		cut := count(func(node int) bool { return s.faults[node].Links[fifth].Cut || s.faults[fifth].Links[node].Cut })
 		disk := s.faults[fifth].Disk
-		return s.awake(fifth) && cut < len(rest) && (cut > 0 || disk.Full || disk.Stalled || disk.ReadsStalled)
+		return s.awake(fifth) && cut < len(rest) && (cut > 0 || disk.Full || disk.Stalled || disk.ReadsStalled || disk.Read > longestFlush)
 	})
 }
 
