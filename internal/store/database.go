@@ -79,7 +79,7 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		L0CompactionThreshold: 16,
 		// Commits stall only when background work is far behind.
 		MemTableStopWritesThreshold: max(2, int(unflushedBytes/memTableBytes)),
-		L0StopWritesThreshold:       64,
+		L0StopWritesThreshold:       max(64, int(16*unflushedBytes/memTableBytes)),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
