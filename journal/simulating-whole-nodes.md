@@ -82,13 +82,62 @@ that needs three more faults into one that needs none.
 - *A bound on the hedge delay is one line.* The same figure orders the client's queue in an overload, and the bound cost
   a third of the answers there. They are now two figures.
 - *No size of memtable can break a promise.* Four seeds in 12,000 missed promise 4, because memtables of 4 to 32 KiB
-  filled faster than tables could be synced, and a flush took most of a second or more. Such a run now owes no answers in time.
+  filled faster than tables could be synced, and a flush took most of a second or more. We excused such runs, and
+  [that was the wrong cure](#100000-seeds).
 - *Beyond the edge, the group always goes on.* The others sometimes see through a rollback, and then rightly wait.
 
 ## 100,000 seeds
 
-At `176a309`, seeds 1 to 100,000 took 0.19 to 0.32 core-seconds each and covered 615 simulated hours. [Twelve failed](../docs/simulation.md),
-though 19,000 had been clean some hundred commits earlier. The three that broke "nothing that was flushed is forgotten" all begin with one
-injected I/O error. In 18458 and 91212 a failed read of a table is taken for damage, and the store is set aside. In 16698 a start fails while
-Pebble replays its log, and the next start finds the store empty; why is not known. Each time the node rightly says that it is behind.
-That is safe alone, but a transient error should cost a restart, and not one of the two disks that a group can lose.
+At `176a309`, seeds 1 to 100,000 took 0.19 to 0.32 core-seconds each and covered 615 simulated hours. Twelve failed, though 19,000
+had been clean some hundred commits earlier. None gave a wrong answer. All twelve replay at `08e36e2`.
+
+| seed | cause | cure |
+|---|---|---|
+| 18458, 91212 | One failed read of a table, and a sound store was set aside. | [Only evidence condemns a store](store-failures.md#a-failed-read-is-not-damage). |
+| 16698 | A restored disk was from before the node had a seat. On that old map it had no replica to complain, and said that it was ready. The failed start before it was a coincidence. | A node without replicas is ready only if it can check its map. |
+| 88148 | A node lost its store, and started on its first map for 16 s. Its real neighbours were strangers by that map, and had not seen it go down, so nobody compared versions. | A node greets whoever connects. |
+| 68719 | A replica met damage in the middle of its round. Its node stayed up, so the others waited out that round. | A replica that stops, or whose disk holds its round up, says so. |
+| 10123 | A link had become 800 ms long, and was no longer suspected. Its minimum round trip was remembered for 5 s, so its rounds were waited for. | The minimum lasts a second. |
+| 67782, 88929, 93645, 74992 | The simulator's: flushes of half a second and more behind memtables of 4 KiB, and a start of 5 s on tables of 2 KiB. | See below. |
+| 16016, 91670 | The judge's: it owed answers after reboots, while a fifth node was in reach but could not be copied. [That waits by design](../docs/failures.md#whom-a-catch-up-waits-for). | The judge knows the case. |
+
+**Small memtables.** Commits waited behind four memtables, which was 64 MiB as shipped and was 16 KiB here. We had excused
+any run with a slow flush, and that missed the ones on a slowed disk. The limit is now in bytes, and a flush makes one
+table, so a small memtable turns over as often as before and stalls nothing. The excuse is gone. So is most of another: catching up
+had a deadline only with the shipped constants, in one seed of 16, and now has one in 24 of 25.
+
+**Looking for siblings.** A cause that fails one seed in 100,000 has siblings that fail none of them. So we ran private copies
+with the draw bent towards each family, some 3,000 to 12,000 seeds each. Failed calls, changes of members and reboots showed
+nothing more. Faults on top of slow disks and long links failed about one seed in 1,000:
+
+| cause | cure |
+|---|---|
+| Two proposers were cut off from each other, and shared a third replica with flushes of 100 ms. Each tried again 10 ms after a rejection, and preempted the other for as long as the cut lasted. | A preempted round leaves a rival that it cannot hear as long as it took itself. |
+| A call went back to a lossy replica each time that its connection broke, and never reached its own majority. | Such a replica comes last. |
+| After a change of home, proposals waited for the old home's round, which every seat had rejected. | A rejected round is not at work. |
+| A far home died. Its round counted as at work for a second, and the next look came up to 0.3 s after that. | The look falls on the end of that second. |
+| Two failures under one call, on disks of 150 ms: refused at 1.5 s, decided at 1.57 to 1.87 s. | Such a call gets 1.75 s. |
+
+The last is a rule, and we would rather have removed a cause. But two takeovers of two flushes each do not fit in 1.5 s, and a longer
+deadline for all would spend the slack that a loaded node needs to refuse in time. Its first form, of 1.8 s, did just that in one seed: a
+node with a hung disk suspects nobody, took its majority for well, and refused after 2.03 s. What remains is
+[listed](../docs/simulation.md#when-no-deadline-is-judged): replicas on lossy links that duel with sound ones while every disk is at its limit.
+
+Large runs alone, 3,031 of them, showed one more refusal after 2.02 s, which is why it is 1.75. They also showed two faults of other kinds:
+
+- A node said that it was ready before the end of its catch-up was flushed. It lost power in that moment, two more lost their disks,
+  and the group needed `accept-loss`. It is now ready only once that is durable.
+- With a drawn backlog of 2 KiB, the same group's empty page was dropped in every round, and a new cluster never formed.
+
+## The second 100,000
+
+At `02a4364` they covered 620 hours, and eight failed. The number fell little, since far more is judged now: four of the eight concern catching up with drawn constants,
+which had no deadline, and two a stall behind small memtables.
+
+| seed | cause | cure |
+|---|---|---|
+| 33282 | A change of members was called done before the newcomer had flushed its seat. | It counts only once that is durable. |
+| 9620, 66719 | The simulator's: with 200 groups on tables of 2 KiB, commits waited for level 0. In 66719 that refused three reads at the end. | That limit is in bytes too. Both seeds pass with only that changed. |
+| 77396 | The judge's: a fifth node whose reads take 400 ms holds rebooted ones back, by design. | The judge knows the case. |
+| 13030, 23004, 52699 | Rebooted nodes wait for a fifth that has lost power. Noticing that, 3 s, and two more copies come to 4.7 to 6 s. In 23004 the open rounds then waited another half second to ask the new voters. | **None yet.** The 3 s could count from the last echo, but an answer can rest on that timer. |
+| 19946 | A sound replica took 0.8 s to promise, in a burst, on tables of 2 KiB and a cache of 1 KiB. We suspect its reads, and have not shown it. | **None yet.** |

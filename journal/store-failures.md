@@ -31,6 +31,31 @@ are put off until the store is known to be whole, and the same restart took 0.5 
 Format and owner are in the database directory's name. In a file, a flipped bit would leave a choice between refusing
 our own data and taking another node's.
 
+## A failed read is not damage
+
+At first every error of a read counted as damage, unless its number was on a list of harmless ones. EIO was not, since a bad
+sector gives it, and so does rot under ZFS or Btrfs. The [simulator](simulating-whole-nodes.md#100000-seeds) showed the price: one
+passing error, and a node set a sound store aside. A fault of the storage network could do that to three at once.
+
+| option | against |
+|---|---|
+| EIO is never damage, and the node exits | A bad sector becomes a loop of restarts that needs an operator. |
+| Try the read again at once | An outage of a second fails both tries. |
+| **Close the store, note the file, and judge it at the next opening** | A bad sector is set aside a second later. |
+
+The next opening writes, syncs and reads the note, which shows that the disk works, and then reads the file. Only if that
+fails twice more is it damage. While all reads fail, the note cannot be read either, and the node keeps trying or exits.
+
+The error is caught beneath Pebble, in the fuse, because Pebble reports some failed reads as corruption and others as text
+without their cause. The same review found four more places that drew a conclusion from one failed call:
+
+- A file whose sync failed at a start was set aside. It is now written again in place, which also makes it durable.
+- A failed `stat` of the note of damage meant that there was none.
+- A salvage skipped a file that it could not open, and an accepted loss then went on without it.
+- The rollback counter was synced as it was found. After a failed sync that saves nothing, so it is written again first.
+
+A test fails each read of a start and a scrub in turn, once and ten times in a row. 3,000 seeds with 8,524 such faults were clean.
+
 ## Salvage
 
 One flipped bit on each of three nodes should not lose a group. Records merge in any order, so salvage needs no
@@ -58,4 +83,5 @@ and the node opens it again when there is room. On a real 128 MiB file system th
 ## Wrong guesses
 
 - *A disk that fills in the middle of a commit is too rare to matter.* It happened in about one fill of forty.
+- *To set a store aside is always safe, so do it when in doubt.* It spends one of the two disks that a group can lose.
 - *Salvage is worth 19 s at the start.* It kept a node's port closed, for data that its peers had anyway.
