@@ -87,7 +87,7 @@ an idle machine, 10 s each unless it says otherwise, and each row's builds ran i
   since they share one disk.
 
 At `2f76873` the p99 was 6.6, 6.1, 5.8 and 7.2 ms over 15 s, against 18.2, 17.5, 16.6 and 17.6 for `9d2984a`: 0.36 times, and the
-aim is 0.3.
+aim is 0.3. On a machine that was a quarter slower, `d487638` had 9.2, 9.8, 10.5 and 8.8 against 19.8, 20.4, 20.2 and 20.0: 0.47 times.
 
 ## Memory that grew with the cluster
 
