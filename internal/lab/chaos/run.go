@@ -144,7 +144,6 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	r.stateLog = newStateLog(nil, r.now)
 	if r.rig != nil {
 		r.stateLog = newStateLog(r.rig.State(), r.now)
-		r.stateLog.periods[0].situations[0].tls = r.TLS
 	}
 	if r.FaultLog != "" || r.Record != "" {
 		if r.external, err = newExternal(ctx, r.Endpoints, r.Client, r.now); err != nil {

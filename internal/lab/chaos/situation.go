@@ -41,10 +41,6 @@ type situation struct {
 	// leaving has a bit for each node whose process is exiting. It need not answer any more, but may still
 	// send messages.
 	leaving uint64
-	// tls says that nodes check each other's certificates, and so take no new link from a node that was removed.
-	// latecomers has a bit for each node that was started after its removal had begun, and so needs such links.
-	tls        bool
-	latecomers uint64
 }
 
 func firstSituation(healthy local.State) situation {
@@ -60,12 +56,8 @@ func (s situation) after(f workload.Fault) situation {
 	if leaves {
 		f.Do = "pause"
 	}
-	next := s
-	next.faults, next.memory, next.harmed = s.faults.After(f), slices.Clone(s.memory), slices.Clone(s.harmed)
+	next := situation{s.faults.After(f), slices.Clone(s.memory), slices.Clone(s.harmed), s.tolerance, s.leaving}
 	for _, i := range f.Nodes.Numbers {
-		if n := s.faults[i]; f.Do == "start" && n.Process == local.Down && (n.Role == local.Leaving || n.Role == local.Outside) {
-			next.latecomers |= 1 << i
-		}
 		if leaves {
 			next.leaving |= 1 << i
 		} else if next.faults[i].Process == local.Down {
@@ -121,15 +113,10 @@ func (s situation) votes(node int, worst memory) bool {
 	return s.awake(node) && n.Role == local.Member && s.memory[node] <= worst && working
 }
 
-// shutOut reports whether the others may refuse all of a node's links. It must then still refuse its callers in time.
-func (s situation) shutOut(node int) bool {
-	return s.tls && s.faults[node].Role == local.Outside && s.latecomers>>node&1 == 1
-}
-
 func (s situation) connected(a, b int) bool {
 	clear := func(from, to int) bool {
 		link := s.faults[from].Links[to]
-		return !s.shutOut(from) && !link.Cut && link.Loss == 0 && link.Delay <= longestDelay
+		return !link.Cut && link.Loss == 0 && link.Delay <= longestDelay
 	}
 	return clear(a, b) && clear(b, a)
 }

@@ -32,8 +32,6 @@ func tellOf(healthy local.State, holders []int, lines ...string) map[int]history
 		switch _, version := c.current(); f.Do {
 		case "ready":
 			c.recovered(f.Nodes.Numbers[0], version)
-		case "tls":
-			c.periods[0].situations[0].tls = true
 		case "hostStall":
 			c.hostStall(history.Span{From: now, To: now + time.Second})
 		default:
@@ -76,9 +74,6 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
 		{"a seat that is changing hands may not vote", 0, []string{"10 kill 3 4", "20 add 5", "30 start 4"}, []int{0, 20, 31, 100}, nil},
 		{"a removed node is not missed", 0, []string{"10 add 5", "11 settle", "12 remove 4", "13 settle", "20 kill 2 3 4"}, []int{0, 20, 14, 100}, nil},
-		{"a removed node that returns passes requests on", 4, []string{"10 add 5", "11 settle", "12 kill 4", "14 remove 4", "20 start 4", "22 settle"}, []int{0, 12, 21, 100}, []int{13, 20}},
-		{"but not with TLS, once it is out", 4, []string{"0 tls", "10 add 5", "11 settle", "12 kill 4", "14 remove 4", "20 start 4", "22 settle"}, []int{0, 12, 21, 22}, []int{13, 20}},
-		{"one that never stopped keeps its links", 4, []string{"0 tls", "10 add 5", "11 settle", "14 remove 4", "20 start 4", "22 settle"}, []int{0, 100}, nil},
 		{"the machine itself stalls", 0, []string{"50 hostStall"}, []int{0, 50, 51, 100}, nil},
 	} {
 		t.Run(story.name, func(t *testing.T) {
