@@ -120,7 +120,7 @@ answered nor refused within 2 s.
 |---|---|---|---|---|
 | `far-outage` | `9979e3d` | **739** | 2,458 | One node of a bare majority left requests unanswered for 3 s. A second run, stopped before its end, had 4,676 late at the restarted node and none owed. |
 | `regions-power-loss` | `9979e3d` | **1,486** | 1,486 | Answers after 2 s and more. Not traced. |
-| `peak-replace` | `f0d73c3` | **139** | 0 | The fault is the run's: it ends by starting every node, also the one that was replaced, and the judge holds that node's refusals against it. With TLS the others turn its links down on purpose, so since `8eb3ab2` it owes only a prompt refusal. Without TLS it must still pass requests on. `8eb3ab2` excused that node. A second reader found this less strict, so it was undone, and the scene still fails with `--tls`: a removed node is kept out on purpose. |
+| `peak-replace` | `f0d73c3` | **139** | 0 | The fault is the run's: it ends by starting every node, also the one that was replaced, and the judge holds that node's refusals against it. With TLS the others turn its links down on purpose. `8eb3ab2` excused that node; a second reader found this less strict, so it was undone, and the scene still fails with `--tls`. |
 | `frozen-majority` | `9979e3d` | 0 | 16,358 | Around the wakings, also at nodes that had not been frozen. |
 | the same, `--http 2` | `9cfd231` | 0 | 984 | At the woken nodes, begun in their first 2 s. `d7b39a5` had **136** and 2,534. |
 | `--seed 1 --rate 3000` | `8ac1685` | 0 | 3,100 | All in the second after three nodes restarted alone. `c7e8b62` had **172** and 25,078. |
