@@ -155,6 +155,21 @@ At `5abd433` they were 11 to 12 ms, and 26 and 24; three runs just before had 26
 handshake. By our estimate one costs 1.6 ms with its packets, so they are 60 s of a core, and the three woken machines have about 10 to spare before answers are due. To send
 them away costs a quarter of that, and each comes back twice. So they get what time is left over, and most time out. HTTP/2, the Go client and the proxy have no such crowd.
 
+On one machine, with `verdict chaos SCENE --tls --pin`, these are the requests that a running node took over 2 s for. Every run is here but one, whose
+directory we deleted under it. Other work shared the cores, and only runs in bold had quiet ones. None gave a wrong answer.
+
+| | `5abd433` | `845e4d3` | `08e36e2` |
+|---|---|---|---|
+| `slow-disks` | 2,992 | 6,235; **0** | **762** |
+| `three-return` | | 4,353; 0 | 651 |
+| `frozen-majority` | | 7,246 | |
+| the same, `--http 2` | 2,352; 65,053 on a slower machine | | |
+| `--seed 1 --rate 3000` | 27,629, and 4,127 owed answers missed | 10,300 | |
+| `--seed 3 --rate 3000` | 42,977, and 8,891 missed | **11,378** | |
+
+With four threads `slow-disks` had **0** and `three-return` 2,156. Beside another load on eight cores, `three-return` had 23,100 and missed 3,124 at `09c0380`.
+So one core is still not enough for these scenes to pass reliably.
+
 ### Wrong guesses about the collapse
 
 - *It is work for callers who have left, or a duel of retries.* The counters showed hardly any call abandoned. Retries fed it, but the order of work kept it up.
