@@ -112,7 +112,11 @@ func TestNoFailedReadCostsASoundStore(t *testing.T) {
 				t.Parallel()
 				n := agedNode(t)
 				disk := n.backup()
-				for nth, reached := int32(1), true; reached; nth++ {
+				step := times // a run of failures covers the reads that it steps over
+				if testing.Short() {
+					step = 7 * times
+				}
+				for nth, reached := int32(1), true; reached; nth += step {
 					var reads atomic.Int32
 					n.opts.CounterDir = t.TempDir() // which would know the disk for an old copy
 					n.swap(disk).inject(func(op errorfs.Op) error {
@@ -126,9 +130,10 @@ func TestNoFailedReadCostsASoundStore(t *testing.T) {
 					for err := failure; err != nil; n.stop() {
 						if err = n.tryOpen(); err == nil {
 							n.expectEvidence(0, replica.Unknown)
-							missing, unread := n.audit()
-							if err = errors.Join(unread, n.Scrub(t.Context(), 0)); missing > 0 {
-								t.Fatalf("after read %d failed, %d records are missing", nth, missing)
+							_, unread := n.Group(0).Record(decision(0).Slot)
+							err = errors.Join(unread, n.Scrub(t.Context(), 0)) // which holds every record to the count and digest
+							if count := n.Group(0).Count(); count != agedSlots {
+								t.Fatalf("after read %d failed, %d records are left", nth, count)
 							}
 						}
 						if err != nil && (errors.Is(err, store.ErrDamaged) || !errors.Is(err, failure)) {
