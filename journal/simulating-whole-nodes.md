@@ -121,7 +121,9 @@ nothing more. Faults on top of slow disks and long links failed about one seed i
 The last is a rule, and we would rather have removed a cause. But two takeovers of two flushes each do not fit in 1.5 s, and a longer
 deadline for all would spend the slack that a loaded node needs to refuse in time. Its first form, of 1.8 s, did just that in one seed: a
 node with a hung disk suspects nobody, took its majority for well, and refused after 2.03 s. What remains is
-[listed](../docs/simulation.md#when-no-deadline-is-judged): replicas on lossy links that duel with sound ones while every disk is at its limit.
+replicas on lossy links that duel with sound ones while every disk is at its limit: four of 2,805 seeds that were biased towards such disks.
+From `fb1521f` no deadline was judged there, the second 100,000 included. A second reader found that wider than what the
+documents excuse, so it was undone, and such seeds fail again.
 
 Large runs alone, 3,031 of them, showed one more refusal after 2.02 s, which is why it is 1.75. They also showed two faults of other kinds:
 

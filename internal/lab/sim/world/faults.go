@@ -434,9 +434,6 @@ func (a action) slowDisk() {
 	a.strikeWith(f, a.nodes...)
 }
 
-// slowestFarDisk is how many milliseconds slowAllDisks adds to a flush where the links are long, or the disks not quick.
-const slowestFarDisk = 150
-
 // slowAllDisks makes a cluster that is otherwise well as slow as docs/failures.md allows. That time
 // passes is no reason for a second ballot, though a reader meets each vote, or for a refusal.
 func (a action) slowAllDisks() {
@@ -447,7 +444,7 @@ func (a action) slowAllDisks() {
 	time.Sleep(history.Settling)
 	slow := workload.Fault{Do: "slow-disk", Ms: 300}
 	if a.setup.Latency+a.setup.Far+a.setup.Sync > 5*time.Millisecond {
-		slow.Ms = slowestFarDisk
+		slow.Ms = 150
 	}
 	a.strikeWith(slow, a.members()...)
 	var slots []*slot
@@ -536,16 +533,7 @@ func (a action) cut() {
 func (a action) impair() {
 	f := pick(a.r, workload.Fault{Do: "delay", Ms: pick(a.r, 60.0, 150, 400)}, workload.Fault{Do: "loss", Share: pick(a.r, 0.02, 0.2)})
 	a.say(a.nodes, f.Do, f.Ms+f.Share)
-	a.exceedLimit()
 	a.strikeWith(f, a.nodes...)
-}
-
-// exceedLimit takes disks that are as slow as docs/failures.md allows just beyond what the judge counts on. With such
-// disks no answer is owed in time if replicas keep failing under a call, or if round trips grow too.
-func (a action) exceedLimit() {
-	a.strikeWith(workload.Fault{Do: "slow-disk", Ms: slowestFarDisk + 1}, those(a.members(), func(m *machine) bool {
-		return m.data.condition == local.DiskCondition{Flush: slowestFarDisk * time.Millisecond}
-	})...)
 }
 
 // reset breaks connections of some nodes, to clients too. Each end may notice at another time.
@@ -566,8 +554,6 @@ func (a action) reset() {
 
 // burst has many callers come at once.
 func (a action) burst() {
-	if a.say(a.nodes[:1], "burst"); a.setup.Window <= 1<<10 {
-		a.exceedLimit() // the crowd fills such links
-	}
+	a.say(a.nodes[:1], "burst")
 	a.crowd(2*a.setup.Slots, pick(a.r, 0, 50*time.Millisecond, time.Second), a.propose)
 }
