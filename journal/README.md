@@ -18,7 +18,7 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [A slot decided twice](a-slot-decided-twice.md) | A record keeps every decision, and the slot is refused until an operator settles it | Decided records are equal everywhere, so a merge may keep its own. |
 | [What can change an answer](what-can-change-an-answer.md) | A survey of every timer, limit and cache outside the core; four holes mended, all in what a node or command is given | The danger lies in the caches. |
 | [One flush instead of two](one-flush.md) | One replica for each slot skips Paxos's first phase: a p99 of 3.9 ms, against 4.5 for Fast Paxos | Fast Paxos does better with a node down. |
-| [One round trip across regions](regions.md) | A rule puts a prefix's homes in its callers' zone: a p99 of 40 ms against 159, where the nearest majority is 30 away | A fast round needs a farther quorum, so it must be slower. |
+| [One round trip across regions](regions.md) | A rule puts a prefix's homes in its callers' zone: a p99 of 38 to 40 ms against 159, where the nearest majority is 30 away | A fast round needs a farther quorum, so it must be slower. |
 | [Changing the members](changing-members.md) | Each version of the cluster's map is decided like a slot; replacing a node took 10 s under load | Pebble frees disk space as soon as a deletion is flushed. |
 | [An export that leaves nothing out](a-complete-export.md) | A majority of each group is scanned: a million decisions in 21 s | An export can reuse the way that replicas copy from each other. |
 

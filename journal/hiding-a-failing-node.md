@@ -124,3 +124,20 @@ Each rule was switched off in turn, against the simulated nodes of the client's 
 
 **Found by the simulator:** after an outage the median is that of the calls that sat it out, so a node that then froze held
 calls for 2.8 s. The hedge delay is now 500 ms at most, plus the distance (`92c58c0`).
+
+## Behind the proxy
+
+At `f59ddde` the proxy added -0.1, 0.8 and 1.2 ms to the Go client's p99, where 1 is allowed, and one wait in an earlier run was 112 ms, where 100 is.
+A profile of it at the peak is flat: 38% system calls, 15% the scheduler, and 17% the handler with the Go client in it. Three things were changed.
+
+- It never made [room for descriptors](runtime-settings.md#room-for-descriptors), as a node does. Its callers dial just when answers are late, and each
+  doubling of the table stalls a process for 15 ms or more. That could explain the 112 ms, which we could not bring back.
+- Its limit on connections hid them from `socket.Wrap`, so it made ordinary system calls (both `83a27a9`).
+- Every request watched its caller's connection, which only a read that waits needs.
+
+None showed above the noise by itself. On a disturbed machine the p99 was 22.2, 7.3 and 8.7 ms before the first two, and 12.1, 7.3 and 7.9 after.
+Fewer threads lost clearly: 16, 29 and 14 with two, and 32, 29 and 33 with one.
+
+**Wrong guess: the proxy's garbage collector.** It runs for 1 to 3 ms in every 1.5 s. The load generator's ran 12 times a second, and its pauses
+counted as waits; it has had a ballast since `6b0a68b`. With that, the proxy added 0.33, 0.76 and 1.07 ms at `5abd433`, and
+[0.52 to 0.98](../docs/proxy.md#what-it-costs-and-what-it-hides) at `48d326d`. What is left is a second HTTP exchange, with two more processes to wake.

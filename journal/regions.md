@@ -94,6 +94,28 @@ long pauses were one collection (21 ms of marking and 10 of sweeping, on the nod
 the home. The Go client goes straight to the home, and makes less garbage there. So the cure had nothing to do with regions: it was
 [fewer pointers and less garbage](runtime-settings.md).
 
+That left 40.8, 43.4 and 50.2 ms at `09c0380`, with a bad second in every five, at the same times in each run. It was the memtable's flush, which
+is [meant to pause](batching.md#a-core-for-each-node) after every 4 KiB. A trace showed 441 blocks and three pauses: 31 ms of work within 45. A table paused only if a commit had
+come since its last block. So one empty millisecond ended the pauses, and then the table's two goroutines held both threads, and no commit could come to bring them back.
+Now it pauses until there has been none for 20 ms (`bc309e2`). The p99 became **40.1, 37.9 and 38.3**, and flat out the Go client made 39,900 decisions a second against 40,200.
+We did not measure compactions of a large store under the new pace. Quiet seconds have a p99 of 34 to 36 ms, so the aim is still missed by the collections
+that remain, of 7 to 15 ms every three or four seconds.
+
+## Callers that speak only HTTP/1.1
+
+Two scenes fail with `--tls --pin`, and every late call in them waited for a new connection. Callers try the next node after a dead one, so one node of one core
+gets three fifths of them at once. At these distances each call holds its connection for 120 to 250 ms.
+
+**`regions-power-loss`.** Node 4 needs about 1,500 new connections. They were first paced at 50 a second because its core was full (about 1,400 calls late), and then,
+without that rule, accepted eight for each pass through the run queue, or 950 a second (1,672 late, and two more runs failed). Sixteen passed once, but
+`surge --http 1.1` then had a p99 of 2.0 and 1.4 s against 0.9. Letting handshakes pass established connections failed twice. So the number now grows from 8 to 32 with the
+storm detector's margin (`60f5e72`), with which the surge had 1.4 and 1.1 s against 1.6. That makes it marginal, not sound. Of four whole runs one passed, two had 481
+and 375 late, and one had a storm on all nodes at the region's return, while other work loaded the disk. Two more, stopped after the loss, had all connections made in 1.2 s and none late.
+
+**`far-outage`** had 2,237 calls late and none of those owed; over HTTP/2 it passes. The restarted node gets 5,500 calls a second and has no connections. The calls take three quarters of its core, and a handshake costs as much as
+two of them. Each call that it delays dials too, so there were 4,800 handshakes where 1,200 would do, and the last came after 3 s. Accepting 32 at a time changed nothing.
+It needs cheaper handshakes or a second core.
+
 ## When a region is cut off
 
 A region that loses power resets its connections on one machine, and callers move at once. One that is cut off is silent. With
