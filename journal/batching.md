@@ -42,7 +42,7 @@ each 43 s run, and the p99 of the unchanged build went from 10 to 28 ms.
 
 So the median is 0.25 times what it was, as we aimed, and the p99 0.45, against an aim of 0.3. With a node killed and
 restarted the p99 is worse, which we did not trace. A node takes 1.35 processor seconds for 1,000 decisions, against 0.72.
-On a quiet host `c7e8b62` had [2.2 and 5.5 ms](../docs/comparison.md#as-deployed), but the old build did not run beside it.
+On a quiet host `c7e8b62` had [2.2 and 5.5 ms](the-main-job-step-by-step.md#the-first-comparison-with-http2), but the old build did not run beside it.
 
 ## Separate machines
 

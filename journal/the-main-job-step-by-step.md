@@ -142,6 +142,32 @@ The profile's largest entries are single loads and locks, each 2 to 4%: the filt
 for misses in the processor's cache, as a group's state passes between six goroutines. A node on one thread needs 16 to 18 µs a
 decision, against 20 to 26. Four times etcd seems to need groups that each stay on one core, which is another design of the node.
 
+## The first comparison with HTTP/2
+
+[The comparison](../docs/comparison.md) as it stood before the work on garbage and on the run queue. As deployed, at `c7e8b62`:
+
+| | etcd 3.7 | Verdict, HTTPS | Verdict, Go client |
+|---|---|---|---|
+| `peak`, proposal p50, ms | 40 (30–66) | 2.2 (2.0–2.5) | 1.3 (1.3–1.3) |
+| `peak`, proposal p99, ms | 3,115 (3,082–3,330) | 5.5 (4.9–6.7) | 2.5 (2.4–2.6) |
+| `peak`, read p99, ms | 3,164 (3,119–3,369) | 3.4 (3.1–4.4) | 1.9 (1.8–1.9) |
+| `peak-kill`, proposal p99, ms; two runs | 3,078, 3,092 | 24, 25 | 3.8, 5.7 |
+| `flat-out`, decisions a second | 6,200 (5,300–7,000) | 26,800 (26,600–29,700) | 56,700 (51,200–57,900) |
+
+On shared cores in plain text, at `9e85de2`:
+
+| | etcd 3.7 | Verdict, HTTP | Verdict, Go client | aim |
+|---|---|---|---|---|
+| `peak`, proposal p50, ms | 4.7 (4.1–6.6) | 2.0 (1.7–2.3) | 1.5 (1.4–1.6) | |
+| `peak`, proposal p99, ms | 12.3 (10.4–16.1) | 4.4 (3.5–6.2) | 2.7 (2.5–3.9) | 0.4 ×: met |
+| `peak`, read p99, ms | 14.2 (12.3–18.8) | 2.7 (2.2–3.8) | 2.1 (1.9–2.9) | 0.3 ×: met |
+| `peak-kill`, proposal p99, ms | 2,011 (1,111–2,014) | 5.1 (4.5–6.3) | 4.0 (3.9–5.0) | 0.02 ×: met |
+| longest time with no decision, ms | 1,198 (1,096–1,419) | 5.2 (4.9–7.5) | 3.8 (3.4–5.7) | 0.1 ×: met |
+| `flat-out`, decisions a second | 22,800 (22,500–25,800) | 36,800 (29,500–41,000) | 63,300 (62,900–69,500) | 1.5 × over HTTP: met in two runs of three; 4 × through the client: missed, 2.8 × |
+
+At `893a446` the Go client's `flat-out` as deployed was an eighth lower, on another machine where etcd's was 6% lower.
+The two builds did not run in turn, so we do not know whether that is a loss.
+
 ## The last comparison before HTTP/2
 
 This is what the docs published until the server and the flow control were replaced. All of it is of those older designs;

@@ -26,9 +26,9 @@ func TestTimersExpireOnTimeUnlessMovedOrStopped(t *testing.T) {
 			ts.set(&again, 1)
 		}
 		ts.set(&again, 30)
-		time.Sleep(100)
+		time.Sleep(100 * time.Nanosecond)
 		start(1)
-		time.Sleep(100)
+		time.Sleep(100 * time.Nanosecond)
 
 		var got []time.Duration
 		for len(expiries) > 0 {
