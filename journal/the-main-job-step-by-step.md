@@ -165,8 +165,14 @@ On shared cores in plain text, at `9e85de2`:
 | longest time with no decision, ms | 1,198 (1,096–1,419) | 5.2 (4.9–7.5) | 3.8 (3.4–5.7) | 0.1 ×: met |
 | `flat-out`, decisions a second | 22,800 (22,500–25,800) | 36,800 (29,500–41,000) | 63,300 (62,900–69,500) | 1.5 × over HTTP: met in two runs of three; 4 × through the client: missed, 2.8 × |
 
-At `893a446` the Go client's `flat-out` as deployed was an eighth lower, on another machine where etcd's was 6% lower.
-The two builds did not run in turn, so we do not know whether that is a loss.
+At `893a446` the Go client's `flat-out` as deployed was an eighth lower, on another machine, and we suspected a loss.
+In turn with `08e36e2`, the commit before that work, it is a gain. These are three runs of `verdict bench --deployed`:
+
+| | `08e36e2` | `134a51e` |
+|---|---|---|
+| `flat-out --go-client`, thousands a second | 28, 41, 36 | 51, 48, 51 |
+| `flat-out` over HTTPS | 23, 27, 21 | 27, 25, 31 |
+| `peak-kill`, proposal p99, ms | 25, 35, 49 | 33, 26, 28 |
 
 ## The last comparison before HTTP/2
 
