@@ -4,9 +4,9 @@
 
 Every test so far was written by someone who knew what the code was meant to do, and shared its blind spots. By then 204
 chaos seeds and the complete 5 x 3 search had found no wrong answer. [docs/promises.md](../docs/promises.md) has the
-outcome; this is what each way of looking was worth. There were six audits, each by someone else: one on a single
+outcome; this is what each way of looking was worth. There were seven audits, each by someone else: one on a single
 machine, whose tools were not kept, and [a second](#the-second-audit), [a third](#the-third-audit), [a
-fourth](#the-fourth-audit), [a fifth](#the-fifth-audit) and [a sixth](#the-sixth-audit) on separate machines.
+fourth](#the-fourth-audit), [a fifth](#the-fifth-audit), [a sixth](#the-sixth-audit) and [a seventh](#the-seventh-audit) on separate machines.
 
 ## The first audit
 
@@ -784,3 +784,81 @@ and two recorders, and we did not play `9c82caa` here, so **we cannot say whethe
 
 **Wrong guesses.** That run 1 was stuck after a loss of power, and then that copying was simply slow. The first was the schedule, and the second a
 symptom: the cluster had already collapsed, which only the judged record showed.
+
+### The sixth audit's totals
+
+These were published for runs 4 to 7 together: 2,440,236 slots, 4,392,935 tests of the one winner and 12,128,858 reads, with none wrong. Of 15,149,458 requests that were
+owed an answer 8,681,823 were missed, and a running node took over 2 s for 2,913,288 of 12,211,316. All 71 probes and stories of the packages passed at `eae8b1a`.
+On four cores a single woken node took up to 5 s. On six nodes, calls were late or refused for 21 s as the lost region returned, and 231 took up to 2.9 s as it went.
+With three nodes down, groups that still had a majority missed calls too, until 22 s after the return, just after the load had ended.
+
+## The seventh audit
+
+A seventh person repeated the sixth audit on `ca07c5e`, after [the cause of its collapse](admission.md#the-collapse-on-two-cores) had been removed. Each run was made once, and every run is
+here. **None held a wrong answer, none collapsed, and none was clean.**
+
+| run | servers | requests | decisions | owed, and not answered in time | the sixth audit's | neither answered nor refused in 2 s | the packages' owed calls, missed |
+|---|---|---|---|---|---|---|---|
+| 1 | five of two cores | 6,946,970 | 1,634,975 | **118,867** of 4,824,948 | 8,626,757 of 9,824,905 | 87,163 of 4,257,051 | 0 of 80,834 |
+| 2 | six of two cores, in three regions | 3,827,851 | 982,338 | **9,429** of 2,946,415 | 40,541 of 2,429,687, in two runs | 8,373 of 2,241,955 | 10 of 54,340 |
+| 3 | five of four cores | 6,188,319 | 1,459,487 | **5,538** of 3,982,376 | 14,525 of 2,894,866 | 8,906 of 3,716,587 | 0 of 69,643 |
+
+Every request was sent, every decision was read back from every node, and each cluster's 5,040,000 stored slots were read back. `/readyz` was wrongly not `200` 381 times
+in run 1, from 8 s after the longest freeze. No node exited, and none of those running at the end had passed 520 MiB. An export of 6,707,654 decisions after run 1 took four minutes, and was complete and right.
+
+**The load and the limits** were the sixth audit's. The judge had been changed since, in what it owes while a fifth node holds rebooted ones back. So each record was also judged by
+`9979e3d`, built to print each breach. Both gave the same counts.
+
+**The schedules** were rebuilt from [the table above](#the-schedules), with 40 s more of load before the first fault. Run 1 played all of it, which no run on two cores had. Up to 25 s passed
+between a `/readyz` and the faults that waited for it. Run 2 had the lost region and the replacement in one record. While the new node copied, two others were killed for 14 s and a third frozen for 6 s, and then the new node was killed
+and started again. Three failed in that way once more afterwards. No node was added but by replacing. Until the new node started, a seventh of the requests to single nodes found nobody there, and were not owed an answer.
+The stores of runs 1 and 2 were filled by `03d8c39`.
+
+The machines were not the sixth audit's, and we did not play the old commit on them. With no fault, run 1's were 71 to 74% busy and their hosts took 4 to 7% more; run 3's were 40 to 47% busy.
+In run 2 the host at times took about 40% of one node.
+
+### What was missed
+
+*Until* counts from the waking or return to the end of the last miss. Batches travel in HTTP/1.1, and count as that.
+
+| after | run | missed | until | who, and how |
+|---|---|---|---|---|
+| one frozen for 6 s | 1 | 2,282 | 11 s | HTTP/1.1 at that node: 1,726 late, 531 never answered, 25 refused |
+| cuts; loss of power to one, three and five | 1, 3 | 0 | | |
+| all lose power on hung disks, and four boot | 1 | 216 | 6 s | the proxy: 208 `429`s and 8 `503`s |
+| three frozen for 8 s | 1 | 13,627 | 14 s | HTTP/1.1 at those nodes: 5,644 late, 7,983 never answered |
+| | 3 | 1 | 19 s | a batch took 2.1 s |
+| three frozen for 20 s | 1 | 97,280 | 28 s | HTTP/1.1: 10,787 late, 58,482 never answered, 1,579 cut off. HTTP/2 and gRPC: 18,026 `429`s, 7,183 late. The Go client 1,046, the proxy 177. 6,851 were at a node that had not been frozen |
+| | 3 | 5,537 | 10 s | HTTP/1.1 at those nodes: 4,263 late, 1,274 never answered |
+| two killed, 27 s after that waking | 1 | 1,328 | | every kind but the Go client, from 4 to 7 s after the kill: 1,185 `429`s, 143 `503`s |
+| all five start, two of them rolled back | 1 | 227 | 15 s | HTTP/1.1, up to 4.3 s |
+| one killed and one frozen for 8 s | 1 | 3,624 | 11 s | HTTP/1.1 at the frozen one: 1,489 late, 2,135 never answered |
+| an old and an empty disk | 1 | 17 | | HTTP/1.1, up to 2.4 s |
+| two killed for 8 s | 1 | 266 | 4 s | HTTP/1.1 at a node that had stayed up, up to 2.7 s |
+| a region is lost | 2 | 0 | | |
+| it returns | 2 | 2,792 | 10 s | HTTP/1.1 at two nodes of the other regions, up to 8.5 s |
+| two killed and one frozen, during the replacement | 2 | 1,394 | 13 s | 1,171 in HTTP/1.1 at the frozen one; 201 `429`s, 146 of them at the new node; the Go client 15 and the proxy 7 more |
+| the same, after it | 2 | 5,243 | 16 s | 5,050 in HTTP/1.1 at the frozen one, and 193 `429`s elsewhere. The packages' ten took up to 3.1 s |
+
+Run 3 missed nothing after its other faults. So 98% of run 1's misses followed a freeze, and 79% of all spoke HTTP/1.1. **The causes, as far as the record shows:**
+
+- **Connections that wait for a woken node.** Those callers timed out in dialling or waiting while HTTP/2 at the same node was answered, which fits [the crowd of handshakes](admission.md#what-remains).
+  After 20 s, the other kinds were served again 11 s after the waking, and HTTP/1.1 only as the next fault began.
+- **A bare majority of two-core nodes has nothing to spare.** It sheds calls for a second or three when it takes over the load of two others.
+- **The region's return** began with the healing of the cut, before its nodes had booted. We infer that the callers who had waited there were reset together, and dialled the others at once. That was not traced.
+
+### With no fault, and catching up
+
+A proposal's p50 and p99 in ms, over 39 s before the first fault (24 s in run 2, where half of the slots had their home 30 ms away, and callers in HTTP asked every region alike):
+
+| run | Go client | proxy | HTTP/1.1 | batches | HTTP/2 | gRPC | the packages |
+|---|---|---|---|---|---|---|---|
+| 1 | 11.5, 50 | 12.2, 50 | 17.3, 66 | 17.6, 67 | 19.2, 80 | 19.4, 82 | 19 to 21, 68 to 71 |
+| 2 | 47, 99 | 50, 99 | 81, 238 | 82, 241 | 83, 243 | 83, 241 | 68 to 73, 200 to 208 |
+| 3 | 7.3, 20 | 8.0, 21 | 10.4, 25 | 10.7, 25 | 10.9, 26 | 11.2, 26 | 11 to 12, 21 to 22 |
+
+On two cores the machines that were rolled back were ready after 15 and 16 s, and the old disk after 25. The empty one had 6.4 million records 77 s after its copy was interrupted, 83 s in all, which
+is more than the minute that `verdict chaos` allows on its own small stores. On four cores those took 5, 5 and 34 s, where the sixth audit saw 6, 17 and 27. After a loss of power the nodes were ready in 1 to 5 s.
+The replacement took 86 s through its failures, and `home set` 0.3 to 0.8 s, also with the region lost.
+
+**Not repeated:** the probes, the packages' suite, the falsified records and promise 5.
