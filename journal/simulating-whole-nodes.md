@@ -143,3 +143,13 @@ which had no deadline, and two a stall behind small memtables.
 | 77396 | The judge's: a fifth node whose reads take 400 ms holds rebooted ones back, by design. | The judge knows the case. |
 | 13030, 23004, 52699 | Rebooted nodes wait for a fifth that has lost power. Noticing that, 3 s, and two more copies come to 4.7 to 6 s. In 23004 the open rounds then waited another half second to ask the new voters. | **None yet.** The 3 s could count from the last echo, but an answer can rest on that timer. |
 | 19946 | A sound replica took 0.8 s to promise, in a burst, on tables of 2 KiB and a cache of 1 KiB. We suspect its reads, and have not shown it. | **None yet.** |
+
+## The third 100,000
+
+At `384a4eb` they covered 620 hours, and three failed, all on promise 4. None is traced to its cause yet.
+
+| seed | what is left after shrinking | what happens |
+|---|---|---|
+| 44721 | Three nodes, `fewEntries` 1. Two are cut off, two lose power, and all disks hang for 8 s. | 66 calls are refused. The rebooted nodes both wait to copy the third until some 16 s after all is mended. |
+| 3227 | Three of five lose power, and are then not heard by the other two. Tiny tables and caches. | One proposal is refused after 1.5 s, and decided within 0.2 s more. |
+| 95462 | Six nodes, shipped constants. Two read in 100 ms, and three lose power, one of those two among them. | One read is refused after 1.5 s, on a slot whose proposal takes 3.4 s. |
