@@ -78,6 +78,19 @@ action and never by slot or address, which the caller chooses.
 
 Each identity has a registry of its own, so `/metrics` can go on taking any credential and still show a tenant no other's name.
 
+## A regression that is not mended
+
+`BenchmarkFloodingTenant` was not run while the collapse on two cores was being mended. Afterwards the other tenant's p99 was, in ms
+(the last two runs of `c95de61` were in turn with those of `08e36e2`):
+
+| | alone | beside 1,000 callers over HTTP/2 | beside 8,000 |
+|---|---|---|---|
+| `08e36e2` | 2.1, 4.1 | 2.7, 3.4 | 3.4, 5.2 |
+| `c95de61` | 3.5, 3.1, 2.6 | 22, 3.1, 6.2 | 34, 42, 3.4 |
+
+We suspect `83e3386`, and have not shown it: it has every connection's input wait in one line, the flooder's included, and halved
+the threads of a small node.
+
 ## Wrong guesses
 
 - *A late refusal will do for any flood,* as it does for the node's own overload. It did for 1,000 callers.
