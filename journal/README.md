@@ -102,6 +102,10 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 | [A release, and Kubernetes](releasing.md) | The rollback counter lives in the pod's memory, since restoring it with its data decides a slot twice; ordinals are never used again | A backup of a stopped pod would show the harm. |
 | [Seeing a thousand nodes without a master](seeing-the-cluster.md) | One node asks all the others, in 55 to 188 ms | A replica that is stuck catching up copies nothing. |
 
+## Bugs
+
+One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
+
 ## Words
 
 | word | means |

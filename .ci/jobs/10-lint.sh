@@ -1,4 +1,4 @@
-# Formatting, vet and staticcheck, also of the files behind the tags "long" and "baddisk".
+# Formatting, vet and staticcheck, also of the files behind the tags "long", "known" and "baddisk".
 unformatted=$(gofmt -l .)
 if [[ -n $unformatted ]]; then
 	echo "run gofmt -w on:" $unformatted
@@ -6,5 +6,5 @@ if [[ -n $unformatted ]]; then
 fi
 go mod tidy -diff
 CGO_ENABLED=0 go build -o /dev/null ./cmd/verdict
-go vet -tags long,baddisk ./...
-"$(go -C tools tool -n staticcheck)" -tags long,baddisk ./...
+go vet -tags long,known,baddisk ./...
+"$(go -C tools tool -n staticcheck)" -tags long,known,baddisk ./...
