@@ -13,9 +13,12 @@ func (g *group) owesProgress(connected []*node) bool {
 	if g.Forming && g.DiskLosses == 0 && len(connected) == g.Replicas {
 		return true
 	}
-	voters, intact := 0, 0
+	voters, intact, seats := 0, 0, paxos.Seats(0)
 	for _, n := range connected {
 		header := n.replica.Header()
+		if !n.replica.Retired() && header.Epoch[header.Seat].Holder == nodeID(n.id) {
+			seats = seats.With(header.Seat)
+		}
 		if !header.Joined || header.Standing == replica.Behind || n.replica.Retired() || slices.ContainsFunc(connected, n.givesWayTo) {
 			continue
 		}
@@ -26,8 +29,8 @@ func (g *group) owesProgress(connected []*node) bool {
 	if g.Vouches || g.AcceptLoss {
 		voters = intact
 	}
-	// Without an operator, it takes one disk more after a reboot, to outvote a rollback.
-	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas)
+	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
+	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
 }
 
 // givesWayTo reports whether other is to take n's seat, or knows that n's incarnation has ended.

@@ -161,9 +161,10 @@ var costlyCalms = withoutJoins([]Scenario{
 	{Replicas: 5, Proposers: 3, Retries: 1, Reads: 1, Cancels: 1, Reboots: 3, DiskLosses: 1, Prompt: true, Progress: true},
 })
 
-// twoRollbacks are survived only if a catch-up waits for the one replica that still holds the decision.
+// twoRollbacks are survived only if a catch-up waits for the one replica that still holds the decision,
+// though all the others take it for unreachable.
 var twoRollbacks = []Scenario{
-	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, InReach: true, Prompt: true},
+	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Prompt: true},
 }
 
 // troubles and costlyTroubles are all that the model can do to a group, a kind at a time.

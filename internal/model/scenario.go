@@ -57,8 +57,8 @@ type Scenario struct {
 	// WrongData lets the second node start on an empty directory, and get its real disk back before it votes.
 	// A loss is accepted only after that, at the first node.
 	WrongData bool
-	// InReach keeps every seat in reach of some replica, so that none is ever gone. Two
-	// rollbacks may then go unnoticed, and an accepted loss of a minority must be harmless.
+	// InReach keeps every seat in reach of some replica, so that none is ever gone.
+	// An accepted loss of a minority must then be harmless.
 	InReach bool
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	Snapshots bool
@@ -125,7 +125,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
 		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
 		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
-		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so two rollbacks may go unnoticed"},
+		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so an accepted loss leaves none out"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
@@ -195,7 +195,7 @@ func (s Scenario) Validate() error {
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
-		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas and in-reach")
+		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas")
 	case s.setsAside() && (s.Progress || s.DiskLosses > 0 && !s.Wipes):
 		return errors.New("salvage and wrong-data cannot go with progress, and need wipes if disks are lost")
 	case s.InReach && s.Progress:
@@ -226,23 +226,15 @@ func (s Scenario) ChangesEpoch() bool {
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
-func (s *Scenario) mostUnnoticed() int {
-	if s.InReach {
-		return s.Replicas / 2
-	}
-	return 1
-}
+func (s *Scenario) mostUnnoticed() int { return s.Replicas / 2 }
 
 // mostCutOff returns how many replicas can be wrong about who is unreachable, and still no seat is left out:
-// one fewer than the replicas that a catch-up must count.
+// one fewer than the replicas that an accepted loss must count.
 func (s *Scenario) mostCutOff() int {
-	switch {
-	case !s.InReach || s.setsAside():
+	if !s.InReach || s.setsAside() {
 		return 0
-	case s.AcceptLoss || s.Replicas == 3:
-		return s.Replicas / 2
 	}
-	return s.Replicas/2 + 1
+	return s.Replicas / 2
 }
 
 // setsAside reports whether the second node's disk may be away for a time. Only the first node's can then be lost.
