@@ -106,6 +106,10 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
+- [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
+- [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
+- [Removing a new node that never came could hang](bug-removal-never-ends.md)
+
 ## Words
 
 | word | means |

@@ -115,6 +115,10 @@ func (b Burst) Submit(req Request, done func(Result)) {
 func (b Burst) End() { b.out.End() }
 
 func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, done func(Result)) {
+	if err := n.Unconfirmed(); err != nil {
+		done(Result{Outcome: Unavailable, Reason: err.Error()})
+		return
+	}
 	if !req.Propose && req.Wait > 0 {
 		go func(req Request) { done(n.wait(n.ctx, req)) }(req)
 		return

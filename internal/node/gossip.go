@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -15,7 +16,7 @@ import (
 // How maps spread. A node tells another its version, and whichever of the two
 // has the newer map sends it. It does so when another node connects, when it is sent
 // something for a replica that it lacks, when it learns a map, and now and then.
-// Only decided maps exist (members.go), so the newer one is always right.
+// A node sends only maps that were decided (members.go, clusterfile.go), so the newer one is always right.
 
 const (
 	// gossipInterval is how often a node tells its version to one other at random.
@@ -31,28 +32,55 @@ const (
 type gossip struct {
 	// spread and reseat signal a new map, to Node.keepMap and to the replicas.
 	spread, reseat chan struct{}
+	// confirmed is closed once the node believes its map, and asking once it waits for that. refuted says why it never will.
+	confirmed, asking chan struct{}
+	refuted           chan error
 
 	mu      sync.Mutex
 	message []byte               // the present map as it is sent; made on first use
 	sent    map[uint32]time.Time // to whom, and when
 }
 
-func (m *gossip) init() {
+func (m *gossip) init(file *topology.Map) {
 	m.spread, m.reseat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
+	m.confirmed, m.asking, m.refuted = make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	if !file.Unchecked() {
+		close(m.confirmed)
+	}
 }
 
-// learn takes a cluster file as the node's map, if it is newer.
+// version returns that of the newest map which the node believes, or 0 if there is none.
+func (n *Node) version() uint32 {
+	if n.Unconfirmed() != nil {
+		return 0
+	}
+	return n.Map().Version
+}
+
+// learn takes a decided map as the node's own, if it is newer.
 func (n *Node) learn(file []byte) error {
-	layout, err := topology.Parse(file)
+	layout, err := n.cfg.Map.ParseVersion(file)
 	if err != nil {
 		return err
 	}
 	n.gossip.mu.Lock()
 	defer n.gossip.mu.Unlock()
-	if layout.Fingerprint() != n.Map().Fingerprint() || layout.Version <= n.Map().Version {
+	first := n.Unconfirmed() != nil
+	if first {
+		if ok, err := n.confirm(layout); !ok {
+			if err != nil && len(n.gossip.refuted) == 0 {
+				n.gossip.refuted <- err
+			}
+			return err
+		}
+	} else if layout.Version <= n.Map().Version {
 		return nil
+	} else if !layout.SameCluster(n.Map()) {
+		return fmt.Errorf("version %d of the map is of another cluster, or has other groups", layout.Version)
 	}
-	n.layout.Store(layout.WithAddressesOf(n.cfg.Map))
+	if n.layout.Store(layout); first {
+		close(n.gossip.confirmed)
+	}
 	n.gossip.message = nil
 	clear(n.gossip.sent)
 	n.log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
@@ -74,9 +102,12 @@ func (n *Node) keepMap(ctx context.Context) {
 	defer ticker.Stop()
 	for {
 		var poll <-chan time.Time
-		if layout := n.Map(); len(layout.Arrivals()[n.id]) > 0 {
+		if layout := n.Map(); n.version() > 0 && len(layout.Arrivals()[n.id]) > 0 {
 			n.trySettle(ctx, layout)
 			poll = time.After(settlePoll)
+		} else if n.Unconfirmed() != nil {
+			n.announce(append(n.strangers(1), n.neighbours()...)...)
+			poll = time.After(resendMapAfter)
 		}
 		select {
 		case <-ctx.Done():
@@ -122,12 +153,12 @@ func (n *Node) announce(to ...uint32) {
 }
 
 func (n *Node) sendVersion(out *OutputBatch, to uint32) {
-	out.Send(to, peer.Urgent, wire.AppendUint(out.Message(TagVersion), uint64(n.Map().Version)))
+	out.Send(to, peer.Urgent, wire.AppendUint(out.Message(TagVersion), uint64(n.version())))
 }
 
 // receiveVersion has whichever of the two nodes has the newer map send it.
 func (n *Node) receiveVersion(out *OutputBatch, from uint32, r *wire.Reader) error {
-	theirs, ours := r.Uint32(), n.Map().Version
+	theirs, ours := r.Uint32(), n.version()
 	switch err := r.Finish(); {
 	case err != nil:
 		return err
@@ -155,7 +186,7 @@ func (n *Node) sendMap(out *OutputBatch, to uint32) {
 
 func (n *Node) receiveMap(r *wire.Reader) error {
 	version, file := r.Uint32(), r.Text()
-	if err := r.Finish(); err != nil || version <= n.Map().Version {
+	if err := r.Finish(); err != nil || version <= n.version() {
 		return err
 	}
 	return n.learn([]byte(file))

@@ -52,6 +52,7 @@ func (n *Node) openReplicas() (*Replicas, error) {
 		if rs.openErr != nil && !errors.Is(rs.openErr, store.ErrFull) && !errors.Is(rs.openErr, store.ErrUnreadable) {
 			return nil, rs.openErr
 		}
+	case <-n.gossip.asking: // the store waits for a map, which only the network can bring
 	case <-time.After(openPatience):
 		n.log.Warn("the store is slow to open; this node only passes requests on until it has")
 	}

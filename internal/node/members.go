@@ -62,13 +62,13 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progr
 		if next == layout || layout.Moving() && !onlyRules && !n.isDown(ctx, layout, change.Remove) {
 			progress := n.progress(ctx, layout)
 			progress.Begun = next == layout
-			if progress.Done = progress.Begun && progress.Seats == 0; progress.Done {
+			if progress.Done = progress.Begun && !layout.Moving(); progress.Done {
 				progress.Warnings = layout.Warnings()
 			}
 			return progress, nil
 		}
 		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
-		if _, err := n.askMap(ctx, proposeMap(next)); err != nil {
+		if err := n.proposeMap(ctx, next); err != nil {
 			return Progress{}, err
 		}
 	}
@@ -81,7 +81,7 @@ func (n *Node) isDown(ctx context.Context, layout *topology.Map, name string) bo
 }
 
 func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
-	arrivals := layout.Arrivals()
+	arrivals := layout.Awaited()
 	nodes := slices.Sorted(maps.Keys(arrivals))
 	reports := n.survey(ctx, nodes...)
 	progress := Progress{Version: layout.Version}
@@ -105,7 +105,7 @@ func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
 		return
 	}
 	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats {
-		if _, err := n.askMap(ctx, proposeMap(layout.Settle())); err != nil && ctx.Err() == nil {
+		if err := n.proposeMap(ctx, layout.Settle()); err != nil && ctx.Err() == nil {
 			n.log.Warn("cannot end the change of members yet", "error", err)
 		}
 	}
@@ -122,8 +122,14 @@ func (n *Node) LatestMap(ctx context.Context) (*topology.Map, error) {
 	}
 }
 
-func proposeMap(next *topology.Map) Request {
-	return Request{Slot: mapSlot(next.Version), Propose: true, Proposal: paxos.Proposal{Value: string(next.Marshal())}}
+// proposeMap proposes a version, and learns whichever is decided. A decided map that nobody could read would be the last.
+func (n *Node) proposeMap(ctx context.Context, next *topology.Map) error {
+	file := next.Marshal()
+	if _, err := topology.Parse(file); err != nil {
+		return fmt.Errorf("%w: version %d could not be read back: %w", topology.ErrMistaken, next.Version, err)
+	}
+	_, err := n.askMap(ctx, Request{Slot: mapSlot(next.Version), Propose: true, Proposal: paxos.Proposal{Value: string(file)}})
+	return err
 }
 
 // askMap makes a request of a map's slot, and learns the map if it is decided.

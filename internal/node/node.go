@@ -15,7 +15,7 @@
 //   - wait.go: reads that wait for a decision
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, repair.go: copying what was missed, in the background
-//   - members.go, gossip.go, seating.go: how the map is changed, spread and followed
+//   - members.go, gossip.go, clusterfile.go, seating.go: how the map is changed, spread, believed and followed
 //   - status.go, trouble.go, records.go, listing.go, rpc.go: what an operator is told, and may do
 //
 // Package replica decides what is safe. A mistake here in routing or timing costs time only;
@@ -113,11 +113,12 @@ func Start(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
 	if n.replicas, err = n.openReplicas(); err != nil {
+		n.stop()
 		return nil, err
 	}
 	n.records = newRecordReader(n)
-	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() {
@@ -143,7 +144,7 @@ func newNode(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, id: self.ID, log: cfg.Logger, started: make(chan struct{}), failed: make(chan error, 1)}
 	n.layout.Store(cfg.Map)
-	n.gossip.init()
+	n.gossip.init(cfg.Map)
 	n.forwards.init()
 	n.watches = newWatches(n.remind)
 	n.outbox = NewOutbox()

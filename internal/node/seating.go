@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -28,25 +27,22 @@ const reseatRetry = 250 * time.Millisecond
 // the file has been edited: peers compare files only with each other, so the same edit on every
 // node would send decided slots to groups or seats that have never heard of them.
 func (n *Node) recallMap(s *store.Store) error {
-	given := n.Map()
 	file, err := s.Meta(storedMap)
 	if err != nil {
 		return err
 	}
 	if file == nil {
-		return s.SetMeta(storedMap, given.Marshal())
+		if err := n.awaitConfirmation(); err != nil {
+			return err
+		}
+		return s.SetMeta(storedMap, n.Map().Marshal())
 	}
-	stored, err := topology.Parse(file)
+	stored, err := n.cfg.Map.ParseVersion(file)
 	if err != nil {
 		return err
 	}
-	if stored.Fingerprint() != given.Fingerprint() || len(stored.Groups) != len(given.Groups) ||
-		stored.Version == given.Version && !slices.EqualFunc(stored.Groups, given.Groups, slices.Equal) {
-		return fmt.Errorf("the cluster file places groups differently from the one with which %s was written, so slots would be decided again: "+
-			"restore the file; 'verdict node' changes the members, 'verdict home' the home rules, and only export and import can change the number of groups", n.cfg.Dir)
-	}
-	if was, is := stored.HomesOf(0), given.HomesOf(0); stored.Version == given.Version && was.ID() != is.ID() {
-		return errors.New("the home rules or zones in the cluster file have been edited: restore the file, and use 'verdict home'")
+	if err := n.checkFile(stored, "the one with which "+n.cfg.Dir+" was written"); err != nil {
+		return err
 	}
 	return n.learn(file)
 }

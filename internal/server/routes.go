@@ -76,7 +76,11 @@ func (a *api) handler() http.Handler {
 	sameOrigin := http.NewCrossOriginProtection()
 	sameOrigin.SetDenyHandler(Forbidden.Because("a page of another site may not change this node"))
 	return sameOrigin.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
+		switch err := a.node.Unconfirmed(); {
+		case err != nil && r.URL.Path == "/readyz":
+			NotReady.Because("%v", err).ServeHTTP(w, r)
+		case err != nil && r.URL.Path != "/livez" && r.URL.Path != "/metrics":
+			refuse(w, r, Unavailable.Because("%v", err)) // or a client would route, list or export by the file
 		case isSlotRequest(r):
 			slots(w, r)
 		case isGRPC(r):

@@ -3,6 +3,7 @@ package topology
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -101,12 +102,25 @@ func (m *Map) Begin(change Change) (*Map, error) {
 	return next, nil
 }
 
-// Settle returns the version that follows once every new holder votes.
+// Awaited is Arrivals without the nodes that are leaving. Such a node was removed while it took seats over, when
+// no other could take them yet. It may never come, so the next version does not wait for it.
+func (m *Map) Awaited() map[uint32][]uint32 {
+	arrivals := m.Arrivals()
+	maps.DeleteFunc(arrivals, func(id uint32, _ []uint32) bool {
+		n, _ := m.Node(id)
+		return n.Leaving
+	})
+	return arrivals
+}
+
+// Settle returns the version that follows once every Awaited node votes.
 func (m *Map) Settle() *Map {
 	next := m.successor()
 	for _, seats := range next.Groups {
 		for i := range seats {
-			seats[i].From, seats[i].FromTerm = 0, 0
+			if holder, _ := m.Node(seats[i].Node); !holder.Leaving {
+				seats[i].From, seats[i].FromTerm = 0, 0
+			}
 		}
 	}
 	newPlanner(next).plan()

@@ -166,3 +166,48 @@ func TestMistakenChangesAreExplained(t *testing.T) {
 		}
 	}
 }
+
+// Nodes die, or never come, in the middle of changes, and are removed or replaced at once.
+func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		m := found(t, 8, 3+random.IntN(5))
+		advance := func(next *topology.Map) {
+			if _, err := topology.Parse(next.Marshal()); err != nil {
+				t.Fatalf("seed %d: version %d does not read back: %v", seed, next.Version, err)
+			}
+			for group, seats := range next.Groups {
+				for i, seat := range seats {
+					was := m.Groups[group][i]
+					if heir, _ := m.Node(was.Node); heir.Leaving && seat.Incumbent() != was.Incumbent() && seat.Moving() {
+						t.Fatalf("seed %d: group %d counts on %s, which need not have come: %v, then %v", seed, group, heir.Name, m.Groups[group], seats)
+					}
+				}
+			}
+			if m = next; m.Moving() && len(m.Awaited()) == 0 {
+				t.Fatalf("seed %d: nobody is left to end version %d", seed, m.Version)
+			}
+		}
+		for step := range 6 {
+			var change topology.Change
+			if m.Moving() || random.IntN(2) == 0 {
+				change.Remove = m.Nodes[len(m.Nodes)-1-random.IntN(1+random.IntN(len(m.Nodes)))].Name // often a newcomer
+			}
+			if change.Remove == "" || random.IntN(2) == 0 {
+				change.Add = newcomer(fmt.Sprint("s", step), "")
+			}
+			if next, err := m.Begin(change); err == nil {
+				advance(next)
+			}
+			if m.Moving() && random.IntN(4) == 0 {
+				advance(m.Settle())
+			}
+		}
+		for last := m.Version + 10; m.Moving() && m.Version < last; {
+			advance(m.Settle())
+		}
+		if m.Moving() || slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Leaving }) {
+			t.Fatalf("seed %d does not end:\n%s", seed, m.Marshal())
+		}
+	}
+}

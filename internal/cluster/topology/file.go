@@ -39,7 +39,7 @@ func (m *Map) Marshal() []byte {
 	b := []byte("# A Verdict cluster. Only addresses may be edited; `verdict node` changes the members, and `verdict home` the home rules.\n")
 	b = fmt.Appendf(b, "format: %d\ncluster: \"%s\"\nversion: %d\n", fileFormat, m.Cluster, m.Version)
 	if m.Version > 0 {
-		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n", m.fingerprint)
+		b = fmt.Appendf(b, "fingerprint: \"%016x\"\n%s\n", m.fingerprint, m.ChecksumLine())
 	}
 	b = append(b, "nodes:\n"...)
 	for _, n := range m.Nodes {
@@ -110,10 +110,14 @@ func Load(path string) (*Map, error) {
 }
 
 // Parse reads what Marshal wrote.
-func Parse(data []byte) (*Map, error) {
-	m, err := decode(data)
+func Parse(data []byte) (*Map, error) { return new(Map).ParseVersion(data) }
+
+// ParseVersion is Parse for another version of m, whose nodes get the addresses that they have in m. A node's own
+// cluster file is where an operator says that a machine has moved.
+func (m *Map) ParseVersion(data []byte) (*Map, error) {
+	parsed, err := decode(data, m)
 	if err == nil {
-		return m, nil
+		return parsed, nil
 	}
 	var head struct{ Format int }
 	if yaml.Unmarshal(data, &head) == nil && head.Format > fileFormat {
@@ -122,7 +126,7 @@ func Parse(data []byte) (*Map, error) {
 	return nil, fmt.Errorf("bad cluster file: %w (copy the file from another node; `verdict init` is only for a new cluster)", err)
 }
 
-func decode(data []byte) (*Map, error) {
+func decode(data []byte, addresses *Map) (*Map, error) {
 	var f file
 	decoder := yaml.NewDecoder(bytes.NewReader(data))
 	decoder.KnownFields(true)
@@ -138,6 +142,7 @@ func decode(data []byte) (*Map, error) {
 	if err != nil || len(id) != len(ClusterID{}) {
 		return nil, fmt.Errorf("the cluster id %q is not 32 hex digits", f.Cluster)
 	}
+	addresses.readdress(f.Nodes)
 	if err := checkNodes(f.Nodes); err != nil {
 		return nil, err
 	}
@@ -159,6 +164,9 @@ func decode(data []byte) (*Map, error) {
 		m.fingerprint = m.hashPlacement()
 	} else if m.fingerprint, err = strconv.ParseUint(f.Fingerprint, 16, 64); err != nil {
 		return nil, fmt.Errorf("the fingerprint %q is not 16 hex digits", f.Fingerprint)
+	}
+	if err := m.verify(data); err != nil {
+		return nil, err
 	}
 	return m, nil
 }

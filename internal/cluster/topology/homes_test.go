@@ -110,7 +110,8 @@ func TestAFileWithEditedRulesOrZonesNeverSharesTheOriginalsHomesID(t *testing.T)
 	later, _ := carryOut(t, founded, setHome("us/", "b"))
 	for _, m := range []*topology.Map{founded, later} {
 		for _, edit := range [][2]string{{`"eu/"`, `"asia/"`}, {`zone: "c"`, `zone: "a"`}} {
-			edited, err := topology.Parse([]byte(strings.Replace(string(m.Marshal()), edit[0], edit[1], 1)))
+			file := strings.Replace(string(m.Marshal()), m.ChecksumLine(), "", 1) // with it, no edit would be read at all
+			edited, err := topology.Parse([]byte(strings.Replace(file, edit[0], edit[1], 1)))
 			if err != nil {
 				t.Fatal(err)
 			}

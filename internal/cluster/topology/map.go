@@ -70,6 +70,7 @@ type Map struct {
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
+	unchecked   bool
 }
 
 // New founds a cluster: it numbers the nodes from 1 and places the groups on
@@ -117,13 +118,16 @@ func (m *Map) NodeNamed(name string) (Node, bool) {
 	return m.Nodes[i], true
 }
 
+// HasRemoved reports whether the named node has left the cluster.
+func (m *Map) HasRemoved(name string) bool { return slices.Contains(m.Removed, name) }
+
 // CheckClaim returns an error if the map shows that a peer's name and id belong to different nodes. A peer of
 // which the map knows neither is accepted: it may have joined under a newer map, which it is about to send.
 func (m *Map) CheckClaim(id uint32, name string) error {
 	byID, knownID := m.Node(id)
 	_, knownName := m.NodeNamed(name)
 	switch {
-	case slices.Contains(m.Removed, name):
+	case m.HasRemoved(name):
 		return fmt.Errorf("node %s has been removed from the cluster; stop it for good", name)
 	case byID.Name != name && (knownID || knownName):
 		return fmt.Errorf("node %s is not node %d, as it claims", name, id)
@@ -160,17 +164,22 @@ func (m *Map) Neighbours(node uint32) []uint32 {
 	return slices.DeleteFunc(slices.Compact(others), func(other uint32) bool { return other == node })
 }
 
-// WithAddressesOf returns m with the addresses that file gives to its nodes. A
-// node's own cluster file is where an operator says that a machine has moved.
-func (m *Map) WithAddressesOf(file *Map) *Map {
-	c := *m
-	c.Nodes = slices.Clone(m.Nodes)
-	for i, n := range c.Nodes {
-		if known, ok := file.Node(n.ID); ok {
-			c.Nodes[i].Address = known.Address
+// readdress gives the nodes the addresses that they have in m, except for an address that has since passed to
+// another node.
+func (m *Map) readdress(nodes []Node) {
+	decided := slices.Clone(nodes)
+	for i, n := range nodes {
+		if known, ok := m.Node(n.ID); ok {
+			nodes[i].Address = known.Address
 		}
 	}
-	return &c
+	for {
+		i, j, found := overlap(nodes)
+		if !found || nodes[i] == decided[i] && nodes[j] == decided[j] {
+			return
+		}
+		nodes[i], nodes[j] = decided[i], decided[j]
+	}
 }
 
 // Fingerprint identifies the cluster and its founding placement, and is the

@@ -94,11 +94,7 @@ func checkNodes(nodes []Node) error {
 	if count := len(staying(nodes)); count < MinNodes || count > MaxNodes {
 		return fmt.Errorf("a cluster has %d to %d nodes, not %d; five survive the loss of any two", MinNodes, MaxNodes, count)
 	}
-	type socket struct {
-		host string
-		port int
-	}
-	names, sockets, lastID := map[string]bool{}, map[socket]Node{}, uint32(0)
+	names, lastID := map[string]bool{}, uint32(0)
 	for _, n := range nodes {
 		if err := n.check(); err != nil {
 			return err
@@ -110,18 +106,33 @@ func checkNodes(nodes []Node) error {
 			return fmt.Errorf("two nodes are named %s; give each a name of its own", n.Name)
 		}
 		names[n.Name], lastID = true, n.ID
+	}
+	if i, j, found := overlap(nodes); found {
+		return fmt.Errorf("the ports of %s and %s overlap: a node uses PORT and PORT+1, so keep ports on one host at least 2 apart", nodes[i], nodes[j])
+	}
+	return nil
+}
+
+// overlap returns the indexes of two nodes that would listen on one port.
+func overlap(nodes []Node) (i, j int, found bool) {
+	type socket struct {
+		host string
+		port int
+	}
+	users := map[socket]int{}
+	for j, n := range nodes {
 		if n.Leaving {
 			continue // its replacement may be the same machine, installed afresh
 		}
 		host, port := n.hostPort()
 		for _, s := range []socket{{canonical(host), port}, {canonical(host), port + 1}} {
-			if other, taken := sockets[s]; taken {
-				return fmt.Errorf("the ports of %s and %s overlap: a node uses PORT and PORT+1, so keep ports on one host at least 2 apart", other, n)
+			if i, taken := users[s]; taken {
+				return i, j, true
 			}
-			sockets[s] = n
+			users[s] = j
 		}
 	}
-	return nil
+	return 0, 0, false
 }
 
 func staying(nodes []Node) []Node {

@@ -1,0 +1,73 @@
+package topology
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// An edit of a founding file changes its fingerprint, which is computed from it. A later file only quotes that
+// fingerprint, so it also carries a checksum of all that must not be edited. The checksum stands in a comment,
+// since release 0.1.0 refuses a field that it does not know. It guards against mistakes, and not against forgery.
+
+var checksumPattern = regexp.MustCompile(`(?m)^\s*# checksum: (\w*)`)
+
+// ChecksumLine returns the line that shows a file of this map to be unedited.
+func (m *Map) ChecksumLine() string { return "# checksum: " + m.checksum() }
+
+// Unchecked reports whether the map was read from a file that nothing shows to be unedited: one of a later version
+// than 0, with no checksum. Release 0.1.0 printed those, and a tool for YAML may drop the comment.
+func (m *Map) Unchecked() bool { return m.unchecked }
+
+// verify compares the map with the checksum in the file from which it was read.
+func (m *Map) verify(file []byte) error {
+	found := checksumPattern.FindSubmatch(file)
+	if found != nil && string(found[1]) != m.checksum() {
+		return errors.New("more than its addresses has been edited; get it again with `verdict node map`")
+	}
+	m.unchecked = found == nil && m.Version > 0
+	return nil
+}
+
+// checksum covers the members and their seats, and not their addresses. What it covers must never change.
+func (m *Map) checksum() string {
+	b := wire.AppendWord(wire.AppendString(nil, string(m.Cluster[:])), m.fingerprint)
+	numbers := func(numbers ...uint32) {
+		for _, n := range numbers {
+			b = wire.AppendUint(b, uint64(n))
+		}
+	}
+	numbers(m.Version, m.HomesVersion, uint32(len(m.Nodes)), uint32(len(m.Removed)), uint32(len(m.HomeRules)), uint32(len(m.Groups)))
+	for _, n := range m.Nodes {
+		numbers(n.ID)
+		b = wire.AppendBool(wire.AppendString(wire.AppendString(b, n.Name), n.Zone), n.Leaving)
+	}
+	for _, name := range m.Removed {
+		b = wire.AppendString(b, name)
+	}
+	for _, rule := range m.HomeRules {
+		b = wire.AppendString(wire.AppendString(b, rule.Prefix), rule.Zone)
+	}
+	for _, seats := range m.Groups {
+		for _, s := range seats {
+			numbers(s.Node, s.Term, s.From, s.FromTerm)
+		}
+	}
+	sum := sha256.Sum256(b)
+	return fmt.Sprintf("%x", sum[:8])
+}
+
+// SameCluster reports whether two maps can be versions of one another.
+func (m *Map) SameCluster(other *Map) bool {
+	return m.Cluster == other.Cluster && m.fingerprint == other.fingerprint &&
+		len(m.Groups) == len(other.Groups) && len(m.Groups[0]) == len(other.Groups[0])
+}
+
+// SamePlacement reports whether two maps give every seat to the same node, in the same term.
+func (m *Map) SamePlacement(other *Map) bool {
+	return slices.EqualFunc(m.Groups, other.Groups, slices.Equal)
+}

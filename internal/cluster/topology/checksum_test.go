@@ -1,0 +1,95 @@
+package topology_test
+
+import (
+	"bytes"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// later returns a map with something of everything: a removed node, a hand-over, zones and a home rule.
+func later(t *testing.T) *topology.Map {
+	m, _ := carryOut(t, found(t, 2, 3, 3), topology.Change{Remove: "n6"})
+	m = begin(t, m, topology.Change{SetsHome: true, Home: topology.HomeRule{Prefix: "eu/", Zone: "z0"}})
+	return begin(t, m, topology.Change{Remove: "n1", Add: newcomer("new", "z0")})
+}
+
+func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
+	m := later(t)
+	file := string(m.Marshal())
+	for what, text := range map[string]string{
+		"fewer groups":     strings.Replace(regexp.MustCompile(`(?m)^  1: .*\n`).ReplaceAllString(file, ""), "groups: 2", "groups: 1", 1),
+		"a later version":  strings.Replace(file, "version: ", "version: 1", 1),
+		"other seats":      regexp.MustCompile(`  0: \[("[^"]*"), ("[^"]*")`).ReplaceAllString(file, "  0: [$2, $1"),
+		"a hand-over done": strings.ReplaceAll(file, `"n1>`, `"`),
+		"nobody leaving":   strings.Replace(file, ", leaving: true", "", 1),
+		"another removed":  strings.Replace(file, `["n6"]`, `["n7"]`, 1),
+		"another name":     strings.ReplaceAll(file, `"n2`, `"m2`),
+		"another zone":     strings.Replace(file, `"z1"`, `"z2"`, 1),
+		"another home":     strings.Replace(file, `"eu/"`, `"us/"`, 1),
+	} {
+		if _, err := topology.Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "has been edited") {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	moved := strings.ReplaceAll(strings.Replace(file, "new:7400", "elsewhere:7400", 1), "\n", "\r\n")
+	if back, err := topology.Parse([]byte(moved)); err != nil || back.Unchecked() {
+		t.Errorf("with a new address, from an editor on Windows: %v", err)
+	}
+}
+
+func TestALaterFileWithoutItsChecksumIsUnchecked(t *testing.T) {
+	m := later(t)
+	back, err := topology.Parse(bytes.Replace(m.Marshal(), []byte(m.ChecksumLine()), nil, 1))
+	if err != nil || !back.Unchecked() {
+		t.Errorf("it is not: %v", err)
+	}
+}
+
+// Every release must arrive at the checksum that any other has printed.
+func TestTheChecksumNeverChanges(t *testing.T) {
+	const file = `format: 1
+cluster: "000102030405060708090a0b0c0d0e0f"
+version: 3
+fingerprint: "0123456789abcdef"
+# checksum: 918c35304ba5dc07
+nodes:
+  - {id: 1, name: "a", address: "a:7400", zone: "x", leaving: true}
+  - {id: 2, name: "b", address: "b:7400", zone: "y"}
+  - {id: 4, name: "d", address: "d:7400"}
+  - {id: 5, name: "e", address: "e:7400"}
+removed: ["c"]
+homes:
+  - {prefix: "eu/", zone: "y"}
+homes_since: 3
+groups: 1
+placement:
+  0: ["a>e/3", "b", "d/1"]
+`
+	if _, err := topology.Parse([]byte(file)); err != nil {
+		t.Error(err)
+	}
+}
+
+// n1 has moved, and its address has passed to a new node. The file knows neither, but knows that n2 has moved.
+func TestAnAddressThatHasPassedToAnotherNodeIsNotTakenFromAStaleFile(t *testing.T) {
+	first := found(t, 2, 5)
+	stale, _ := edit(first, first.Nodes[1].Address, "second:7400")
+	moved, _ := edit(first, first.Nodes[0].Address, "first:7400")
+	decided := begin(t, moved, topology.Change{Add: topology.Node{Name: "new", Address: first.Nodes[0].Address}})
+	m, err := stale.ParseVersion(decided.Marshal())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := topology.Parse(m.Marshal()); err != nil || m.Nodes[0].Address != "first:7400" || m.Nodes[1].Address != "second:7400" {
+		t.Errorf("%v: %v", m.Nodes, err)
+	}
+
+	// Release 0.1.0 stored and decided such maps. The right file makes them readable.
+	spoilt := bytes.Replace(decided.Marshal(), []byte("first:7400"), []byte(first.Nodes[0].Address), 1)
+	if _, err := moved.ParseVersion(spoilt); err != nil {
+		t.Error(err)
+	}
+}

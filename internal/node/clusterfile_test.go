@@ -1,0 +1,152 @@
+package node_test
+
+import (
+	"fmt"
+	"net"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// unchecked returns a map's file as release 0.1.0 printed it, with some replacements.
+func (c *cluster) unchecked(m *topology.Map, oldNew ...string) *topology.Map {
+	c.t.Helper()
+	file := strings.Replace(string(m.Marshal()), m.ChecksumLine()+"\n", "", 1)
+	edited, err := topology.Parse([]byte(strings.NewReplacer(oldNew...).Replace(file)))
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return edited
+}
+
+// replaced returns a cluster with decisions under "s", in which n3 has replaced n0, and has stopped and lost its disk.
+func replaced(t *testing.T) (c *cluster, decided *topology.Map) {
+	c = startCluster(t, 3, 2)
+	c.decide(0, "s", 40)
+	change := topology.Change{Remove: "n0", Add: c.newcomer()}
+	c.changeUntil(1, change, begun)
+	c.join(3, 1)
+	c.changeUntil(1, change, done)
+	c.follow(2, 1, 2, 3)
+	c.stop(0, 3)
+	c.reboot(3)
+	c.setDisk(3, vfs.NewCrashableMem())
+	return c, c.members[1].Map()
+}
+
+func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T) {
+	c, decided := replaced(t)
+	lastGroup := regexp.MustCompile(`(?m)^  1: .*\n`).FindString(string(decided.Marshal()))
+	for what, edits := range map[string][]string{
+		"fewer groups":                    {lastGroup, "", "groups: 2", "groups: 1"},
+		"fewer groups in a later version": {lastGroup, "", "groups: 2", "groups: 1", "version: 2", "version: 3"},
+		"other seats":                     {`["n1"`, `["n2"`, `, "n1"`, `, "n2"`, `["n2"`, `["n1"`, `, "n2"`, `, "n1"`},
+	} {
+		file := c.unchecked(decided, edits...)
+		self, _ := file.NodeNamed("n3")
+		listener, err := net.Listen("tcp", self.PeerAddress())
+		if err != nil {
+			t.Fatal(err)
+		}
+		n, err := node.Start(node.Config{Map: file, Name: "n3", Dir: "/data", PeerListener: listener, FS: c.members[3].fs, CounterDir: c.members[3].counterDir})
+		if err != nil {
+			t.Fatal(err)
+		}
+		each("s", 40, func(slot string) {
+			if got := n.Do(t.Context(), propose(slot, "rival", "other")); got.Outcome != node.Unavailable {
+				t.Errorf("with %s, a rival for %s is told %+v", what, slot, got)
+			}
+		})
+		select {
+		case err = <-n.Failed():
+		case <-time.After(time.Minute):
+		}
+		if n.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
+			t.Fatalf("with %s: %v", what, err)
+		}
+	}
+
+	// Nothing of that was stored or spread.
+	c.members[3].file = c.unchecked(decided)
+	c.start(3)
+	c.follow(2, 1, 2, 3)
+	c.challenge(3, "s", 40)
+}
+
+func TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap(t *testing.T) {
+	c, decided := replaced(t)
+	forged := c.unchecked(decided, "version: 2", "version: 7", `"n3/1"`, `"n3/7"`)
+	c.stop(1, 2)
+	c.members[2].file, c.members[3].file = forged, forged
+	c.start(3)
+	if got := c.do(3, read("s0")); got.Outcome != node.Unavailable || !strings.Contains(got.Reason, "no checksum") {
+		t.Errorf("alone with its file, it says %+v", got)
+	}
+	c.start(2, 1) // n2 has the decided map in its store
+	c.follow(2, 1, 2, 3)
+	c.challenge(3, "s", 40)
+}
+
+func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	c.start(0)
+	next := c.layout.Settle()
+	next.Groups = append(next.Groups, next.Groups[0])
+	c.standIn(outsider+1).settle(c, 0, wire.AppendString(wire.AppendUint([]byte{node.TagMap}, 1), string(next.Marshal())))
+	if got := c.members[0].Map(); got.Version != 0 {
+		t.Errorf("it has version %d, with %d groups", got.Version, len(got.Groups))
+	}
+}
+
+// n2 moves, and its address is given to a new node. Then n1 starts with the first file, and ends a change.
+func TestAStaleAddressInAFileSpoilsNoMap(t *testing.T) {
+	c := newCluster(t, 3, 4)
+	heir, first := c.newcomer(), c.layout
+	c.layout = c.unchecked(first, first.Nodes[2].Address, heir.Address)
+	heir.Address = first.Nodes[2].Address
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.changeUntil(0, topology.Change{Add: heir}, begun)
+	c.join(3, 0)
+	c.follow(2, c.all()...)
+
+	c.stop(1)
+	c.members[1].file = first
+	c.start(1)
+	if _, err := topology.Parse(c.members[1].Map().Marshal()); err != nil {
+		t.Fatal(err)
+	}
+	c.changeUntil(1, topology.Change{Remove: "n0"}, done)
+	c.stop(1)
+	c.start(1)
+	c.follow(4, 1, 2, 3)
+}
+
+// Where n5 takes a seat from a node that stays, that node cannot take n6's seat in the same version.
+func TestANewcomerThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T) {
+	c := startCluster(t, 5, 12)
+	c.decide(0, "s", 50)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.stop(1)
+	c.changeUntil(0, topology.Change{Remove: "n1", Add: c.newcomer()}, begun)
+	c.changeUntil(0, topology.Change{Remove: "n6"}, begun)
+	if absent, _ := c.members[0].Map().NodeNamed("n6"); len(c.members[0].Map().Arrivals()[absent.ID]) == 0 {
+		t.Fatal("n6 was left no seat, so this shows nothing")
+	}
+	c.join(5, 0)
+	c.changeUntil(0, topology.Change{Remove: "n6"}, done)
+	c.eventually(func() error {
+		if m := c.members[5].Map(); !m.HasRemoved("n1") || !m.HasRemoved("n6") {
+			return fmt.Errorf("removed: %v", m.Removed)
+		}
+		return nil
+	})
+	c.challenge(5, "s", 50)
+}
