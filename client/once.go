@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -35,8 +36,9 @@ var (
 	ErrAbandoned = errors.New("the run was abandoned")
 )
 
-// Action is what [Client.Once] runs. It returns a result of up to 65,000 bytes, or an
-// error, which is as final as a result unless it is [ErrAbandoned] or ctx has ended.
+// Action is what [Client.Once] runs. It returns a result of up to 65,000 bytes, or an error,
+// which is as final as a result. But the run is abandoned if ctx has ended, or if the error is
+// or wraps [ErrAbandoned], a timeout, a cancellation or a call to Verdict that got no answer.
 //
 // The fencing number is 1 for the first run, and one higher after each takeover. Pass it to
 // whatever the action changes, and have that refuse a number lower than one it has seen.
@@ -98,11 +100,11 @@ func (e *NotRecordedError) Unwrap() error { return e.Err }
 // It fails with a [FailedError], an [InProgressError], a [NotRecordedError], [ErrMismatch],
 // [ErrAbandoned] or any error of [Client.Propose]. After the last, the action has not run.
 func (c *Client) Once(ctx context.Context, name string, request []byte, action Action) (Result, error) {
-	o, err := c.newOnce(name, request)
+	o, err := c.newOnce(name, request, action)
 	if err != nil {
 		return Result{}, err
 	}
-	return o.claimAndRun(ctx, 0, action)
+	return o.claimAndRun(ctx, 0)
 }
 
 // TakeOver supersedes the run with the given fencing number, and runs the action with the
@@ -111,7 +113,7 @@ func (c *Client) Once(ctx context.Context, name string, request []byte, action A
 // The superseded owner can no longer record anything. But it may have done all its work,
 // or be paused and about to, so the action must expect that and use its fencing number.
 func (c *Client) TakeOver(ctx context.Context, name string, request []byte, fence int, action Action) (Result, error) {
-	o, err := c.newOnce(name, request)
+	o, err := c.newOnce(name, request, action)
 	if err != nil {
 		return Result{}, err
 	}
@@ -126,7 +128,7 @@ func (c *Client) TakeOver(ctx context.Context, name string, request []byte, fenc
 	case line != o.claim:
 		return Result{}, ErrMismatch
 	}
-	return o.claimAndRun(ctx, fence, action)
+	return o.claimAndRun(ctx, fence)
 }
 
 // once is one call of Once or TakeOver.
@@ -134,22 +136,26 @@ type once struct {
 	client *Client
 	name   string
 	claim  string // the first line of a claim for this request
+	action Action
 
 	fence     int   // with which it ran the action; 0 if it did not
 	actionErr error // what that returned
 }
 
-func (c *Client) newOnce(name string, request []byte) (*once, error) {
+func (c *Client) newOnce(name string, request []byte, action Action) (*once, error) {
 	if name == "" || len(name) > maxOnceName {
 		return nil, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), maxOnceName))
 	}
-	return &once{client: c, name: name, claim: fmt.Sprintf("%s%x", claimLine, sha256.Sum256(request))}, nil
+	if action == nil {
+		return nil, because(ErrInvalid, errors.New("the action is nil"))
+	}
+	return &once{client: c, name: name, action: action, claim: fmt.Sprintf("%s%x", claimLine, sha256.Sum256(request))}, nil
 }
 
 func (o *once) slot(n int) string { return o.name + "/once/" + strconv.Itoa(n) }
 
 // claimAndRun proposes a claim for slot n, and runs the action if that wins.
-func (o *once) claimAndRun(ctx context.Context, n int, action Action) (Result, error) {
+func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
 	decision, err := o.client.Propose(ctx, o.slot(n), record(o.claim, ownerText()))
 	if err != nil {
 		return Result{}, err
@@ -159,14 +165,12 @@ func (o *once) claimAndRun(ctx context.Context, n int, action Action) (Result, e
 	}
 
 	o.fence = n + 1
-	value, err := action(ctx, o.fence)
+	value, err := o.action(ctx, o.fence)
 	switch {
-	case errors.Is(err, ErrAbandoned):
-		return Result{}, err
-	case err != nil && ctx.Err() != nil: // it was interrupted, and may have taken effect
-		return Result{}, because(ErrAbandoned, err)
+	case err != nil && (hasEnded(ctx) || leavesDoubt(err)):
+		return Result{}, abandoned{err}
 	case err == nil && len(value) > maxOnceBody:
-		err = errors.New("the action succeeded, but its result is too large to record")
+		return Result{}, abandoned{errors.New("the action succeeded, but its result is too large to record")}
 	}
 	ending := record(resultLine, string(value))
 	if o.actionErr = err; err != nil {
@@ -179,6 +183,65 @@ func (o *once) claimAndRun(ctx context.Context, n int, action Action) (Result, e
 		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), o.actionErr)}
 	}
 	return o.follow(ctx, o.fence, decision.Value)
+}
+
+// hasEnded also reads the clock, since a socket or a server may meet the deadline before the context's timer fires.
+func hasEnded(ctx context.Context) bool {
+	deadline, limited := ctx.Deadline()
+	return ctx.Err() != nil || limited && !time.Now().Before(deadline)
+}
+
+// doubtful are the words of errors after which an action may have taken effect. They are
+// looked for in the text, because gRPC wraps no cause, and neither does a %v.
+var doubtful = []string{
+	ErrAbandoned.Error(), context.DeadlineExceeded.Error(), context.Canceled.Error(), os.ErrDeadlineExceeded.Error(),
+	"code = DeadlineExceeded", "code = Canceled",
+}
+
+// leavesDoubt reports whether an action's error, or any that it wraps, says only that the action was
+// cut short. To record that as a failure would send callers to pay some other way.
+func leavesDoubt(err error) bool {
+	switch err.(type) {
+	case nil:
+		return false
+	case *UnknownOutcomeError, *InProgressError, *NotRecordedError:
+		return true
+	}
+	if timeout, ok := err.(interface{ Timeout() bool }); ok && timeout.Timeout() {
+		return true
+	}
+	if errors.Is(err, ErrAbandoned) || errors.Is(err, ErrUnavailable) || errors.Is(err, ErrClosed) || errors.Is(err, context.Canceled) ||
+		slices.ContainsFunc(doubtful, func(words string) bool { return strings.Contains(err.Error(), words) }) {
+		return true
+	}
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		return slices.ContainsFunc(joined.Unwrap(), leavesDoubt)
+	}
+	return leavesDoubt(errors.Unwrap(err))
+}
+
+// abandoned is [ErrAbandoned] with the action's error. It does not pass for the errors of a call that
+// the action made itself, such as [ErrUnavailable], because from Once those say that nothing has run.
+type abandoned struct{ cause error }
+
+func (e abandoned) Error() string {
+	if errors.Is(e.cause, ErrAbandoned) {
+		return e.cause.Error()
+	}
+	return ErrAbandoned.Error() + ": " + e.cause.Error()
+}
+
+func (e abandoned) Is(target error) bool {
+	nothingRan := target == ErrUnavailable || target == ErrClosed || target == ErrDenied || target == ErrInvalid || target == ErrMismatch
+	return target == ErrAbandoned || !nothingRan && errors.Is(e.cause, target)
+}
+
+func (e abandoned) As(target any) bool {
+	switch target.(type) {
+	case **FailedError, **InProgressError, **NotRecordedError, **UnknownOutcomeError:
+		return false
+	}
+	return errors.As(e.cause, target)
 }
 
 // follow goes from the decision of slot n along the claims to a result or a failure.

@@ -15,6 +15,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/verdict-project/verdict/client"
 )
 
@@ -92,13 +95,12 @@ func TestOnceWritesTheLayoutThatOtherLanguagesRead(t *testing.T) {
 	}
 }
 
-func TestAFailureIsReplayedAndSoIsAResultThatIsTooLarge(t *testing.T) {
+func TestAFailureIsReplayed(t *testing.T) {
 	t.Parallel()
 	c, ctx, declined := connect(t, endpoints), within(t, patience), errors.New("declined")
 	for want, action := range map[string]client.Action{
-		"declined":  func(context.Context, int) ([]byte, error) { return nil, declined },
-		"too large": func(context.Context, int) ([]byte, error) { return make([]byte, 65001), nil },
-		"éé":        func(context.Context, int) ([]byte, error) { return nil, errors.New(strings.Repeat("é", 1<<16)) },
+		"declined": func(context.Context, int) ([]byte, error) { return nil, declined },
+		"éé":       func(context.Context, int) ([]byte, error) { return nil, errors.New(strings.Repeat("é", 1<<16)) },
 	} {
 		name := freshSlot()
 		_, first := c.Once(ctx, name, request, action)
@@ -165,6 +167,41 @@ func TestAnAbandonedOrInterruptedRunRecordsNothingButAFinishedOneOutlivesItsCall
 		leave()
 		return numbered(ctx, fence)
 	}))
+}
+
+// late is a context whose deadline has passed, and whose timer has not yet fired.
+type late struct {
+	context.Context
+	passed atomic.Bool
+}
+
+func (l *late) Deadline() (time.Time, bool) {
+	if l.passed.Load() {
+		return time.Now(), true
+	}
+	return l.Context.Deadline()
+}
+
+func TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing(t *testing.T) {
+	t.Parallel()
+	c := connect(t, endpoints)
+	for way, end := range map[string]func(*late) error{
+		"the caller's deadline": func(ctx *late) error { ctx.passed.Store(true); return io.ErrUnexpectedEOF },
+		"a deadline of its own": func(*late) error { return fmt.Errorf("paying: %v", context.DeadlineExceeded) },
+		"a deadline in gRPC":    func(*late) error { return status.Error(codes.DeadlineExceeded, "") },
+		"a closing client":      func(*late) error { return client.ErrUnavailable },
+		"a run within the run":  func(*late) error { return &client.InProgressError{Fence: 7} },
+		"too large a result":    func(*late) error { return nil },
+	} {
+		ctx, name := &late{Context: within(t, patience)}, freshSlot()
+		_, err := c.Once(ctx, name, request, func(context.Context, int) ([]byte, error) { return make([]byte, 65001), end(ctx) })
+		if _, other := errors.AsType[*client.InProgressError](err); !errors.Is(err, client.ErrAbandoned) || errors.Is(err, client.ErrUnavailable) || other {
+			t.Errorf("%s: got the error %v, want only an abandoned run", way, err)
+		}
+		if recorded, err := c.Read(within(t, patience), name+"/once/1"); !errors.Is(err, client.ErrUndecided) {
+			t.Errorf("%s: recorded %q, with the error %v", way, recorded, err)
+		}
+	}
 }
 
 // ErrUnavailable says that nothing has run, so a caller may go on to pay some other way.

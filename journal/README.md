@@ -109,6 +109,13 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
 - [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
 - [Removing a new node that never came could hang](bug-removal-never-ends.md)
+- [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)
+- [`once` recorded a success as a failure](bug-once-records-success-as-failure.md)
+- [`once` recorded a wrapped interrupt as a failure](bug-once-records-interruption-as-failure.md)
+- [Python's `take_over=True` ran a finished action again](bug-python-take-over-true.md)
+- [Node took anything for a key](bug-key-that-is-no-string.md)
+- [A closing Python client said that nothing had run](bug-python-close-during-once.md)
+- [Closing a Python client in a signal handler hung](bug-python-close-in-signal-handler.md)
 
 ## Words
 

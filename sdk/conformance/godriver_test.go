@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/client"
@@ -41,6 +43,9 @@ func driveGoClient() {
 		switch known, _ := calls.Load(number); op {
 		case "end":
 			known.(*goCall).ending <- args
+		case "close":
+			c.Close()
+			fmt.Println(number + "\tclosed")
 		case "cancel":
 			known.(*goCall).cancel()
 		default:
@@ -113,14 +118,23 @@ func (g *goCall) invoke(ctx context.Context, op string, args []string) []result 
 func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver string) (client.Result, error) {
 	action := func(_ context.Context, fence int) ([]byte, error) {
 		g.say(result{"running", strconv.Itoa(fence)})
-		switch end := <-g.ending; end[0] {
-		case "return":
-			return []byte(end[1]), nil
-		case "abandon":
-			return nil, client.ErrAbandoned
-		default:
-			return nil, errors.New(end[1])
+		end := <-g.ending
+		how, value := end[0], end[1]
+		err := cmp.Or(map[string]error{
+			"abandon": client.ErrAbandoned, "time out": syscall.ETIMEDOUT, "cancel": context.Canceled,
+			"interrupt": errors.New("rpc error: code = Canceled desc = "), "no answer": client.ErrUnavailable,
+		}[how], errors.New(value))
+		switch {
+		case how == "return":
+			return []byte(value), nil
+		case how == "nothing":
+			return nil, nil
+		case value == "wrapped":
+			return nil, fmt.Errorf("no payment: %w", err)
+		case value == "among others":
+			return nil, errors.Join(syscall.EINVAL, err)
 		}
+		return nil, err
 	}
 	if fence, _ := strconv.Atoi(takeOver); fence > 0 {
 		return g.client.TakeOver(ctx, name, request, fence, action)

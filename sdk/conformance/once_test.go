@@ -1,12 +1,17 @@
 package conformance
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 // once takes over from a fence, unless that is 0.
@@ -21,7 +26,7 @@ func (c *call) running(t *testing.T, fence int) *call {
 	return c
 }
 
-// end makes the action "return", "fail" or "abandon".
+// end makes the action "return" the value, or "fail" with it. TestOnceRecordsAFailureOnlyIfTheActionFailed has the other ways.
 func (c *call) end(how, value string) *call {
 	c.send("end", 0, how, value)
 	return c
@@ -47,7 +52,6 @@ func TestOnceRunsOnceAndEveryLanguageReplaysIt(t *testing.T) {
 		everyone[name] = c.driver(t, name)
 	}
 	forEach(t, clients, func(t *testing.T, name string) {
-		const tooLarge = "the action succeeded, but its result is too large to record"
 		d, binary, long := everyone[name], "\x00\xff\nonce/1 failure\n", "x"+strings.Repeat("é", 40_000)
 		for i, story := range []struct {
 			how, value    string
@@ -57,7 +61,8 @@ func TestOnceRunsOnceAndEveryLanguageReplaysIt(t *testing.T) {
 			{"return", "", result{"ran", "", "1"}, result{"replayed", "", "1"}},
 			{"fail", "déclinée", result{"Failed", "déclinée", "1"}, result{"Failed", "déclinée", "1"}},
 			{"fail", long, result{"Failed", long[:64_999], "1"}, result{"Failed", long[:64_999], "1"}},
-			{"return", long[:65_001], result{"Failed", tooLarge, "1"}, result{"Failed", tooLarge, "1"}},
+			{"return", long[:65_000], result{"ran", long[:65_000], "1"}, result{"replayed", long[:65_000], "1"}},
+			{"nothing", "", result{"ran", "", "1"}, result{"replayed", "", "1"}},
 		} {
 			job := name + "/" + strconv.Itoa(i)
 			owner := d.once(job, 0, patience).running(t, 1)
@@ -81,6 +86,136 @@ func TestOnceRunsOnceAndEveryLanguageReplaysIt(t *testing.T) {
 		d.once(name+"/abandoned", 0, patience).running(t, 1).end("abandon", "").result().is(t, "Abandoned")
 		d.inProgress(t, name+"/abandoned", 1)
 	})
+}
+
+// A caller who is told "failed" pays some other way, and no takeover can mend that.
+func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	forEach(t, clients, func(t *testing.T, name string) {
+		d := c.driver(t, name)
+		endings := [][2]string{{"return", strings.Repeat("x", 65_001)}}
+		if name != "go" && name != "java" { // whose types allow neither
+			endings = append(endings, [2]string{"object"}, [2]string{"surrogate"})
+		}
+		for _, wrapping := range []string{"", "wrapped", "among others"} {
+			for _, how := range []string{"abandon", "time out", "cancel", "interrupt", "no answer"} {
+				endings = append(endings, [2]string{how, wrapping})
+			}
+			d.once(name+" fails "+wrapping, 0, patience).running(t, 1).end("fail", wrapping).result().is(t, "Failed")
+		}
+		for _, ending := range endings {
+			job := fmt.Sprintf("%s %s %.12s", name, ending[0], ending[1])
+			got := d.once(job, 0, patience).running(t, 1).end(ending[0], ending[1]).result()
+			want := "Abandoned"
+			if name == "asyncio" && ending == [2]string{"cancel"} {
+				want = "cancelled" // as asyncio requires
+			}
+			if recorded := c.holds(job + "/once/1"); got.kind() != want || recorded.kind() != "Undecided" {
+				t.Errorf("%s: the owner was told %.200q, and the record is %.200q", job, []string(got), []string(recorded))
+			}
+		}
+
+		owner := d.once(name+" closes", 0, patience).running(t, 1)
+		d.begin("close", 0).result().is(t, "closed")
+		owner.end("return", "paid").result().is(t, "NotRecorded", "1")
+	})
+}
+
+// Callers in every language take each name over from each other, while nodes fail and connections break.
+func TestTakeoversUnderFaultsKeepThePromisesOfOnce(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	type record struct {
+		runs    []int    // the fences that actions were given
+		answers []result // whether it failed, the value, and the fence
+	}
+	var mu sync.Mutex
+	records := make([]record, 60)
+	var callers sync.WaitGroup
+	var networks []*relays
+	gates := make([]chan struct{}, len(records)) // so that all callers come to a name together
+	for i := range gates {
+		gates[i] = make(chan struct{})
+	}
+	for _, name := range clients {
+		network := c.startRelays(t)
+		networks = append(networks, network)
+		d := c.driver(t, name, network.environment...)
+		d.read(name).is(t, "Undecided")
+		for i := range records {
+			callers.Go(func() {
+				<-gates[i]
+				// Every third name is never taken over.
+				job, mayTakeOver := "job "+strconv.Itoa(i), i%3 > 0
+				for began, fence := time.Now(), 0; time.Since(began) < 2*patience; {
+					call := d.once(job, fence, 300*time.Millisecond+time.Since(began)/4)
+					r := call.result()
+					if r.kind() == "running" {
+						own, _ := strconv.Atoi(r[1])
+						mu.Lock()
+						records[i].runs = append(records[i].runs, own)
+						mu.Unlock()
+						how := []string{"return", "fail", "abandon"}[rand.N(2+i%3/2)]
+						time.Sleep(rand.N(time.Second) / time.Duration(own))
+						r = call.end(how, "run "+r[1]).result()
+					}
+					switch r.kind() {
+					case "ran", "replayed", "Failed":
+						mu.Lock()
+						defer mu.Unlock()
+						records[i].answers = append(records[i].answers, result{fmt.Sprint(r.kind() == "Failed"), r[1], r[2]})
+						return
+					case "InProgress":
+						if mayTakeOver {
+							fence, _ = strconv.Atoi(r[1])
+						} else if time.Since(began) > 3*time.Second { // the winner of the claim may never have heard
+							return
+						}
+					case "Abandoned", "NotRecorded", "Unavailable", "OutcomeUnknown":
+					default:
+						t.Errorf("%s, %s: got %q", name, job, []string(r))
+						return
+					}
+				}
+				t.Errorf("%s got no answer for %s", name, job)
+			})
+		}
+	}
+	for i, gate := range gates {
+		close(gate)
+		switch i {
+		case 10:
+			localtest.Apply(t, c.Cluster, "kill", 0)
+		case 20:
+			localtest.Apply(t, c.Cluster, "pause", 1)
+		case 40:
+			localtest.Apply(t, c.Cluster, "resume", 1)
+		}
+		networks[i%len(networks)].reset()
+		time.Sleep(50 * time.Millisecond)
+	}
+	callers.Wait()
+
+	takeovers := 0
+	for i, r := range records {
+		slices.Sort(r.runs)
+		if len(slices.Compact(slices.Clone(r.runs))) != len(r.runs) || i%3 == 0 && len(r.runs) > 1 {
+			t.Errorf("job %d ran with the fences %v", i, r.runs)
+		}
+		for _, fence := range r.runs {
+			if claim := c.holds(fmt.Sprintf("job %d/once/%d", i, fence-1)); !strings.HasPrefix(claim[1], "once/1 claim ") {
+				t.Errorf("job %d ran with the fence %d, which follows %q", i, fence, []string(claim))
+			}
+		}
+		for _, answer := range r.answers {
+			if last := strconv.Itoa(slices.Max(append(r.runs, 0))); !slices.Equal(answer, result{r.answers[0][0], "run " + last, last}) {
+				t.Errorf("job %d ran with the fences %v, and its callers were told %q", i, r.runs, r.answers)
+			}
+		}
+		takeovers += max(len(r.runs)-1, 0)
+	}
+	if takeovers == 0 {
+		t.Error("no run was taken over, so this showed nothing")
+	}
 }
 
 func TestAnOwnerIsKilledAtEachStepOfOnce(t *testing.T) {

@@ -1,9 +1,6 @@
 package conformance
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -21,10 +18,5 @@ with verdict.Client() as client:
 `
 
 func TestAPythonClientWorksOnBothSidesOfAFork(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	python := exec.Command("timeout", "60", filepath.Join(installed(t), "python/bin/python"), "-c", forking)
-	python.Env = append(os.Environ(), endpoints(c.Endpoints()...), "VERDICT_CA="+c.file("ca.pem"), c.credential(certificate))
-	if output, err := python.CombinedOutput(); err != nil {
-		t.Errorf("%v: %s", err, output)
-	}
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", forking)
 }

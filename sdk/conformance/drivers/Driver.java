@@ -8,12 +8,14 @@ import io.github.verdictproject.client.VerdictException;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -36,6 +38,10 @@ public class Driver {
       List<byte[]> args = Arrays.stream(words).skip(3).map(HexFormat.of()::parseHex).toList();
       switch (words[1]) {
         case "end" -> endings.remove(number).complete(args);
+        case "close" -> {
+          shared.close();
+          System.out.println(number + "\tclosed");
+        }
         case "cancel" -> callers.get(number).interrupt();
         default -> threads.execute(() -> {
           callers.put(number, Thread.currentThread());
@@ -70,11 +76,31 @@ public class Driver {
     endings.put(number, ending);
     System.out.println(number + "\t" + word("running", fence));
     byte[] value = ending.get().get(1);
-    return switch (text(ending.get().get(0))) {
-      case "return" -> value;
-      case "abandon" -> throw new VerdictException.Abandoned("", null);
-      default -> throw new IOException(text(value));
+    String how = text(ending.get().get(0));
+    if (how.equals("return") || how.equals("nothing")) {
+      return how.equals("return") ? value : null;
+    }
+    Exception error = switch (how) {
+      case "abandon" -> new VerdictException.Abandoned("", null);
+      case "time out" -> new HttpTimeoutException("");
+      case "cancel" -> new CancellationException();
+      case "interrupt" -> new InterruptedException();
+      case "no answer" -> noAnswer();
+      default -> new IOException(text(value));
     };
+    var group = new IOException("no payment");
+    group.addSuppressed(error);
+    throw Map.of("wrapped", new IOException("no payment", error), "among others", (Exception) group).getOrDefault(text(value), error);
+  }
+
+  static Exception noAnswer() {
+    var closed = VerdictClient.fromEnvironment();
+    closed.close();
+    try {
+      throw new AssertionError(closed.read("slot"));
+    } catch (VerdictException.Unavailable e) {
+      return e;
+    }
   }
 
   static String describe(Supplier<?> call) {

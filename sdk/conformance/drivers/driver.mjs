@@ -25,8 +25,17 @@ async function act(number, fence) {
   const ending = new Promise(resolve => (calls.get(number).end = resolve));
   say(number, [['running', fence]]);
   const [how, value] = await ending;
-  if (`${how}` === 'return') return value;
-  throw `${how}` === 'abandon' ? new verdict.AbandonError() : new Error(`${value}`);
+  const results = {return: value, nothing: undefined, object: {receipt: 7}, surrogate: '\ud800'};
+  if (`${how}` in results) return results[how];
+  const error = {
+    'abandon': new verdict.AbandonError(),
+    'time out': new DOMException('', 'TimeoutError'),
+    'cancel': AbortSignal.abort().reason,
+    'interrupt': Object.assign(new Error(), {code: 'ECONNABORTED'}),
+    'no answer': new verdict.UnavailableError('the client is closed'),
+  }[how] ?? new Error(`${value}`);
+  if (`${value}` === 'wrapped') throw new Error('no payment', {cause: error});
+  throw `${value}` === 'among others' ? new AggregateError([new Error(), error], 'no payment') : error;
 }
 
 async function list(prefix, options) {
@@ -56,6 +65,10 @@ createInterface({input: process.stdin}).on('line', async line => {
   const [number, op, timeout, ...words] = line.split('\t');
   const args = words.map(word => Buffer.from(word, 'hex'));
   if (op === 'end') return calls.get(number).end(args);
+  if (op === 'close') {
+    client.close();
+    return say(number, [['closed']]);
+  }
   if (op === 'cancel') return calls.get(number).abort.abort();
   const abort = new AbortController();
   calls.set(number, {abort});

@@ -3,7 +3,7 @@ import asyncio
 import queue
 import sys
 import threading
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import CancelledError, ThreadPoolExecutor
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -68,16 +68,26 @@ def invoke(client: Any, op: str, timeout: float, args: list[bytes], action: obje
     return getattr(client, op)(args[0].decode(), timeout=timeout)
 
 
-def end_action(how: bytes, value: bytes) -> bytes:
-    if how == b"return":
-        return value
-    raise verdict.Abandon() if how == b"abandon" else RuntimeError(value.decode())
+def end_action(how: bytes, value: bytes) -> Any:
+    results = {b"return": value, b"nothing": None, b"object": {"receipt": 7}, b"surrogate": "\ud800"}
+    if how in results:
+        return results[how]
+    errors = {
+        b"abandon": verdict.Abandon(), b"time out": TimeoutError(), b"cancel": CancelledError(), b"interrupt": InterruptedError(),
+        b"no answer": verdict.Unavailable("the client is closed"),
+    }
+    error = errors.get(how, RuntimeError(value.decode()))
+    if value == b"wrapped":
+        raise RuntimeError("no payment") from error
+    if value == b"among others" and sys.version_info >= (3, 11):
+        raise ExceptionGroup("no payment", [ValueError(), error])
+    raise error
 
 
 endings: dict[str, "queue.Queue[list[bytes]]"] = {}
 
 
-def act(number: str, fence: int) -> bytes:
+def act(number: str, fence: int) -> Any:
     ending = endings[number] = queue.Queue()
     say(number, ("running", fence))
     return end_action(*ending.get())
@@ -94,6 +104,9 @@ def serve_sync() -> None:
         for number, op, timeout, args in map(parse, sys.stdin):
             if op == "end":
                 endings[number].put(args)
+            elif op == "close":
+                client.close()
+                say(number, ("closed",))
             else:
                 threads.submit(call, number, op, timeout, args)
 
@@ -116,6 +129,9 @@ async def serve_asyncio() -> None:
             number, op, timeout, args = parse(line.decode())
             if op == "end":
                 endings[number].put(args)
+            elif op == "close":
+                await client.close()
+                say(number, ("closed",))
             elif op == "cancel":
                 calls[number].cancel()
             else:

@@ -208,17 +208,23 @@ export class Client {
   /**
    * Runs `action(fence)` if nobody has claimed the name, and gives every caller its result.
    *
-   * An error from the action is recorded for good and thrown as FailedError, unless it is an AbandonError or the
-   * signal has aborted. Also throws MismatchError, InProgressError and NotRecordedError. `takeOver` is the fence of
+   * An error from the action is recorded for good and thrown as FailedError, unless the signal has aborted, or the
+   * error is or comes from an AbandonError, a timeout, a cancellation or a call to Verdict that got no answer. Those
+   * throw AbandonError, and so does a result that cannot be recorded.
+   *
+   * Also throws MismatchError, InProgressError and NotRecordedError. `takeOver` is the fence of
    * an InProgressError whose owner you take for dead. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.
    */
   async once(name: string, request: Data, action: Action, options: CallOptions & {takeOver?: number} = {}): Promise<Outcome> {
-    return once(this, name, bytesOf(request), async fence => bytesOf(await action(fence)), options.takeOver, limitOf(options));
+    return once(this, name, bytesOf(request), action, options.takeOver, limitOf(options));
   }
 }
 
-function limitOf({timeout, signal}: CallOptions, byDefault = DEFAULT_TIMEOUT): Limit {
+function limitOf(options: CallOptions, byDefault = DEFAULT_TIMEOUT): Limit {
+  // A key or a fence in place of the options, or options that were not awaited, would be passed over in silence.
+  if (typeof options !== 'object' || 'then' in options) throw new InvalidError('give the options as an object, such as {key}');
+  const {timeout, signal} = options;
   return {deadline: performance.now() + (timeout ?? byDefault), signal};
 }
 
@@ -267,8 +273,8 @@ function nameOf(slot: string): string {
 }
 
 function keyOf(key: string | undefined): string {
-  if (key && !/^[!-~]([ -~]{0,126}[!-~])?$/.test(key)) {
-    throw new InvalidError('a key must be up to 128 characters of printable ASCII, with no space at either end');
+  if (key != null && !(typeof key === 'string' && /^([!-~]([ -~]{0,126}[!-~])?)?$/.test(key))) {
+    throw new InvalidError('a key must be a string of up to 128 characters of printable ASCII, with no space at either end');
   }
   return key || randomUUID();
 }

@@ -49,7 +49,10 @@ export class NotRecordedError extends VerdictError {
   }
 }
 
-/** Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow. */
+/**
+ * Thrown by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow.
+ * `once` throws it too, for an action that was cut short or whose result cannot be recorded.
+ */
 export class AbandonError extends Error {
   override name = 'AbandonError';
 }

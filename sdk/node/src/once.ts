@@ -1,11 +1,13 @@
 // The steps of `once`. docs/once.md gives the layout that all packages share.
 import {createHash} from 'node:crypto';
 import {hostname} from 'node:os';
+import {isUint8Array} from 'node:util/types';
 
 import type {Client, Data} from './client.js';
 import type {Limit} from './cluster.js';
 import {
-  AbandonError, FailedError, InProgressError, InvalidError, MismatchError, NotRecordedError, UnavailableError, UndecidedError,
+  AbandonError, FailedError, InProgressError, InvalidError, MismatchError, NotRecordedError, OutcomeUnknownError, UnavailableError,
+  UndecidedError,
 } from './errors.js';
 
 const CLAIM = /^once\/1 claim [0-9a-f]{64}\n$/;
@@ -15,8 +17,8 @@ const MAX_NAME = 480;
 const MAX_OWNER = 256;
 const MAX_BODY = 65_000;
 
-/** What `once` runs. `fence` is 1 for the first run, and one more after each takeover. */
-export type Action = (fence: number) => Data | Promise<Data>;
+/** What `once` runs. `fence` is 1 for the first run, and one more after each takeover. To return nothing is the empty result. */
+export type Action = (fence: number) => Data | void | Promise<Data | void>;
 
 /** The recorded result of `once`. It came from the run numbered `fence`, and `ran` says whether that was this call's. */
 export interface Outcome {
@@ -26,9 +28,12 @@ export interface Outcome {
 }
 
 export async function once(
-  client: Client, name: string, request: Buffer, action: (fence: number) => Promise<Buffer>, takeOver: number | undefined, limit: Limit,
+  client: Client, name: string, request: Buffer, action: Action, takeOver: number | undefined, limit: Limit,
 ): Promise<Outcome> {
-  if (!name || Buffer.byteLength(name) > MAX_NAME) throw new InvalidError(`the name must have 1 to ${MAX_NAME} bytes`);
+  if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
+    throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
+  }
+  if (typeof action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
   if (takeOver !== undefined && !(Number.isSafeInteger(takeOver) && takeOver >= 1)) {
     throw new InvalidError('takeOver must be the fence of a run in progress, which is at least 1');
   }
@@ -52,18 +57,20 @@ export async function once(
   const ownFence = won ? ++number : undefined;
   let ownError: unknown;
   if (ownFence) {
-    let result: Buffer | undefined;
-    let end: Data;
+    let returned: unknown;
+    let failure: string | undefined;
     try {
-      result = await action(ownFence);
-      end = result.length > MAX_BODY
-        ? `${FAILURE}the action succeeded, but its result is too large to record`
-        : Buffer.concat([Buffer.from(RESULT), result]);
+      returned = await action(ownFence);
     } catch (error) {
-      if (error instanceof AbandonError || limit.signal?.aborted) throw error;
+      if (error instanceof AbandonError) throw error;
+      if (limit.signal?.aborted || leavesDoubt(error)) {
+        throw new AbandonError('the action was cut short, and may have taken effect', {cause: error});
+      }
       ownError = error;
-      end = FAILURE + cut(error instanceof Error ? error.message || error.name : String(error), MAX_BODY);
+      failure = FAILURE + cut(error instanceof Error ? error.message || error.name : String(error), MAX_BODY);
     }
+    const result = failure ? undefined : resultOf(returned);
+    const end = failure ?? Buffer.concat([Buffer.from(RESULT), result!]);
     ({value} = await client.propose(slot(ownFence), end).catch(error => {
       throw new NotRecordedError(ownFence, result, error);
     }));
@@ -77,9 +84,34 @@ export async function once(
     checkClaim(line);
     value = await client.wait(slot(++number), left()).catch(error => {
       const late = error instanceof UndecidedError || error instanceof UnavailableError;
-      throw late ? new InProgressError(number, body.toString(), error) : error;
+      // To an owner, DeniedError would say that nothing has run.
+      throw late || ownFence ? new InProgressError(number, body.toString(), error) : error;
     });
   }
+}
+
+/** A result that cannot be recorded is still no failure, so its run is abandoned. */
+function resultOf(returned: unknown): Buffer {
+  const data = returned ?? '';
+  if (typeof data === 'string' ? /\p{Cs}/u.test(data) : !isUint8Array(data)) {
+    throw new AbandonError('the action succeeded, but its result cannot be recorded; return a Uint8Array or valid text');
+  }
+  const result = Buffer.from(data as Data);
+  if (result.length > MAX_BODY) throw new AbandonError('the action succeeded, but its result is too large to record');
+  return result;
+}
+
+/** Says whether an error, or any behind it, shows only that the action was cut short. */
+function leavesDoubt(error: unknown, seen = new Set<unknown>()): boolean {
+  if (typeof error !== 'object' || error === null || seen.has(error)) return false;
+  seen.add(error);
+  const {name, code, message, cause, errors, error: last, suppressed} = error as Record<string, unknown>;
+  return [AbandonError, UnavailableError, OutcomeUnknownError, InProgressError, NotRecordedError].some(kind => error instanceof kind)
+    // Libraries name their timeouts and cancellations as they like. The message is that of gRPC.
+    || [name, error.constructor?.name].some(text => typeof text === 'string' && /^(Abandon|Abort|Cancell?ed)Error$|Timeout/.test(text))
+    || typeof code === 'string' && /TIMED?OUT|ABORT|^ERR_CANCELED$/.test(code)
+    || typeof message === 'string' && /^(4 DEADLINE_EXCEEDED|1 CANCELLED)\b/.test(message)
+    || [cause, last, suppressed, ...(Array.isArray(errors) ? errors : [])].some(behind => leavesDoubt(behind, seen));
 }
 
 function split(value: Buffer): {line: string; body: Buffer} {

@@ -1,6 +1,8 @@
 """The blocking client: an AsyncClient on a thread of its own."""
 import asyncio
+import contextlib
 import functools
+import inspect
 import os
 import threading
 from collections.abc import Callable, Coroutine, Iterable, Iterator, Sequence
@@ -10,7 +12,7 @@ from typing import Any, TypeVar
 
 from ._client import DEFAULT_TIMEOUT, AsyncClient, to_bytes
 from ._once import Once
-from ._types import Decision, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
+from ._types import Abandon, Decision, Invalid, Listed, Outcome, Page, Proposal, Unavailable, VerdictError
 
 T = TypeVar("T")
 
@@ -80,21 +82,33 @@ class Client:
         self,
         name: str,
         request: bytes | str,
-        action: Callable[[int], bytes | str],
+        action: Callable[[int], bytes | str | None],
         *,
         take_over: int | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:
         """Run `action(fence)` on this thread if nobody has claimed the name. See AsyncClient.once."""
+        if inspect.iscoroutinefunction(action):
+            raise Invalid("this client cannot await an action; use AsyncClient")
         worker = self._worker
-        once = Once(worker.client, name, to_bytes(request), take_over, timeout)
+        once = Once(worker.client, name, to_bytes(request), action, take_over, timeout)
         if fence := worker.run(lambda _: once.claim()):
             try:
-                end: bytes | Exception = to_bytes(action(fence))
+                result: object = action(fence)
             except Exception as error:
-                end = error
-            worker.run(lambda _: once.record(end))
-        return worker.run(lambda _: once.follow())
+                once.raised(error)
+            else:
+                if inspect.isawaitable(result):
+                    raise Abandon("the action returned something to await, which this client cannot do; use AsyncClient")
+                once.returned(result)
+            try:
+                worker.run(lambda _: once.record())
+            except Unavailable as closed:  # which would say that nothing has run
+                raise once.not_recorded() from closed
+        try:
+            return once.outcome() or worker.run(lambda _: once.follow())
+        except Unavailable as closed:
+            raise once.in_progress() from closed
 
 
 class _Worker:
@@ -102,17 +116,18 @@ class _Worker:
 
     def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None) -> None:
         self.client = AsyncClient(endpoints, ca=ca, credential=credential)
-        self._lock = threading.Lock()
+        self._submitting = threading.RLock()  # a signal handler may call while its own thread holds this
         self._loop: asyncio.AbstractEventLoop | None = None
         self._closed = False
+        self._closing = asyncio.Event()
 
     def run(self, call: Callable[[AsyncClient], Coroutine[Any, Any, T]]) -> T:
-        with self._lock:
+        with self._submitting:
             if self._closed:
                 raise Unavailable("the client is closed")
             if not self._loop:
-                self._loop = asyncio.new_event_loop()
-                threading.Thread(target=self._serve, args=[self._loop], name="verdict", daemon=True).start()
+                self._start()
+            assert self._loop
             result = asyncio.run_coroutine_threadsafe(call(self.client), self._loop)
         try:
             return result.result()
@@ -120,13 +135,26 @@ class _Worker:
             result.cancel()  # after a KeyboardInterrupt
 
     def close(self) -> None:
-        with self._lock:
-            if self._loop and not self._closed:
-                self._loop.call_soon_threadsafe(self._loop.stop)
-            self._closed = True
+        """Take no lock and wait for nothing, since a signal handler may have interrupted `run`."""
+        self._closed = True
+        if self._loop:
+            with contextlib.suppress(RuntimeError):  # the loop has ended
+                self._loop.call_soon_threadsafe(self._closing.set)
+
+    def _start(self) -> None:
+        try:
+            loop = asyncio.new_event_loop()
+            threading.Thread(target=self._serve, args=[loop], name="verdict", daemon=True).start()
+        except (OSError, RuntimeError) as error:
+            raise Unavailable(f"the client cannot start its thread: {error}") from error
+        self._loop = loop  # only now, or later calls would wait for a loop that nobody runs
+        if self._closed:
+            self.close()
 
     def _serve(self, loop: asyncio.AbstractEventLoop) -> None:
-        loop.run_forever()
+        loop.run_until_complete(self._closing.wait())
+        with self._submitting:
+            pass  # each call that found the client open is now in the loop, and no other will come
         loop.run_until_complete(self._drain())
         loop.close()
 

@@ -1,6 +1,7 @@
 """The client for asyncio, which the blocking one wraps."""
 import asyncio
 import base64
+import inspect
 import json
 import math
 import re
@@ -98,7 +99,7 @@ class AsyncClient:
         self, proposals: Iterable[Proposal | tuple[str, bytes | str]], *, timeout: float = DEFAULT_TIMEOUT
     ) -> list[Decision | VerdictError]:
         """Propose in bulk, which is no transaction. Each gets what `propose` would return or raise, in order."""
-        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in (Proposal(*p) for p in proposals)]
+        checked = [Proposal(_name(p.slot), _value(p.value), _key(p.key)) for p in map(_proposal, proposals)]
         calls = [{"propose": {"slot": p.slot, "value_base64": _base64(p.value), "key": p.key}} for p in checked]
         return [
             _proposal_error(result, p.slot, p.key or "", in_doubt)
@@ -180,24 +181,31 @@ class AsyncClient:
         self,
         name: str,
         request: bytes | str,
-        action: Callable[[int], Awaitable[bytes | str]],
+        action: Callable[[int], Awaitable[bytes | str | None] | bytes | str | None],
         *,
         take_over: int | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:
         """Run `action(fence)` if nobody has claimed the name, and give every caller its result.
 
-        An exception from the action is recorded for good and raised as Failed, unless it is Abandon. Also raises
-        Mismatch, InProgress and NotRecorded. `take_over` is the fence of an InProgress whose owner you take for dead.
+        An exception from the action is recorded for good and raised as Failed, unless it is or comes from Abandon, a
+        timeout, a cancellation or a call to Verdict that got no answer. Those raise Abandon, and so does a result that
+        cannot be recorded. None is the empty result.
+
+        Also raises Mismatch, InProgress and NotRecorded. `take_over` is the fence of an InProgress whose owner you take for dead.
         The timeout does not limit the action. Read docs/once.md for what this cannot promise.
         """
-        once = Once(self, name, to_bytes(request), take_over, timeout)
+        once = Once(self, name, to_bytes(request), action, take_over, timeout)
         if fence := await once.claim():
             try:
-                end: bytes | Exception = to_bytes(await action(fence))
+                result: object = action(fence)
+                while inspect.isawaitable(result):
+                    result = await result
             except Exception as error:
-                end = error
-            await asyncio.shield(once.record(end))
+                once.raised(error)
+            else:
+                once.returned(result)
+            await asyncio.shield(once.record())
         return await once.follow()
 
 
@@ -237,6 +245,12 @@ def _parts(indexes: list[int], texts: list[str]) -> Iterator[list[int]]:
     yield part
 
 
+def _proposal(given: Proposal | tuple[str, bytes | str]) -> Proposal:
+    if not isinstance(given, (tuple, list)):  # a dict would be unpacked into its keys
+        raise Invalid("give each proposal as a Proposal, or as a pair of slot and value")
+    return Proposal(*given)
+
+
 def _name(slot: str) -> str:
     if not 1 <= len(to_bytes(slot)) <= 512 or _CONTROL.search(slot):
         raise Invalid("a slot's name must be 1 to 512 bytes of UTF-8 without control characters")
@@ -250,8 +264,8 @@ def _value(value: bytes | str) -> bytes:
 
 
 def _key(key: str | None) -> str:
-    if key and not _KEY.fullmatch(key):
-        raise Invalid("a key must be up to 128 characters of printable ASCII, with no space at either end")
+    if key is not None and not (isinstance(key, str) and (not key or _KEY.fullmatch(key))):
+        raise Invalid("a key must be text of up to 128 characters of printable ASCII, with no space at either end")
     return key or secrets.token_hex(16)
 
 

@@ -122,4 +122,7 @@ class NotRecorded(VerdictError):
 
 
 class Abandon(Exception):
-    """Raised by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow."""
+    """Raised by an action that cannot tell whether it took effect. Nothing is recorded, so a takeover can follow.
+
+    `once` raises it too, for an action that was cut short or whose result cannot be recorded.
+    """

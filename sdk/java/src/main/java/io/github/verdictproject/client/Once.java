@@ -11,18 +11,28 @@ import io.github.verdictproject.client.VerdictException.InProgress;
 import io.github.verdictproject.client.VerdictException.Invalid;
 import io.github.verdictproject.client.VerdictException.Mismatch;
 import io.github.verdictproject.client.VerdictException.NotRecorded;
+import io.github.verdictproject.client.VerdictException.OutcomeUnknown;
 import io.github.verdictproject.client.VerdictException.Unavailable;
 import io.github.verdictproject.client.VerdictException.Undecided;
+import java.io.InterruptedIOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.nio.channels.AsynchronousCloseException;
 import java.nio.charset.CodingErrorAction;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
+import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CancellationException;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The steps of one call of {@code once}. docs/once.md gives the layout that all packages share. */
 final class Once {
@@ -31,6 +41,10 @@ final class Once {
   private static final int MAX_NAME = 480;
   private static final int MAX_OWNER = 256;
   private static final int MAX_BODY = 65_000;
+  private static final Pattern TIMEOUT = Pattern.compile("Timeout|DeadlineExceeded");
+  private static final List<Class<?>> CUT_SHORT = List.of(
+      Abandoned.class, CancellationException.class, InterruptedIOException.class, AsynchronousCloseException.class,
+      Unavailable.class, OutcomeUnknown.class, InProgress.class, NotRecorded.class);
 
   /** The value of one slot. */
   private record Entry(String line, byte[] body) {
@@ -75,6 +89,9 @@ final class Once {
 
   /** Claims the slot with this number, which is 0 or the fence to take over from. */
   Outcome claim(long number, Action action) {
+    if (action == null) {
+      throw new Invalid("the action is null");
+    }
     if (number > 0) {
       try {
         checkClaim(Entry.parse(client.withTimeout(left()).read(slot(number - 1))));
@@ -95,16 +112,20 @@ final class Once {
     byte[] result = null;
     Entry end;
     try {
-      result = Objects.requireNonNull(action.run(ownFence), "the action succeeded, but returned null");
-      end = result.length <= MAX_BODY
-          ? new Entry(RESULT, result)
-          : Entry.of(FAILURE, "the action succeeded, but its result is too large to record", MAX_BODY);
+      result = Objects.requireNonNullElse(action.run(ownFence), new byte[0]);
+      if (result.length > MAX_BODY) {
+        throw new Abandoned("the action succeeded, but its result is too large to record", null);
+      }
+      end = new Entry(RESULT, result);
     } catch (Abandoned e) {
       throw e;
     } catch (Exception e) {
-      if (e instanceof InterruptedException || Thread.currentThread().isInterrupted()) {
+      Set<Throwable> causes = causes(e, Collections.newSetFromMap(new IdentityHashMap<>()));
+      if (causes.stream().anyMatch(InterruptedException.class::isInstance)) {
         Thread.currentThread().interrupt();
-        throw new Abandoned("the action was interrupted", e);
+      }
+      if (Thread.currentThread().isInterrupted() || causes.stream().anyMatch(Once::leavesDoubt)) {
+        throw new Abandoned("the action was cut short, and may have taken effect", e);
       }
       ownError = e;
       end = Entry.of(FAILURE, Objects.requireNonNullElse(e.getMessage(), e.toString()), MAX_BODY);
@@ -114,6 +135,23 @@ final class Once {
     } catch (RuntimeException e) {
       throw new NotRecorded(ownFence, result, e.getCause());
     }
+  }
+
+  /** Adds an exception and all behind it to a set. */
+  private static Set<Throwable> causes(Throwable e, Set<Throwable> found) {
+    if (e != null && found.add(e)) {
+      causes(e.getCause(), found);
+      Arrays.stream(e.getSuppressed()).forEach(suppressed -> causes(suppressed, found));
+    }
+    return found;
+  }
+
+  /** Says whether an exception shows only that the action was cut short. */
+  private static boolean leavesDoubt(Throwable e) {
+    // Timeouts have no common class, and gRPC has one class for every status.
+    return CUT_SHORT.stream().anyMatch(kind -> kind.isInstance(e))
+        || Stream.<Class<?>>iterate(e.getClass(), Objects::nonNull, Class::getSuperclass).anyMatch(kind -> TIMEOUT.matcher(kind.getSimpleName()).find())
+        || e.getMessage() != null && e.getMessage().matches("(?s)(DEADLINE_EXCEEDED|CANCELLED)(: .*)?");
   }
 
   private Outcome follow(long number, Entry entry) {
@@ -128,8 +166,9 @@ final class Once {
       checkClaim(entry);
       try {
         entry = Entry.parse(client.await(slot(++number), left()));
-      } catch (Undecided | Unavailable e) {
-        throw new InProgress(number, new String(entry.body, UTF_8), e);
+      } catch (VerdictException e) {
+        // To an owner, Denied would say that nothing has run.
+        throw ownFence > 0 || e instanceof Undecided || e instanceof Unavailable ? new InProgress(number, new String(entry.body, UTF_8), e) : e;
       }
     }
   }

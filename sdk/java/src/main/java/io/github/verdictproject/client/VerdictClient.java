@@ -251,8 +251,11 @@ public final class VerdictClient implements AutoCloseable {
   /**
    * Runs the action on this thread if nobody has claimed the name, and gives every caller its result.
    *
-   * <p>An exception from the action is recorded for good and thrown as Failed, unless it is Abandoned or comes from an
-   * interrupt. Also throws Mismatch, InProgress and NotRecorded. The timeout does not limit the action.
+   * <p>An exception from the action is recorded for good and thrown as Failed, unless it is or comes from Abandoned, an
+   * interrupt, a timeout, a cancellation or a call to Verdict that got no answer. Those throw Abandoned, and so does a
+   * result of over 65,000 bytes. Null is the empty result.
+   *
+   * <p>Also throws Mismatch, InProgress and NotRecorded. The timeout does not limit the action.
    * Read docs/once.md for what this cannot promise.
    */
   public Outcome once(String name, byte[] request, Action action) {

@@ -1,0 +1,11 @@
+# Python's `take_over=True` ran a finished action again
+
+**How it showed.** It gave a second result for one name.
+
+**Cause.** `True` passed for 1, and was written into the slot's name as `once/True`. So was `1.0`.
+
+**Fix.** The fence must be an `int`. In every language an action that cannot be called is refused before the claim.
+
+**Test.** `TestAnArgumentOfTheWrongTypeIsRefusedAndDecidesNothing`.
+
+**Cost.** None.
