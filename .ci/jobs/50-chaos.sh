@@ -6,14 +6,14 @@ go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 scripted=()
 for workload in old-disk rolled-back-machine split long-cut hung-at-start; do
-	"$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
+	.ci/judged "$out/verdict" chaos "$workload" --out "$out/$workload" >"$out/$workload.txt" 2>&1 &
 	scripted+=($!)
 done
 
 # Three rounds of as many seeds as the machine has room for, up to 24 in all.
 parallel=$(($(nproc) < 32 ? $(nproc) / 4 : 8))
 status=0
-"$out/verdict" chaos --runs $((3 * parallel)) --parallel $parallel --duration 15s --out "$out" || status=1
+.ci/judged "$out/verdict" chaos --runs $((3 * parallel)) --parallel $parallel --duration 15s --out "$out" || status=1
 
 for run in "${scripted[@]}"; do wait "$run" || status=1; done
 cat "$out"/*.txt

@@ -6,6 +6,6 @@ out=$(mktemp -d)
 go build -tags baddisk -o "$out/verdict" ./cmd/verdict
 
 for workload in far-outage three-return; do
-	echo "$out/verdict chaos $workload --out $out/$workload"
+	echo ".ci/judged $out/verdict chaos $workload --out $out/$workload"
 done | .ci/together $(($(nproc) / 10))
 rm -rf "$out"

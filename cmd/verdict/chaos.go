@@ -55,7 +55,8 @@ To load it from several machines, give each --record, and then run 'chaos judge'
 Faults of disks, which most seeds have, need Go and Verdict's source in the
 working directory, or a binary built with -tags baddisk.
 
-Exit 0: no promise was broken. Exit 3: one was.`,
+Exit 0: no promise was broken. Exit 3: one was. Exit 4: the run is inconclusive,
+since the recorder stalled, left requests unsent or ran out of files.`,
 		Example: `  verdict chaos --seed 7
   verdict chaos old-disk
   verdict chaos frozen-majority --tls --pin --http 2
@@ -105,7 +106,8 @@ func newJudgeCommand() *cobra.Command {
 		Long: `Check together the records that several machines made of one cluster. Without
 --fault-log no deadline is judged. See audit/README.md.
 
-Exit 0: no promise was broken. Exit 3: one was.`,
+Exit 0: no promise was broken. Exit 3: one was. Exit 4: the records are
+inconclusive, since a recorder stalled, left requests unsent or ran out of files.`,
 		Example: `  verdict chaos judge record.1 record.2 --fault-log faults.json`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, records []string) (err error) {
@@ -129,6 +131,9 @@ Exit 0: no promise was broken. Exit 3: one was.`,
 			}
 			if err := o.print(cmd, report, false); err != nil || report.Kept() {
 				return err
+			}
+			if !report.Broke() {
+				return exit(exitUnknown, errors.New("inconclusive: "+report.Doubts()))
 			}
 			return exit(exitNo, errors.New("a promise was broken"))
 		},
@@ -165,8 +170,7 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 		if o.parallel > 1 {
 			return nil, usagef("--pin gives the nodes cores of their own, so runs cannot be --parallel")
 		}
-		largest := slices.MaxFunc(workloads, func(a, b *workload.Workload) int { return a.Nodes - b.Nodes })
-		if target.Cores, err = local.SetAsideCores(largest.Nodes); err != nil {
+		if target.Cores, err = local.SetAsideCores(mostNodes(workloads)); err != nil {
 			return nil, err
 		}
 	}
@@ -199,6 +203,14 @@ func (o *chaosOptions) plan(cmd *cobra.Command, args []string) ([]chaos.Config, 
 		runs = append(runs, cfg)
 	}
 	return runs, err
+}
+
+// mostNodes returns how many nodes the largest of the workloads has, with those that will join.
+func mostNodes(workloads []*workload.Workload) (most int) {
+	for _, w := range workloads {
+		most = max(most, len(local.Healthy(w.Nodes, w.Faults)))
+	}
+	return most
 }
 
 // target says which cluster the runs are about: one of their own, or a running one.
@@ -247,7 +259,7 @@ func (o *chaosOptions) runAll(cmd *cobra.Command, runs []chaos.Config) error {
 	group, ctx := errgroup.WithContext(cmd.Context())
 	group.SetLimit(max(o.parallel, 1))
 	var printing sync.Mutex
-	var broken []string
+	var broken, inconclusive []string
 	for _, cfg := range runs {
 		group.Go(func() error {
 			report, err := runChaos(ctx, cfg)
@@ -256,8 +268,10 @@ func (o *chaosOptions) runAll(cmd *cobra.Command, runs []chaos.Config) error {
 			}
 			printing.Lock()
 			defer printing.Unlock()
-			if !report.Kept() {
+			if report.Broke() {
 				broken = append(broken, report.Name)
+			} else if !report.Kept() {
+				inconclusive = append(inconclusive, report.Name)
 			}
 			return o.print(cmd, report, len(runs) > 1)
 		})
@@ -267,6 +281,9 @@ func (o *chaosOptions) runAll(cmd *cobra.Command, runs []chaos.Config) error {
 	}
 	if len(broken) > 0 {
 		return exit(exitNo, fmt.Errorf("%d of %d runs broke a promise: %v; see %s", len(broken), len(runs), broken, o.out))
+	}
+	if len(inconclusive) > 0 {
+		return exit(exitUnknown, fmt.Errorf("%d of %d runs were inconclusive: %v; see %s", len(inconclusive), len(runs), inconclusive, o.out))
 	}
 	if len(runs) > 1 {
 		cmd.PrintErrf("No promise broken in %d runs. Their timelines are in %s.\n", len(runs), o.out)

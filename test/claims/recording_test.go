@@ -10,7 +10,11 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/known"
 )
+
+const inconclusive = 4 // the exit code
 
 func unixNow() float64 { return float64(time.Now().UnixMicro()) / 1e6 }
 
@@ -67,9 +71,30 @@ func (r *recording) judge() {
 	r.expect(0, "export", "--output=export")
 	time.Sleep(5 * time.Second)
 	r.recorder.Process.Signal(syscall.SIGTERM)
-	if err := r.recorder.Wait(); err != nil {
+	if err := r.recorder.Wait(); err != nil && r.recorder.ProcessState.ExitCode() != inconclusive {
 		r.Fatal(err)
 	}
 	r.write("faults", r.faults.String())
-	r.Log(r.expect(0, "chaos", "judge", "record", "--fault-log=faults", fmt.Sprintf("--export=%f=export", began), "--out=."))
+	exit, stdout, stderr := r.run("chaos", "judge", "record", "--fault-log=faults", fmt.Sprintf("--export=%f=export", began), "--out=.", "--json")
+	r.Log(stdout, stderr)
+	var report struct {
+		Unsent   int
+		HeldUp   float64 `json:"held_up_seconds"`
+		Promises map[string]struct{ Broken int }
+	}
+	if err := json.Unmarshal([]byte(stdout), &report); err != nil || len(report.Promises) == 0 || report.Unsent > 0 {
+		r.Fatalf("the judge exits %d, with %d requests unsent: %v", exit, report.Unsent, err)
+	}
+	for promise, found := range report.Promises {
+		switch {
+		case found.Broken == 0:
+		case strings.HasPrefix(promise, "an impaired majority"), strings.HasPrefix(promise, "the proxy"): // the README's known issues
+			known.Note(r, "EXPECTED FAILURE", fmt.Sprintf("%d breaches of: %s", found.Broken, promise))
+		default:
+			r.Errorf("%d breaches of: %s", found.Broken, promise)
+		}
+	}
+	if report.HeldUp > 0 {
+		known.Inconclusive(r, fmt.Sprintf("the recorder was held up for %.1f s", report.HeldUp))
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/proxy"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 const (
@@ -41,7 +42,7 @@ const (
 	GRPC     = "grpc"
 	Batch    = "batch"
 	GoClient = "go"
-	Proxy    = "proxy"
+	Proxy    = history.Proxy
 )
 
 // Kinds lists the kinds of client. AllClients is a mix of them, in which each entry sends a twentieth of the
@@ -64,6 +65,9 @@ type clients struct {
 	proxy    *load.HTTP    // nil unless the mix has one
 	patience time.Duration // for one node
 	inUse    atomic.Pointer[[]int]
+	// spareFiles is how many more files the probes and the calls to the proxy may take, beside the load's connections.
+	spareFiles atomic.Int64
+	loadFiles  int
 
 	mu      sync.Mutex
 	winners []winner // of the load's slots, in the order in which they were told
@@ -155,7 +159,7 @@ func (c *clients) drive(ctx context.Context, w workload.Workload, prefix string,
 	last.Seconds = (24 * time.Hour).Seconds()
 	w.Phases, w.Faults = append(w.Phases[:len(w.Phases)-1:len(w.Phases)-1], last), nil
 	cfg := load.Config{Workload: &w, Prefix: prefix, Policy: load.Policy{Patience: c.patience, Timeout: max(loadPatience, c.patience), Attempts: 2}}
-	budget := &connections{nodes: c.nodes, most: loadConnections}
+	budget := &connections{nodes: c.nodes, most: c.loadFiles}
 	for line := range c.asked() {
 		cfg.Targets = append(cfg.Targets, loadTarget{c, line, mix, budget})
 	}
@@ -185,14 +189,15 @@ func (l loadTarget) Ask(ctx context.Context, r *workload.Request) load.Answer {
 	node, kind := nodes[len(nodes)-1-l.number%len(nodes)], l.mix[int(r.Pick>>16)%len(l.mix)]
 	if kind == HTTP1 || kind == Batch {
 		if !l.budget.take(node) {
-			now := time.Now()
-			l.unsent.Add(1)
-			l.add(history.Request{Node: node, Client: kind, Slot: r.Slot, Start: now, End: now, Outcome: history.Unsent})
-			return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
+			return l.notSent(kind, node, r.Slot)
 		}
 		defer l.budget.release()
 	}
-	a := l.askBy(ctx, kind, node, *r)
+	ask := l.askBy
+	if kind == Proxy {
+		ask = l.askWithSpareFiles
+	}
+	a := ask(ctx, kind, node, *r)
 	if a.Outcome == load.Won && r.Key != "" {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -201,12 +206,34 @@ func (l loadTarget) Ask(ctx context.Context, r *workload.Request) load.Answer {
 	return a
 }
 
+// notSent records a request for which there is no connection.
+func (c *clients) notSent(kind string, node int, slot string) load.Answer {
+	now := time.Now()
+	c.unsent.Add(1)
+	c.add(history.Request{Node: node, Client: kind, Slot: slot, Start: now, End: now, Outcome: history.Unsent})
+	return load.Answer{Outcome: load.Silent, Err: errors.New("not sent: too many requests are in flight")}
+}
+
 // ask makes one request, of a node over HTTP/1.1 or of the Go client, and records it.
 func (c *clients) ask(ctx context.Context, node int, r workload.Request) load.Answer {
 	if node == history.AnyNode {
 		return c.askBy(ctx, GoClient, node, r)
 	}
 	return c.askBy(ctx, HTTP1, node, r)
+}
+
+// askWithSpareFiles is askBy, unless that would leave the process short of files. It needs some to start nodes
+// and to carry their links.
+func (c *clients) askWithSpareFiles(ctx context.Context, kind string, node int, r workload.Request) load.Answer {
+	need := map[string]int64{HTTP1: 1, Batch: 1, Proxy: 2}[kind] // both ends of a connection to the proxy are here
+	defer c.spareFiles.Add(need)
+	if c.spareFiles.Add(-need) >= 0 || need == 0 {
+		return c.askBy(ctx, kind, node, r)
+	}
+	if kind == Proxy {
+		node = history.AnyNode
+	}
+	return c.notSent(kind, node, r.Slot)
 }
 
 // askBy makes one request with a kind of client, and records it.
@@ -280,7 +307,7 @@ func outcome(a load.Answer) history.Outcome {
 		return history.Shed
 	case a.Status != 0:
 		return history.Garbled
-	case errors.Is(a.Err, syscall.EMFILE), errors.Is(a.Err, syscall.ENFILE), errors.Is(a.Err, syscall.EADDRNOTAVAIL):
+	case outOfFiles(a.Err), errors.Is(a.Err, syscall.EADDRNOTAVAIL):
 		return history.Unsent
 	case errors.Is(a.Err, context.DeadlineExceeded), errors.Is(a.Err, context.Canceled), errors.As(a.Err, &network) && network.Timeout():
 		return history.NoAnswer
@@ -288,6 +315,13 @@ func outcome(a load.Answer) history.Outcome {
 		return history.Refused
 	}
 	return history.Disconnected
+}
+
+// shareFiles divides the files that the process may open, and keeps a twentieth back.
+func (c *clients) shareFiles() {
+	room := socket.MakeRoom()
+	c.loadFiles = min(loadConnections, room*3/4)
+	c.spareFiles.Store(int64(room - c.loadFiles - room/20))
 }
 
 // loadConnections is the most that the load keeps open. In an outage every request

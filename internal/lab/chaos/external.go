@@ -294,9 +294,12 @@ func (l *readyPoller) judgeReadiness(node int, reaches []history.Reach, found hi
 			voting = voting && history.Covered(r.Voting, s.From-history.Settling, s.From+history.Patience)
 			stranded = stranded && history.Covered(r.Stranded, s.From-history.Patience, s.To)
 		}
+		inDoubt := slices.ContainsFunc(reaches[0].Stalls, func(stall history.Span) bool {
+			return stall.From < s.To && stall.To > s.From-history.Settling
+		})
 		switch {
 		case voting && s.State != ready:
-			found.Broke(history.Readiness, history.Breach{At: s.From, What: fmt.Sprintf("node %d is not ready, though it must vote", node)})
+			found.Broke(history.Readiness, history.Breach{At: s.From, InDoubt: inDoubt, What: fmt.Sprintf("node %d is not ready, though it must vote", node)})
 		case stranded && s.State == ready:
 			found.Broke(history.Readiness, history.Breach{At: s.From, What: fmt.Sprintf("node %d is ready, though it hears no majority", node)})
 		case voting || stranded:

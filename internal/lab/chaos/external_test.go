@@ -59,11 +59,11 @@ func TestARunningClusterIsHeldToTheDeadlinesThatItsFaultLogLeaves(t *testing.T) 
 	}
 
 	told, misled := reports[0], reports[1]
-	if !told.Kept() || len(told.Effects) != 2 || told.Effects[0].HTTP.Unanswered == 0 || told.Effects[1].ReadyAfter == 0 {
+	if len(told.Effects) != 2 || told.Effects[0].HTTP.Unanswered == 0 || told.Effects[1].ReadyAfter == 0 {
 		t.Error(told)
 	}
-	// No deadline is judged for some seconds after the machine has been held up.
-	if misled.Findings[history.StaysUp].Broken != 1 || misled.Findings[history.Progress].Broken == 0 && misled.HeldUpSeconds == 0 {
+	if misled.Findings[history.StaysUp].Broken != 1 || misled.Findings[history.Progress].Broken == 0 {
 		t.Error(misled)
 	}
+	expectAPass(t, told)
 }

@@ -3,11 +3,15 @@ package chaos
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -58,7 +62,10 @@ func (r *run) play(ctx context.Context) error {
 }
 
 func (r *run) mend(ctx context.Context) error {
-	for _, f := range mending(r.members()) {
+	// A dead machine whose seats are being handed over stays dead.
+	state := r.rig.State()
+	staying := slices.DeleteFunc(r.members(), func(n int) bool { return state[n].Role == local.Leaving && state[n].Process == local.Down })
+	for _, f := range mending(staying) {
 		if err := r.strike(ctx, f); err != nil {
 			return err
 		}
@@ -170,28 +177,35 @@ func (r *run) watchDeadlines(ctx context.Context) {
 		now := r.now()
 		recent := r.stateLog.since(now - interval - clientPatience - history.Settling)
 		last, _ := recent.current()
-		// The last two seconds are left for the next round, since a stall of this machine is known only once
-		// it is over.
-		for _, burst := range r.history.Missed(recent.reach(now, last.everyNode()), now-history.Patience) {
-			r.say("BROKEN: %s", burst)
+		for _, burst := range r.history.Missed(recent.reach(now, last.everyNode()), now) {
+			r.say("MISSED: %s", burst)
 		}
 	}
 }
 
-// watchMachine notes when this machine fails to run a process, or to flush a
-// file, within a quarter of a second. The nodes share its processors and its
-// disk, so they were not up then in any sense that a promise could rest on.
-// It asks no node, so a node that is merely slow gets no excuse from it.
-func (r *run) watchMachine(ctx context.Context, scratch *os.File) {
+// watchRecorder notes when this process fails to run for a quarter of a second, or cannot open a file. If the
+// nodes share its machine, a flush that takes as long counts too. It asks no node, so a node that is merely slow
+// cannot put a run in doubt.
+func (r *run) watchRecorder(ctx context.Context, scratch *os.File) {
 	const limit = 250 * time.Millisecond
-	last := r.now()
+	last, flush := r.now(), r.sharesMachine()
 	every(ctx, watchInterval, func() {
-		_, _ = scratch.WriteAt([]byte{1}, 0) // only the time that it takes matters
-		_ = scratch.Sync()
+		if flush {
+			_, _ = scratch.WriteAt([]byte{1}, 0) // only the time that it takes matters
+			_ = scratch.Sync()
+		}
+		file, err := os.Open(os.DevNull)
+		if err == nil {
+			file.Close()
+		}
 		now := r.now()
-		if now-last > watchInterval+limit {
+		if now-last > watchInterval+limit || outOfFiles(err) {
 			r.stateLog.hostStall(history.Span{From: last, To: now})
 		}
 		last = now
 	})
+}
+
+func outOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,8 +17,10 @@ import (
 // story is what callers saw of one slot, and the faults meanwhile, on the nodes a, b, c and so on.
 type story struct {
 	// Each fault is "FROM UNTIL DO/UNDO NODES [OTHERS]", and they are parted by ";". A time may be a range, A..B.
+	// DO may end in "=" and its milliseconds, or for a loss its share.
 	faults string
-	// Each request is "START END NODE WHAT OUTCOME ANSWER". WHAT is KEY=VALUE, "read", "wait" (for 1 s) or "readyz".
+	// Each request is "START END NODE WHAT OUTCOME ANSWER". WHAT is KEY=VALUE, "read", "wait" (for 1 s), "readyz",
+	// or "stall" (of the recorder).
 	requests string
 	broken   history.Promise
 }
@@ -42,7 +45,9 @@ func (s story) faultLog() (log []byte) {
 		for i, verbs := range strings.Split(words[2], "/") {
 			times := strings.Split(words[i], "..")
 			for verb := range strings.SplitSeq(verbs, "+") {
-				log = fmt.Appendf(log, `{"at_s": %f, "until_s": %f, "do": %q, "nodes": %s, "to": %s}`,
+				verb, amount, _ := strings.Cut(verb, "=")
+				log = fmt.Appendf(log, `{%q: %s, `, cmp.Or(map[string]string{"loss": "share"}[verb], "ms"), cmp.Or(amount, "0"))
+				log = fmt.Appendf(log, `"at_s": %f, "until_s": %f, "do": %q, "nodes": %s, "to": %s}`,
 					1.8e9+at(times[0]).Seconds(), 1.8e9+at(times[len(times)-1]).Seconds(), verb, numbered(words[3]), numbered(words[4]))
 			}
 		}
@@ -50,8 +55,16 @@ func (s story) faultLog() (log []byte) {
 	return log
 }
 
-// judge deals the requests out to two record files, as if from two machines, and judges those.
 func (s story) judge(t *testing.T, nodes int, exports ...Export) {
+	t.Helper()
+	report := s.report(t, nodes, exports...)
+	if s.broken == "" && !report.Kept() || s.broken != "" && (!report.Broke() || !slices.Equal(report.Findings.Broken(), []history.Promise{s.broken})) {
+		t.Errorf("want broken: %q\n%s", s.broken, report)
+	}
+}
+
+// report deals the requests out to two record files, as if from two machines, and judges those.
+func (s story) report(t *testing.T, nodes int, exports ...Export) *Report {
 	t.Helper()
 	outcomes := map[string]history.Outcome{
 		"timeout": history.NoAnswer, "broken": history.Disconnected, "unsent": history.Unsent,
@@ -84,6 +97,11 @@ func (s story) judge(t *testing.T, nodes int, exports ...Export) {
 			state := map[string]readiness{"200": ready, "503": unready}[w[4]]
 			sum.Polls = append(sum.Polls, poll{history.Span{From: at(w[0]), To: at(w[1])}, r.Node, state})
 			continue
+		case w[3] == "stall":
+			sum.Stalls = append(sum.Stalls, history.Span{From: at(w[0]), To: at(w[1])})
+			continue
+		case w[2] == "proxy":
+			r.Client = Proxy
 		case w[3] == "wait":
 			r.Wait = time.Second
 		case w[4] == "unsent":
@@ -95,9 +113,7 @@ func (s story) judge(t *testing.T, nodes int, exports ...Export) {
 	must(t, files[0].finish(sum), files[1].finish(sum), os.WriteFile(faults, s.faultLog(), 0o644))
 	report, err := Judge(Config{FaultLog: faults, Dir: dir}, paths, exports)
 	must(t, err)
-	if got := report.Findings.Broken(); s.broken == "" && len(got) > 0 || s.broken != "" && !slices.Equal(got, []history.Promise{s.broken}) {
-		t.Errorf("want broken: %q\n%s", s.broken, report)
-	}
+	return report
 }
 
 func must(t *testing.T, errs ...error) {
@@ -131,7 +147,6 @@ func TestEachRuleOfSafetyCanFailInMergedRecords(t *testing.T) {
 		"the only proposal loses":     {"", "1 2 a k=x 200 x", history.OneWinner},
 		"undecided after it was told": {"", win + "2.001 3 b read 404 -", history.Linearizable},
 		"a wait ends early":           {"", win + "0 0.5 b wait 404 -", history.WellFormed},
-		"a request is not sent":       {"3 9 kill/start b", win + "4 4 b read unsent -", history.AllSent},
 	})
 }
 
@@ -181,6 +196,49 @@ func TestDeadlinesFollowFromTheFaultLog(t *testing.T) {
 		"not ready while it copies":           {"10 20 kill+wipe/start a", "70 70 a readyz 503 -", ""},
 		"not ready when it should have ended": {"10 20 kill+wipe/start a", "90 90 a readyz 503 -", history.Readiness},
 	})
+}
+
+func TestOnlyWhatLeavesNoTimeForAnAnswerExcusesAMajority(t *testing.T) {
+	const refused, impaired = "30 30.5 a read 503 -", history.ImpairedProgress
+	judgeAll(t, 5, map[string]story{
+		"flushes of 250 ms":          {"10 40 slow-disk=250/mend-disk a,b,c", refused, history.Progress},
+		"of 200 ms, far apart":       {"10 40 slow-disk=200/mend-disk a,b,c; 10 40 delay=50/delay a,b", refused, history.Progress},
+		"of 250 ms, far apart":       {"10 40 slow-disk=250/mend-disk a,b,c; 10 40 delay=50/delay a,b", refused, impaired},
+		"of 450 ms":                  {"10 40 slow-disk=450/mend-disk a,b,c", refused, impaired},
+		"of a second":                {"10 40 slow-disk=1000/mend-disk a,b,c", refused, ""},
+		"slow reads":                 {"10 40 slow-reads=1/mend-disk a,b,c", refused, impaired},
+		"a few lost packets":         {"10 40 loss=0.0001/loss a", refused, impaired},
+		"one in five":                {"10 40 loss=0.2/loss a", refused, ""},
+		"a long link":                {"10 40 delay=300/delay a", refused, impaired},
+		"a round trip of a second":   {"10 40 delay=500/delay a", refused, ""},
+		"damaged, and not yet ready": {"10 11 kill+corrupt/start a; 15 40 kill/start d,e", refused, ""},
+		"damaged, and ready again":   {"10 11 kill+corrupt/start a; 15 40 kill/start d,e", "12 12 a readyz 200 -;" + refused, impaired},
+		"the proxy refuses in time":  {"10 40 kill/start c,d,e", "30 31.9 proxy read 503 -", ""},
+		"the proxy refuses late":     {"10 40 kill/start c,d,e", "30 32.1 proxy read 503 -", history.ProxyPrompt},
+	})
+}
+
+func TestARecorderThatFellShortGivesNoPassAndHidesNoBreach(t *testing.T) {
+	const stall, refused = "20 20.3 * stall - -;", " a read 503 -"
+	for name, c := range map[string]struct {
+		requests string
+		breaches int
+		sure     bool
+	}{
+		"it stalled":                   {stall + "1 2 a k=x 201 x", 0, false},
+		"a refusal just after a stall": {stall + "24 24.1" + refused, 1, false},
+		"one before it":                {stall + "19 19.1" + refused, 1, true},
+		"one long after it":            {stall + "26 26.1" + refused, 1, true},
+		"a wrong answer during it":     {stall + win + "20 20.3 b read 200 y", 0, true},
+		"a request was not sent":       {"20 20 a read unsent -", 1, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			report := story{requests: c.requests}.report(t, 5)
+			if report.Kept() || report.Broke() != c.sure || report.Findings[history.Progress].Broken != c.breaches {
+				t.Error(report)
+			}
+		})
+	}
 }
 
 func TestAMinorityMayTellOnlyWhatItCanHaveHeard(t *testing.T) {

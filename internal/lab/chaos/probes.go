@@ -139,7 +139,9 @@ func (w *prober) question(ctx context.Context, node int, p workload.Request) {
 // timer, which would leave a short one no time for an answer, so it is given none.
 func (w *prober) ask(ctx context.Context, node int, r workload.Request) load.Answer {
 	if kind := pick(w.mix); len(w.mix) > 1 && node != history.AnyNode && (r.Wait == 0 || kind != GoClient) {
-		return w.askBy(ctx, kind, node, r)
+		return w.askWithSpareFiles(ctx, kind, node, r)
+	} else if node != history.AnyNode {
+		return w.askWithSpareFiles(ctx, HTTP1, node, r)
 	}
 	return w.clients.ask(ctx, node, r)
 }

@@ -38,6 +38,7 @@ type summary struct {
 	Decisions    int
 	Unsent       int64
 	Findings     history.Findings // from reading back
+	Stalls       []history.Span   // of the recorder
 }
 
 type recordFile struct {
@@ -153,6 +154,9 @@ func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.
 		for _, seen := range s.Polls {
 			seen.From, seen.To = seen.From+offset, seen.To+offset
 			o.polls = append(o.polls, seen)
+		}
+		for _, stall := range s.Stalls {
+			r.stateLog.hostStall(history.Span{From: stall.From + offset, To: stall.To + offset})
 		}
 		for group, holders := range s.Held {
 			o.held[group] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.held[group], holders))))

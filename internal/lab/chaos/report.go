@@ -16,9 +16,9 @@ type Report struct {
 	Requests  int64   `json:"requests"`
 	Unsent    int64   `json:"unsent"`    // for want of a connection
 	Decisions int     `json:"decisions"` // that some client was told
-	// HeldUpSeconds is for how long the machine itself kept the nodes from
-	// running or flushing. No promise about time is judged across that.
+	// HeldUpSeconds is for how long the recorder could not run, flush or open a file.
 	HeldUpSeconds float64          `json:"held_up_seconds"`
+	CutShort      string           `json:"cut_short,omitempty"` // why the recorder could not go on
 	Findings      history.Findings `json:"promises"`
 	Effects       []Effect         `json:"effects,omitempty"` // of the faults in a log
 	Timeline      string           `json:"timeline"`          // the path of the picture
@@ -53,14 +53,34 @@ Waits in ms of proposals on the affected groups, until 5 s after each fault:
    at s      p99   p99.9 longest missed      p99   p99.9 longest missed
 `
 
-// Kept reports whether every promise was kept.
-func (r *Report) Kept() bool { return len(r.Findings.Broken()) == 0 }
+// Kept reports whether the run is a pass: every promise was kept, and the recorder did all its work.
+func (r *Report) Kept() bool { return len(r.Findings.Broken()) == 0 && r.Doubts() == "" }
+
+// Broke reports whether a promise was broken beyond doubt. A run that is neither that nor a pass is inconclusive.
+func (r *Report) Broke() bool { return len(r.Findings.SurelyBroken()) > 0 }
+
+// Doubts says how the recorder fell short, or nothing if it did not.
+func (r *Report) Doubts() string {
+	var doubts []string
+	if r.HeldUpSeconds > 0 {
+		doubts = append(doubts, fmt.Sprintf("the recorder was held up or out of files for %.1f s", r.HeldUpSeconds))
+	}
+	if r.Unsent > 0 {
+		doubts = append(doubts, fmt.Sprintf("%d requests were not sent, for want of connections (share the load among more processes)", r.Unsent))
+	}
+	if r.CutShort != "" {
+		doubts = append(doubts, "the run was cut short: "+r.CutShort)
+	}
+	return strings.Join(doubts, "; ")
+}
 
 // Verdict sums the run up in a few words.
 func (r *Report) Verdict() string {
 	verdict := "no promise broken"
-	if !r.Kept() {
-		verdict = fmt.Sprintf("%d of %d promises BROKEN", len(r.Findings.Broken()), len(r.Findings))
+	if r.Broke() {
+		verdict = fmt.Sprintf("%d of %d promises BROKEN", len(r.Findings.SurelyBroken()), len(r.Findings))
+	} else if !r.Kept() {
+		verdict = "INCONCLUSIVE"
 	}
 	return fmt.Sprintf("%s in %.0f s, %d faults, %d requests and %d decisions", verdict, r.Seconds, r.Faults, r.Requests, r.Decisions)
 }
@@ -78,8 +98,15 @@ func (r *Report) String() string {
 		fmt.Fprintln(&b, e)
 	}
 	for _, p := range r.Findings.Broken() {
-		fmt.Fprintf(&b, "\nBROKEN: %s\n", p)
-		for _, breach := range r.Findings[p].Earliest {
+		f, word := r.Findings[p], "BROKEN"
+		if f.InDoubt == f.Broken {
+			word = "IN DOUBT"
+		}
+		fmt.Fprintf(&b, "\n%s: %s\n", word, p)
+		if f.InDoubt > 0 {
+			fmt.Fprintf(&b, "  The recorder may be to blame for %d of the %d.\n", f.InDoubt, f.Broken)
+		}
+		for _, breach := range f.Earliest {
 			where := "at " + breach.At.Round(time.Millisecond).String()
 			if breach.Slot != "" {
 				where += fmt.Sprintf(", slot %q", breach.Slot)
@@ -87,11 +114,8 @@ func (r *Report) String() string {
 			fmt.Fprintf(&b, "  %s\n    %s\n", where, strings.ReplaceAll(breach.What, "\n", "\n    "))
 		}
 	}
-	if r.Unsent > 0 {
-		fmt.Fprintf(&b, "\n%d more requests were not sent, as all of the load's connections were in use.\n", r.Unsent)
-	}
-	if r.HeldUpSeconds > 0 {
-		fmt.Fprintf(&b, "\nThis machine was held up for %.1f s, across which no deadline was judged.\n", r.HeldUpSeconds)
+	if doubts := r.Doubts(); doubts != "" {
+		fmt.Fprintf(&b, "\nThis run cannot be a pass: %s.\n", doubts)
 	}
 	if r.Timeline != "" {
 		fmt.Fprintf(&b, "\nTimeline: %s\n", r.Timeline)

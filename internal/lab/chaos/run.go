@@ -75,6 +75,7 @@ type run struct {
 	prober    *prober
 	stateLog  *stateLog
 	decisions int       // that some client was told under load
+	cutShort  string    // why the run could not go on, if so
 	external  *external // nil without a FaultLog or a Record
 
 	cluster  *local.Cluster // nil with Endpoints, as is rig
@@ -103,7 +104,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	}
 	data := filepath.Join(r.Dir, "nodes")
 	report, err := r.observeOwnCluster(ctx, data)
-	if err == nil && report.Kept() {
+	if err == nil && len(report.Findings.Broken()) == 0 {
 		err = os.RemoveAll(data)
 	}
 	return report, err
@@ -160,8 +161,17 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		return nil, err
 	}
 	defer r.clients.close()
-	loadEnd, err := r.underLoad(loading)
+	stopWatching, err := r.startWatching(ctx)
 	if err != nil {
+		return nil, err
+	}
+	defer stopWatching()
+	loadEnd, err := r.underLoad(loading, ctx)
+	if outOfFiles(err) && r.external == nil { // a fault was left half done, but the answers so far can be judged
+		stopWatching()
+		r.cutShort = err.Error()
+		return r.judge(loadEnd, loadEnd)
+	} else if err != nil {
 		return nil, err
 	}
 	members := r.members()
@@ -184,11 +194,9 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 		return nil, ctx.Err()
 	}
 	end := r.now()
-	if r.sharesMachine() {
-		end = loadEnd // stalls of the machine were watched for only until then
-	}
+	stopWatching()
 	if o := r.external; r.file != nil {
-		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.polls, loadEnd, end, r.decisions, r.unsent.Load(), r.findings}
+		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.polls, loadEnd, end, r.decisions, r.unsent.Load(), r.findings, r.stateLog.hostStalls}
 		if err := r.file.finish(s); err != nil {
 			return nil, err
 		}
@@ -202,6 +210,7 @@ func (r *run) connect(ctx context.Context) (err error) {
 	if r.clients, err = newClients(r.Endpoints, r.Client, r.origin); err != nil {
 		return err
 	}
+	r.shareFiles()
 	if len(r.Clients) == 0 {
 		r.Clients = []string{HTTP1}
 	}
@@ -222,25 +231,34 @@ func (r *run) connect(ctx context.Context) (err error) {
 	return err
 }
 
-// sharesMachine reports whether a stall of this machine is one of the nodes too, and so
-// excuses them. Nothing is excused in a record that is to be judged elsewhere.
+// sharesMachine reports whether the nodes run on this machine.
 func (r *run) sharesMachine() bool {
-	return r.Record == "" && !slices.ContainsFunc(r.Endpoints, func(endpoint string) bool {
+	return !slices.ContainsFunc(r.Endpoints, func(endpoint string) bool {
 		host, _, _ := net.SplitHostPort(endpoint)
 		return host != "localhost" && !net.ParseIP(host).IsLoopback()
 	})
 }
 
-// underLoad plays the faults with the traffic and the watchers beside them, and
-// returns when the traffic stopped.
-func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
+// startWatching runs watchRecorder until stop is first called.
+func (r *run) startWatching(ctx context.Context) (stop func(), err error) {
 	scratch, err := os.Create(filepath.Join(r.Dir, "pulse"))
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	defer os.Remove(scratch.Name())
-	defer scratch.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { r.watchRecorder(ctx, scratch) })
+	return sync.OnceFunc(func() {
+		cancel()
+		watching.Wait()
+		scratch.Close()
+		os.Remove(scratch.Name())
+	}), nil
+}
 
+// underLoad plays the faults with the traffic and the watchers beside them, and returns when the traffic
+// stopped. Deadlines are judged after that too, so a probe under way is cut short only if probing ends.
+func (r *run) underLoad(ctx, probing context.Context) (end time.Duration, err error) {
 	ctx, stop := context.WithCancel(ctx)
 	var beside sync.WaitGroup
 	var loadErr error
@@ -254,15 +272,8 @@ func (r *run) underLoad(ctx context.Context) (end time.Duration, err error) {
 			stop()
 		}
 	})
-	probing := ctx
-	if !r.sharesMachine() {
-		probing = context.WithoutCancel(ctx) // deadlines are judged after the load too, so no request may be cut short
-	}
 	beside.Go(func() { r.prober.run(probing, ctx) })
 	beside.Go(func() { every(ctx, 20*time.Second, r.dropIdle) })
-	if r.sharesMachine() {
-		beside.Go(func() { r.watchMachine(ctx, scratch) })
-	}
 	if r.external != nil {
 		beside.Go(func() { r.external.watch(ctx) })
 	}
@@ -296,16 +307,11 @@ func (r *run) judge(loadEnd, end time.Duration) (*Report, error) {
 		r.stateLog.hostStalls, r.struck = hostStalls, len(o.log)
 		effects = o.judgeNodes(r.stateLog, cohorts, end, r.findings)
 	}
-	if unsent := r.unsent.Load(); r.cluster == nil && unsent > 0 {
-		r.findings.Broke(history.AllSent, history.Breach{At: loadEnd, What: "it ran out of connections: share it among more processes"})
-	} else if r.cluster == nil {
-		r.findings.Kept(history.AllSent)
-	}
 	served := r.stateLog.judge(cohorts, end, r.findings)
 	report := &Report{
 		Name: r.Workload.Name, Seconds: loadEnd.Seconds(), Faults: r.struck,
 		Requests: r.requests.Load(), Unsent: r.unsent.Load(), Decisions: r.decisions, Findings: r.findings, Effects: effects,
-		Timeline: filepath.Join(r.Dir, "timeline.svg"),
+		CutShort: r.cutShort, Timeline: filepath.Join(r.Dir, "timeline.svg"),
 	}
 	for _, span := range r.stateLog.hostStalls {
 		report.HeldUpSeconds += (span.To - span.From).Seconds()

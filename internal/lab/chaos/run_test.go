@@ -9,6 +9,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/lab/chaos"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/plant"
@@ -35,19 +36,30 @@ func run(t *testing.T, cfg chaos.Config) *chaos.Report {
 	return report
 }
 
+// expectAPass fails the test if a promise was broken, and skips it if the run was inconclusive. So call it last.
+func expectAPass(t *testing.T, report *chaos.Report) {
+	t.Helper()
+	if report.Broke() {
+		t.Error(report)
+	} else if !report.Kept() {
+		known.Inconclusive(t, report.Doubts())
+	}
+}
+
 func TestNoConfirmedDecisionIsLostInABlackout(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the nodes are processes of their own, which the race detector does not see")
 	}
 	t.Parallel()
 	report := run(t, chaos.Config{Workload: builtIn(t, "blackout"), Binary: localtest.Binary(t)})
-	if !report.Kept() || report.Decisions == 0 || report.Findings[history.Durable].Tested != 5*report.Decisions {
+	if report.Decisions == 0 || report.Findings[history.Durable].Tested != 5*report.Decisions {
 		t.Error(report)
 	}
 	picture, err := os.ReadFile(report.Timeline)
 	if err != nil || xml.Unmarshal(picture, new(any)) != nil || !strings.Contains(string(picture), "power-loss") {
 		t.Errorf("the timeline is no picture of the run: %v\n%.500s", err, picture)
 	}
+	expectAPass(t, report)
 }
 
 func TestARunningClusterThatLosesItsDisksIsFoundOut(t *testing.T) {

@@ -21,15 +21,24 @@ const (
 	rebooted
 	// doubted: it may have to catch up, and has not said since that it is ready.
 	doubted
-	// rotten: it holds damage that it may find, and stop voting for, at any time.
-	rotten
 )
 
-// longestDelay is the greatest delay at which a link still counts as connected.
-const longestDelay = 50 * time.Millisecond
+// A majority is sound within the bounds of "How slow is still up" in docs/failures.md.
+const (
+	longestFlush    = 250 * time.Millisecond // over links of up to nearDelay
+	nearDelay       = 5 * time.Millisecond
+	longestFarFlush = 200 * time.Millisecond // over links of up to longestDelay
+	longestDelay    = 50 * time.Millisecond
+)
 
-// longestFlush is the greatest delay of each flush at which a node is still required to vote.
-const longestFlush = 150 * time.Millisecond
+// Beyond those it is impaired, and owes its answers all the same. A disk or a link counts as down only if it
+// alone takes up the two seconds: Paxos needs two flushes in turn, and two round trips. TCP takes 3 s over a
+// packet that is lost four times, which at hopelessLoss happens to one in 10,000.
+const (
+	hopelessDisk  = history.Patience / 2
+	hopelessDelay = history.Patience / 4
+	hopelessLoss  = 0.1
+)
 
 // situation is the faults in force on the cluster at one time.
 type situation struct {
@@ -41,6 +50,12 @@ type situation struct {
 	// leaving has a bit for each node whose process is exiting. It need not answer any more, but may still
 	// send messages.
 	leaving uint64
+	// damaged has one for each node that may find damage in its files, and stop voting, at any time.
+	damaged uint64
+	// replaced has one for each node whose seats all go to one new node.
+	replaced uint64
+	// orImpaired lets impaired nodes and links count towards a majority.
+	orImpaired bool
 }
 
 func firstSituation(healthy local.State) situation {
@@ -56,7 +71,8 @@ func (s situation) after(f workload.Fault) situation {
 	if leaves {
 		f.Do = "pause"
 	}
-	next := situation{s.faults.After(f), slices.Clone(s.memory), slices.Clone(s.harmed), s.tolerance, s.leaving}
+	next := s
+	next.faults, next.memory, next.harmed = s.faults.After(f), slices.Clone(s.memory), slices.Clone(s.harmed)
 	for _, i := range f.Nodes.Numbers {
 		if leaves {
 			next.leaving |= 1 << i
@@ -64,14 +80,17 @@ func (s situation) after(f workload.Fault) situation {
 			next.leaving &^= 1 << i
 		}
 		switch f.Do {
+		case "replace":
+			next.replaced |= 1 << i
+			continue
 		case "wipe":
-			next.memory[i] = doubted
+			next.memory[i], next.damaged = doubted, next.damaged&^(1<<i)
 		case "reboot", "power-loss":
 			next.memory[i] = max(next.memory[i], rebooted)
 		case "restore", "truncate":
 			next.memory[i] = max(next.memory[i], doubted)
 		case "corrupt", "rot":
-			next.memory[i] = rotten
+			next.memory[i], next.damaged = doubted, next.damaged|1<<i
 		default:
 			continue
 		}
@@ -109,13 +128,34 @@ func (s situation) present(node int) bool {
 // votes reports whether a node is required to vote. A node whose memory is worse than worst is not.
 func (s situation) votes(node int, worst memory) bool {
 	n := s.faults[node]
-	working := n.Disk.Flush <= longestFlush && n.Disk == local.DiskCondition{Flush: n.Disk.Flush}
-	return s.awake(node) && n.Role == local.Member && s.memory[node] <= worst && working
+	return s.awake(node) && n.Role == local.Member && s.memory[node] <= worst && s.diskWorks(node)
+}
+
+func (s situation) diskWorks(node int) bool {
+	n := s.faults[node]
+	switch {
+	case n.Disk != local.DiskCondition{Flush: n.Disk.Flush, Read: n.Disk.Read}:
+		return false
+	case s.orImpaired:
+		return max(n.Disk.Flush, n.Disk.Read) < hopelessDisk
+	case n.Disk.Read > 0 || n.Disk.Flush > longestFlush || s.damaged>>node&1 == 1:
+		return false
+	}
+	return n.Disk.Flush <= longestFarFlush || !slices.ContainsFunc(n.Links, func(l local.Link) bool { return l.Delay > nearDelay })
+}
+
+// impaired returns the situation in which impaired nodes and links count too.
+func (s situation) impaired() situation {
+	s.orImpaired = true
+	return s
 }
 
 func (s situation) connected(a, b int) bool {
 	clear := func(from, to int) bool {
 		link := s.faults[from].Links[to]
+		if s.orImpaired {
+			return !link.Cut && link.Loss < hopelessLoss && link.Delay < hopelessDelay
+		}
 		return !link.Cut && link.Loss == 0 && link.Delay <= longestDelay
 	}
 	return clear(a, b) && clear(b, a)
@@ -126,7 +166,10 @@ func (s situation) connected(a, b int) bool {
 // each of the holders' groups has a majority. A seat that is changing hands counts as that of the node that
 // joins or leaves. If there is one node more than a majority, rebooted nodes count too: see docs/failures.md.
 func (s situation) served(client int, holders, few []int) bool {
-	needed := func(node int) bool { return s.faults[node].Role != local.Outside && !slices.Contains(few, node) }
+	needed := func(node int) bool {
+		heirStandsForIt := s.orImpaired && s.replaced>>node&1 == 1
+		return s.faults[node].Role != local.Outside && !slices.Contains(few, node) && !heirStandsForIt
+	}
 	if client != history.AnyNode && !s.awake(client) {
 		return false
 	}

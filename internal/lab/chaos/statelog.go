@@ -19,11 +19,13 @@ type stateLog struct {
 	now func() time.Duration
 	// slowCopies says that catching up has no deadline: a node counts only once it says that it is ready.
 	slowCopies bool
+	// soundOnly leaves out what an impaired majority owes.
+	soundOnly bool
 
 	mu         sync.Mutex
 	periods    []period
 	faults     []workload.Fault // with the times at which they really struck
-	hostStalls []history.Span   // when this machine, and so every node, was held up
+	hostStalls []history.Span   // when the recorder was held up, or had no files left
 }
 
 // period lasts until the next one begins. While a fault is being injected, the cluster may be in any of
@@ -139,7 +141,7 @@ func (c *stateLog) withDeadlines(end time.Duration, holders []int) *stateLog {
 	first := c.periods[0].latest()
 	needs := map[memory][][]int{rebooted: first.smallerMinorities(holders), doubted: first.minorities(holders)}
 	used, overdue, seen := map[int]time.Duration{}, map[int]bool{}, map[int]int{}
-	out := &stateLog{now: c.now, slowCopies: c.slowCopies, faults: slices.Clone(c.faults), hostStalls: slices.Clone(c.hostStalls)}
+	out := &stateLog{now: c.now, slowCopies: c.slowCopies, soundOnly: c.soundOnly, faults: slices.Clone(c.faults), hostStalls: slices.Clone(c.hostStalls)}
 	if c.slowCopies {
 		out.periods = slices.Clone(c.periods)
 		return out
@@ -198,12 +200,15 @@ func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach
 	}
 	all := map[int]history.Reach{}
 	for node := history.AnyNode; node < len(first.faults); node++ {
-		var r history.Reach
+		r := history.Reach{Stalls: c.hostStalls, Awake: []history.Span{{From: c.periods[0].from, To: end}}}
 		// Spans are computed for each set of nodes separately. A promise of progress needs one and the same
 		// majority throughout, and a node whose minority keeps changing can rightly gather a majority's
 		// replies over time.
 		for _, few := range absentees {
 			r.Served = append(r.Served, c.surely(end, func(s situation) bool { return s.served(node, holders, few) })...)
+			if !c.soundOnly {
+				r.Impaired = append(r.Impaired, c.surely(end, func(s situation) bool { return s.impaired().served(node, holders, few) })...)
+			}
 		}
 		for _, few := range sides {
 			if slices.Contains(few, node) {
@@ -211,9 +216,9 @@ func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach
 				r.Unheard = append(r.Unheard, c.surely(end, func(s situation) bool { return s.unheard(few) })...)
 			}
 		}
-		r.Served = without(history.Outermost(r.Served), c.hostStalls)
+		r.Served = history.Outermost(r.Served)
 		if node != history.AnyNode {
-			r.Awake = without(c.surely(end, func(s situation) bool { return s.awake(node) }), c.hostStalls)
+			r.Awake = c.surely(end, func(s situation) bool { return s.awake(node) })
 			r.Voting = overlap(r.Served, c.surely(end, func(s situation) bool { return s.votes(node, sound) && !s.shrinking() }))
 		}
 		all[node] = r
@@ -250,23 +255,6 @@ func (c *stateLog) smallSides(holders []int, few int) (sides [][]int) {
 		}
 	}
 	return sides
-}
-
-// without returns what is left of spans when holes are cut out of them.
-func without(spans, holes []history.Span) []history.Span {
-	for _, hole := range holes {
-		var left []history.Span
-		for _, s := range spans {
-			if s.From < hole.From {
-				left = append(left, history.Span{From: s.From, To: min(s.To, hole.From)})
-			}
-			if s.To > hole.To {
-				left = append(left, history.Span{From: max(s.From, hole.To), To: s.To})
-			}
-		}
-		spans = left
-	}
-	return spans
 }
 
 // cohort is the record of some groups, and the nodes among which their seats are.

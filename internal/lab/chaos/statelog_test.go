@@ -74,7 +74,7 @@ func TestWhenAnswersAreOwed(t *testing.T) {
 		{"stalled disks do not vote", 0, []string{"10 stall-disk 0 1 2", "20 mend-disk 0"}, []int{0, 10, 21, 100}, nil},
 		{"a seat that is changing hands may not vote", 0, []string{"10 kill 3 4", "20 add 5", "30 start 4"}, []int{0, 20, 31, 100}, nil},
 		{"a removed node is not missed", 0, []string{"10 add 5", "11 settle", "12 remove 4", "13 settle", "20 kill 2 3 4"}, []int{0, 20, 14, 100}, nil},
-		{"the machine itself stalls", 0, []string{"50 hostStall"}, []int{0, 50, 51, 100}, nil},
+		{"a stall of the recorder excuses nothing", 0, []string{"50 hostStall"}, []int{0, 100}, nil},
 	} {
 		t.Run(story.name, func(t *testing.T) {
 			reach := tell(story.faults...)[story.node]

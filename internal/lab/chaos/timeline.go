@@ -40,7 +40,7 @@ var stripes = []stripeKind{
 	}},
 	{"links impaired", "#a5d8ff", 1, anyLink(func(l local.Link) bool { return l != local.Link{} })},
 	{"links cut", blue, 1, situation.mostCut},
-	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.memory[n] == rotten }},
+	{"rotten files", "#e599f7", 2, func(s situation, n int) bool { return s.damaged>>n&1 == 1 }},
 	{"bad disk", "#9c36b5", 2, func(s situation, n int) bool { return s.faults[n].Disk != local.DiskCondition{} }},
 }
 
@@ -147,7 +147,7 @@ func (t *timeline) owed(c *stateLog, served []history.Span) {
 		}
 	}
 	t.bars(settled, t.y, 8, green, "a majority has been up and connected for 5 s")
-	t.bars(c.hostStalls, t.y, 8, orange, "the machine itself was held up")
+	t.bars(c.hostStalls, t.y, 8, orange, "the recorder was held up")
 	t.y += 40
 }
 

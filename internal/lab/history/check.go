@@ -53,12 +53,16 @@ func (s slotCheck) judge(p Promise, kept bool, culprit op) bool {
 		s.found.Kept(p)
 		return true
 	}
+	s.broke(p, culprit, false)
+	return false
+}
+
+func (s slotCheck) broke(p Promise, culprit op, inDoubt bool) {
 	what := culprit.String()
 	if len(s.ops) > 1 {
 		what += "\nof these requests:\n" + story(s.ops)
 	}
-	s.found.Broke(p, Breach{At: culprit.end, Slot: s.name, What: what})
-	return false
+	s.found.Broke(p, Breach{At: culprit.end, Slot: s.name, What: what, InDoubt: inDoubt})
 }
 
 // never judges that no request of the slot is wrong.

@@ -17,6 +17,9 @@ import (
 // proxy, which pick nodes themselves and retry until their deadline.
 const AnyNode = -1
 
+// Proxy is the Client of a request made through the proxy, which must answer or refuse as promptly as a node.
+const Proxy = "proxy"
+
 // Outcome is how a request ended.
 type Outcome uint8
 
@@ -36,7 +39,7 @@ const (
 	Undecided
 	// Garbled: the answer was none that the contract allows for this request.
 	Garbled
-	// Unsent: the load had no connection left. Where an answer was owed, it counts as none.
+	// Unsent: the load had no connection left. Where an answer was owed, it is a breach in doubt.
 	Unsent
 	// Disconnected: the connection was refused or broke. A proposal stays open here too.
 	Disconnected
@@ -82,6 +85,7 @@ type op struct {
 	waitMillis int32
 	node       int16
 	outcome    Outcome
+	proxied    bool
 }
 
 // proposal is what wins a slot. Retries share one.
@@ -108,7 +112,11 @@ func (o op) String() string {
 	if o.told() {
 		answer += " " + o.answer.String()
 	}
-	return fmt.Sprintf("%9.4fs to %9.4fs  %-13s  %s: %s", o.start.Seconds(), o.end.Seconds(), asked(int(o.node)), what, answer)
+	who := asked(int(o.node))
+	if o.proxied {
+		who = "the proxy"
+	}
+	return fmt.Sprintf("%9.4fs to %9.4fs  %-13s  %s: %s", o.start.Seconds(), o.end.Seconds(), who, what, answer)
 }
 
 func asked(node int) string {
@@ -138,7 +146,7 @@ func New(origin time.Time) *History {
 func (h *History) Add(r Request) {
 	o := op{
 		start: r.Start.Sub(h.origin), end: r.End.Sub(h.origin),
-		waitMillis: int32(r.Wait.Milliseconds()), node: int16(r.Node), outcome: r.Outcome,
+		waitMillis: int32(r.Wait.Milliseconds()), node: int16(r.Node), outcome: r.Outcome, proxied: r.Client == Proxy,
 	}
 	if r.Propose {
 		o.proposal = proposal{digestOf([]byte(r.Key)), digestOf(r.Value)}

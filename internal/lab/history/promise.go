@@ -21,6 +21,18 @@ const (
 	NoGuess      Promise = "a minority refuses rather than guesses"
 )
 
+// Two deadlines that Verdict is known to miss. They are counted apart, so that a known miss cannot hide a new one.
+const (
+	// ImpairedProgress is Progress where only an impaired majority owes the answer: see Reach.Impaired.
+	ImpairedProgress Promise = "an impaired majority up for 5 s answers within 2 s"
+	ProxyPrompt      Promise = "the proxy answers or refuses within 2 s"
+)
+
+// AboutTime reports whether a promise is a deadline, so that its breach is neither a wrong answer nor a loss.
+func (p Promise) AboutTime() bool {
+	return slices.Contains([]Promise{Progress, ImpairedProgress, Prompt, ProxyPrompt, Recovers, Readiness}, p)
+}
+
 // The promises that take more than the record, and that whoever runs the
 // cluster judges.
 const (
@@ -33,7 +45,6 @@ const (
 const (
 	Readiness Promise = "a node is ready once it must vote, and not in a minority"
 	Exported  Promise = "an export holds, once, all that was told before it"
-	AllSent   Promise = "the load sent every request"
 )
 
 // The rules that the promises rest on, and that only the simulator can see from inside the nodes.
@@ -57,6 +68,8 @@ type Breach struct {
 	At   time.Duration `json:"at_ns"`
 	Slot string        `json:"slot,omitempty"`
 	What string        `json:"what"`
+	// InDoubt says that the recorder may be to blame: it stalled then, or did not send the request.
+	InDoubt bool `json:"in_doubt,omitempty"`
 }
 
 // Finding is what a run shows about one promise. A promise that was never
@@ -64,6 +77,7 @@ type Breach struct {
 type Finding struct {
 	Tested   int      `json:"tested"`
 	Broken   int      `json:"broken"`
+	InDoubt  int      `json:"in_doubt,omitempty"` // how many of the breaches are
 	Earliest []Breach `json:"earliest,omitempty"`
 }
 
@@ -93,13 +107,17 @@ func (f Findings) of(p Promise) *Finding {
 
 // Judged returns the promises that f has, in the order of a report.
 func (f Findings) Judged() []Promise {
-	all := append(slices.Clone(Promises), Readiness, Exported, AllSent, FlushedFirst, Remembers, Chosen, CopiesAll, Converges, ShowsSplit)
+	all := append(slices.Clone(Promises), ImpairedProgress, ProxyPrompt, Readiness, Exported, FlushedFirst, Remembers, Chosen, CopiesAll, Converges, ShowsSplit)
 	return slices.DeleteFunc(all, func(p Promise) bool { return f[p] == nil })
 }
 
 // Broke counts one test that a promise failed.
 func (f Findings) Broke(p Promise, b Breach) {
-	f.of(p).add(&Finding{Tested: 1, Broken: 1, Earliest: []Breach{b}})
+	one := &Finding{Tested: 1, Broken: 1, Earliest: []Breach{b}}
+	if b.InDoubt {
+		one.InDoubt = 1
+	}
+	f.of(p).add(one)
 }
 
 // Add folds other into f.
@@ -114,9 +132,15 @@ func (f Findings) Broken() []Promise {
 	return slices.DeleteFunc(f.Judged(), func(p Promise) bool { return f[p].Broken == 0 })
 }
 
+// SurelyBroken returns those of them that have a breach which is not in doubt.
+func (f Findings) SurelyBroken() []Promise {
+	return slices.DeleteFunc(f.Judged(), func(p Promise) bool { return f[p].Broken == f[p].InDoubt })
+}
+
 func (f *Finding) add(other *Finding) {
 	f.Tested += other.Tested
 	f.Broken += other.Broken
+	f.InDoubt += other.InDoubt
 	f.Earliest = append(f.Earliest, other.Earliest...)
 	slices.SortStableFunc(f.Earliest, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	f.Earliest = f.Earliest[:min(len(f.Earliest), breachesKept)]

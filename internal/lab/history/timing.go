@@ -29,17 +29,24 @@ func Covered(spans []Span, from, to time.Duration) bool {
 // Reach holds the spans of a run in which a node, or the Go client, was certainly in each of these conditions.
 // Spans may overlap. Requests at other times have no deadline.
 type Reach struct {
-	// Awake: its process runs.
+	// Awake: its process runs. For AnyNode, that is the proxy's.
 	Awake []Span
 	// Served: it is awake and connected to one and the same majority of voters,
 	// who are connected to each other.
 	Served []Span
+	// Impaired: the same, but that majority may be slower than docs/failures.md allows for, lose packets,
+	// have had damaged files, or stand beside a seat that is changing hands.
+	Impaired []Span
 	// Voting: it is served, and must be a voter itself.
 	Voting []Span
 	// Stranded: it is in one and the same minority, to which nothing passes.
 	Stranded []Span
 	// Unheard: it is in one and the same minority, from which nothing passes.
 	Unheard []Span
+
+	// Stalls are when the recorder was held up. They excuse nothing, but put in doubt each
+	// breach that would be none if the nodes had been frozen for as long.
+	Stalls []Span
 }
 
 // Outermost sorts spans, and drops each that lies inside another and so adds
@@ -58,7 +65,10 @@ func Outermost(spans []Span) (kept []Span) {
 func outermost(reach map[int]Reach) map[int]Reach {
 	sorted := map[int]Reach{}
 	for node, r := range reach {
-		sorted[node] = Reach{Awake: Outermost(r.Awake), Served: Outermost(r.Served), Stranded: Outermost(r.Stranded), Unheard: Outermost(r.Unheard)}
+		sorted[node] = Reach{
+			Awake: Outermost(r.Awake), Served: Outermost(r.Served), Impaired: Outermost(r.Impaired),
+			Stranded: Outermost(r.Stranded), Unheard: Outermost(r.Unheard), Stalls: r.Stalls,
+		}
 	}
 	return sorted
 }
@@ -69,26 +79,63 @@ func meeting(spans []Span, o op) []Span {
 	return spans[:sort.Search(len(spans), func(i int) bool { return spans[i].From > o.end })]
 }
 
+// without returns what is left of spans when holes are cut out of them.
+func without(spans, holes []Span) []Span {
+	for _, hole := range holes {
+		var left []Span
+		for _, s := range spans {
+			if s.From < hole.From {
+				left = append(left, Span{From: s.From, To: min(s.To, hole.From)})
+			}
+			if s.To > hole.To {
+				left = append(left, Span{From: max(s.From, hole.To), To: s.To})
+			}
+		}
+		spans = left
+	}
+	return spans
+}
+
 func (s slotCheck) timing(reach map[int]Reach) {
 	for _, o := range s.ops {
 		r := reach[int(o.node)]
-		s.progress(o, meeting(r.Served, o))
-		s.promptness(o, meeting(r.Awake, o))
+		s.deadlines(o, r)
 		if o.outcome != Unsent {
 			s.guessing(o, meeting(r.Stranded, o), meeting(r.Unheard, o))
 		}
 	}
 }
 
-// reachedNode reports whether the request was sent to one node, which answers for it.
-func (o op) reachedNode() bool { return o.node != AnyNode && o.outcome != Unsent }
+// deadlines judges the times of one request, and returns the promises that it broke.
+func (s slotCheck) deadlines(o op, r Reach) (broken []Promise) {
+	apply := func(p Promise, rule func(op, []Span) (tested, kept bool), spans []Span) (tested, kept bool) {
+		spans = meeting(spans, o)
+		if tested, kept = rule(o, spans); !kept {
+			_, keptButForStalls := rule(o, without(spans, r.Stalls))
+			s.broke(p, o, keptButForStalls || o.outcome == Unsent)
+			broken = append(broken, p)
+		} else if tested {
+			s.found.Kept(p)
+		}
+		return tested, kept
+	}
+	tested, kept := apply(Progress, progress, r.Served)
+	if _, alsoKept := progress(o, meeting(r.Impaired, o)); !tested || kept && !alsoKept {
+		apply(ImpairedProgress, progress, r.Impaired)
+	}
+	if o.proxied {
+		apply(ProxyPrompt, promptness, r.Awake)
+	} else if o.node != AnyNode {
+		apply(Prompt, promptness, r.Awake)
+	}
+	return broken
+}
 
-// progress judges promise 4: a request must be answered by the earliest deadline that any span with a majority
+// progress is promise 4: a request must be answered by the earliest deadline that any span with a majority
 // gives it. Once that majority has been up for Settling, a refusal or a broken connection is a breach, even
 // for a request that began earlier. Such an earlier request may still be given up by its caller before it is
 // due.
-func (s slotCheck) progress(o op, served []Span) (kept bool) {
-	tested := false
+func progress(o op, served []Span) (tested, kept bool) {
 	for _, span := range served {
 		settled := span.From + Settling
 		due := max(o.start+o.wait(), settled) + Patience
@@ -96,24 +143,21 @@ func (s slotCheck) progress(o op, served []Span) (kept bool) {
 			continue
 		}
 		if o.end > due || !o.answered() && (o.start >= settled || o.outcome != NoAnswer) {
-			return s.judge(Progress, false, o)
+			return true, false
 		}
 		tested = true
 	}
-	if tested {
-		s.found.Kept(Progress)
-	}
-	return true
+	return tested, true
 }
 
-// promptness requires a running node to end each request in time. One that has been
+// promptness requires a running node, or the proxy, to end each request in time. One that has been
 // running for Settling must not end it by breaking the connection.
-func (s slotCheck) promptness(o op, awake []Span) (kept bool) {
+func promptness(o op, awake []Span) (tested, kept bool) {
 	due := o.start + o.wait() + Patience
-	if !o.reachedNode() || !Covered(awake, o.start, min(o.end, due)) {
-		return true
+	if o.outcome == Unsent || !Covered(awake, o.start, min(o.end, due)) {
+		return false, true
 	}
-	return s.judge(Prompt, o.end <= due && (o.answered() || o.refused() || o.outcome == Garbled || !Covered(awake, o.start-Settling, due)), o)
+	return true, o.end <= due && (o.answered() || o.refused() || o.outcome == Garbled || !Covered(awake, o.start-Settling, due))
 }
 
 // guessing judges that a minority does not guess. A stranded node may answer only with a decision that it
@@ -158,12 +202,8 @@ func (h *History) Missed(reach map[int]Reach, before time.Duration) (bursts []Bu
 	reach = outermost(reach)
 	s := slotCheck{found: NewFindings()}
 	for _, o := range h.takeSuspects(before) {
-		r := reach[int(o.node)]
-		if !s.progress(o, meeting(r.Served, o)) {
-			bursts = extend(bursts, Progress, o)
-		}
-		if !s.promptness(o, meeting(r.Awake, o)) {
-			bursts = extend(bursts, Prompt, o)
+		for _, p := range s.deadlines(o, reach[int(o.node)]) {
+			bursts = extend(bursts, p, o)
 		}
 	}
 	return bursts

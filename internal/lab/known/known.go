@@ -5,7 +5,13 @@
 // Whatever else it asserts, such as its set-up and that no answer was wrong, fails it as usual.
 package known
 
-import "testing"
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
 
 // Issue reports a bug that its test shows in every run. It fails the test if
 // broken is nil, so that a bug that has been mended cannot stay on the list.
@@ -15,15 +21,40 @@ func Issue(t testing.TB, broken error) {
 		t.Errorf("the known issue did not show: if it is mended, make this an ordinary test, and take it out of the README")
 		return
 	}
-	t.Logf("EXPECTED FAILURE: %s: %v", t.Name(), broken)
+	Note(t, "EXPECTED FAILURE", broken.Error())
 }
 
 // Race reports a bug that its test shows only in some runs, or on some machines.
 func Race(t testing.TB, broken error) {
 	t.Helper()
 	if broken == nil {
-		t.Logf("NOT SHOWN THIS TIME: %s", t.Name())
+		Note(t, "NOT SHOWN THIS TIME", "it shows only in some runs")
 		return
 	}
 	Issue(t, broken)
+}
+
+// Inconclusive ends a test that the machine kept from showing anything about time, after it has checked all else.
+// The test is skipped, and does not pass. "go test" prints no skips, so .ci/run names a file in which to list them.
+func Inconclusive(t testing.TB, why string) {
+	t.Helper()
+	Note(t, "INCONCLUSIVE", why)
+	t.SkipNow()
+}
+
+// Note logs a line that the summary of .ci/run repeats, even if the test's own output is not printed.
+func Note(t testing.TB, kind, text string) {
+	t.Helper()
+	line := fmt.Sprintf("%s: %s: %s", kind, t.Name(), text)
+	t.Log(line)
+	if path := os.Getenv("VERDICT_CI_NOTES"); path != "" {
+		notes, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644)
+		if err == nil {
+			_, err = fmt.Fprintln(notes, strings.SplitN(line, "\n", 2)[0])
+			err = errors.Join(err, notes.Close())
+		}
+		if err != nil {
+			t.Error(err)
+		}
+	}
 }
