@@ -18,6 +18,14 @@ groups:
           summary: A node reaches no majority in some of its groups.
           description: Either they have stopped or it is cut off. 'verdict status' says which, and what to do.
 
+      - alert: VerdictWaitingAfterReboot
+        expr: max(verdict_groups_in_doubt) > 0
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: Some groups have stopped, because nodes have rebooted while another is missing.
+          description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or start it on an empty disk if its own is lost for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
+
       - alert: VerdictOneFailureFromStopping
         expr: min(verdict_spare_voters) == 0
         for: 2m
@@ -40,6 +48,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote, for its disk is full."
           description: Make room. The other nodes hold as much, and may be next.
+
+      - alert: VerdictDiskHung
+        expr: verdict_disk_hung == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote, for its disk has hung."
+          description: Mend or replace the disk. Until then its groups survive one failure fewer.
 
       - alert: VerdictNodeDown
         expr: up{job="verdict"} == 0

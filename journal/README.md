@@ -116,6 +116,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Node took anything for a key](bug-key-that-is-no-string.md)
 - [A closing Python client said that nothing had run](bug-python-close-during-once.md)
 - [Closing a Python client in a signal handler hung](bug-python-close-in-signal-handler.md)
+- [A group that waited after reboots did not say why](bug-waiting-after-reboots.md)
+- [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
+- [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 
 ## Words
 

@@ -18,6 +18,31 @@ tests:
               description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict settle' keeps one decision of each.
       - {alertname: VerdictConflictingDecisions, eval_time: 2m}
 
+  - name: rebooted nodes wait for one whose disk has hung, until it is mended
+    interval: 1m
+    input_series:
+      - {series: 'verdict_groups_in_doubt{instance="a"}', values: 0 200 200 0}
+      - {series: 'verdict_disk_hung{instance="a"}', values: 0 0 0 0}
+      - {series: 'verdict_disk_hung{instance="e"}', values: 0 1 1 0}
+    alert_rule_test:
+      - {alertname: VerdictWaitingAfterReboot, eval_time: 1m}
+      - alertname: VerdictWaitingAfterReboot
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some groups have stopped, because nodes have rebooted while another is missing.
+              description: A rebooted disk may have been rolled back, so they wait for every node. Start or reconnect the missing one, or start it on an empty disk if its own is lost for good. Or run 'verdict node vouch' for rebooted nodes whose disks are certainly current, until a majority votes. 'verdict status' names them.
+      - alertname: VerdictDiskHung
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: e}
+            exp_annotations:
+              summary: e does not vote, for its disk has hung.
+              description: Mend or replace the disk. Until then its groups survive one failure fewer.
+      - {alertname: VerdictWaitingAfterReboot, eval_time: 3m}
+      - {alertname: VerdictDiskHung, eval_time: 3m}
+
   - name: a disk fills, and room is made
     interval: 1m
     input_series:

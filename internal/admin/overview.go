@@ -113,6 +113,7 @@ var worstFirst = []Health{Stopped, Fragile, Short, Full}
 const (
 	Down     node.ReplicaState = "down"      // its node does not answer
 	DiskFull node.ReplicaState = "disk-full" // it votes again once there is room
+	DiskHung node.ReplicaState = "disk-hung" // it votes again once its disk answers
 	Absent   node.ReplicaState = "absent"    // its node answers, but does not run it yet
 )
 
@@ -130,6 +131,17 @@ type Group struct {
 
 func (g Group) repairing() bool {
 	return slices.ContainsFunc(g.Replicas, func(r Replica) bool { return r.Repairing })
+}
+
+// aboutToPause counts the seats, but for one, whose vote a new holder may end at any moment by claiming them.
+func (g Group) aboutToPause(except int) (seats int) {
+	for i := 1; i < len(g.Replicas); i++ {
+		from, to := g.Replicas[i-1], g.Replicas[i]
+		if from.Seat == to.Seat && to.Seat != except && from.State == node.Voting && to.State != Down && to.State != node.Voting {
+			seats++
+		}
+	}
+	return seats
 }
 
 // Replica is one node's part in a group.
@@ -151,6 +163,7 @@ const (
 	CatchingUp NodeState = "catching-up"
 	NodeDown   NodeState = NodeState(Down)
 	NodeFull   NodeState = NodeState(DiskFull)
+	NodeHung   NodeState = NodeState(DiskHung)
 )
 
 // Node is one node of the cluster.
@@ -243,6 +256,8 @@ func (a assessment) describe(n topology.Node) Node {
 		described.State = NodeDown
 	} else if report.DiskFull {
 		described.State = NodeFull
+	} else if report.DiskHung {
+		described.State = NodeHung
 	}
 	return described
 }
@@ -252,12 +267,15 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 	var g Group
 	var holders []uint32
 	var voting paxos.Seats
-	var inReach int
+	var inReach []int // for each replica, how many voters it reaches if it votes itself
 	for i, seat := range seats {
 		for _, holder := range slices.Compact([]topology.Seat{seat.Incumbent(), {Node: seat.Node, Term: seat.Term}}) {
 			status := a.status(id, holder)
-			if status.State == node.Voting {
-				voting, inReach = voting.With(paxos.Seat(i)), max(inReach, status.Voters)
+			if inReach = append(inReach, 0); status.State == node.Voting {
+				voting, inReach[len(inReach)-1] = voting.With(paxos.Seat(i)), status.Voters
+			}
+			if status.InDoubt {
+				g.Trouble = status.Trouble
 			}
 			g.Trouble, g.Conflicts = cmp.Or(g.Trouble, status.Trouble), max(g.Conflicts, status.Conflicts)
 			g.Replicas = append(g.Replicas, Replica{a.nodes[holder.Node].Name, i, status.State, status.Records, status.Repairing})
@@ -265,12 +283,14 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 		}
 	}
 	// Voters that answer a survey may still be cut off from each other.
-	g.Voters = min(voting.Len(), inReach)
+	g.Voters = min(voting.Len(), slices.Max(inReach))
 	if g.Health = a.health(g.Voters); g.Health != Stopped {
 		g.Trouble = ""
 	}
 	for i, holder := range holders {
-		a.credit(a.nodes[holder], &g, g.Replicas[i])
+		// This replica may be the only one that reaches a majority.
+		left := min(g.Voters, slices.Max(slices.Delete(slices.Clone(inReach), i, i+1)))
+		a.credit(a.nodes[holder], &g, g.Replicas[i], left)
 	}
 	return g
 }
@@ -288,6 +308,8 @@ func (a assessment) status(group uint32, holder topology.Seat) node.ReplicaStatu
 	status := report.Replicas[i]
 	if report.DiskFull {
 		status.State = DiskFull
+	} else if report.DiskHung {
+		status.State = DiskHung
 	}
 	return status
 }
@@ -304,13 +326,14 @@ func (a assessment) health(voters int) Health {
 	return Full
 }
 
-func (a assessment) credit(n *Node, g *Group, r Replica) {
+// credit adds a replica to its node's figures. voters is the most that any other replica of the group reaches.
+func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
 	if r.State == node.Retired {
 		return
 	}
 	n.Replicas++
 	n.Records += r.Records
-	without := g.Voters
+	without := voters - g.aboutToPause(r.Seat)
 	if r.State == node.Voting {
 		n.Voting++
 		without--

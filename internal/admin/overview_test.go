@@ -107,3 +107,48 @@ func TestTheSummaryNamesTheNodesThatAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestHungDisksLetNoThirdNodeStop(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	for _, id := range []uint32{1, 2} {
+		hung := c.Reports[id]
+		hung.DiskHung = true
+		c.Reports[id] = hung
+	}
+	if text := expect(t, c, admin.Fragile, "n3 n4 n5").String(); !strings.Contains(text, "disk-hung") {
+		t.Errorf("no hung disk in\n%s", text)
+	}
+}
+
+func TestTheOnlyNodeThatReachesAMajorityCannotStop(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	for id := uint32(2); id <= 5; id++ {
+		c.Edit(id, func(s *node.ReplicaStatus) { s.Voters = 2 })
+	}
+	expect(t, c, admin.Full, "n1")
+}
+
+func TestAVoteThatANewHolderIsAboutToEndLetsNoOtherNodeStop(t *testing.T) {
+	c := admintest.New(t, 3, 2)
+	var err error
+	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
+		t.Fatal(err)
+	}
+	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
+		{Group: 0, Term: 1, State: node.Behind, Heir: true}, {Group: 1, Term: 1, State: node.Behind, Heir: true},
+	}}}
+	expect(t, c, admin.Full, "n1 n2")
+}
+
+func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
+	c := admintest.New(t, 5, 4)
+	for id := range c.Reports {
+		c.Edit(id, func(s *node.ReplicaStatus) { s.State, s.Trouble = node.Unknown, "something else" })
+	}
+	c.Edit(3, func(s *node.ReplicaStatus) { s.InDoubt, s.Trouble = true, "the cures" })
+	for _, g := range c.Overview().Groups {
+		if g.Trouble != "the cures" {
+			t.Errorf("a group says %q", g.Trouble)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"encoding/base64"
@@ -187,6 +188,7 @@ type call struct {
 	mayOverrun bool
 	attempts   [paxos.MaxSeats]attempt // by seat
 	timer      timer
+	refusal    string // why another node's replica refused, if it said
 }
 
 // attempt is a call's request to one replica.
@@ -416,7 +418,7 @@ func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value stri
 		return
 	}
 	c.mu.Lock()
-	a.state = refused
+	a.state, c.refusal = refused, cmp.Or(value, c.refusal)
 	c.mu.Unlock()
 	c.advance(out)
 }
@@ -425,7 +427,13 @@ func (c *call) unavailable() Result {
 	if c.node.ctx.Err() != nil {
 		return stopping
 	}
-	return Result{Outcome: Unavailable, Reason: c.node.replicas.WhyUnavailable(c.route.Group)}
+	c.mu.Lock()
+	reason := c.refusal
+	c.mu.Unlock()
+	if reason == "" {
+		reason = c.node.replicas.WhyUnavailable(c.route.Group)
+	}
+	return Result{Outcome: Unavailable, Reason: reason}
 }
 
 // shed returns the result of a call that was not admitted in time. If the group has no majority, that is
@@ -503,7 +511,11 @@ func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) err
 	if !n.replicas.Has(group) {
 		n.sendVersion(out, from) // one of the two may have a stale map
 	}
-	n.replicas.ask(out, group, &req, forwarder{from, id})
+	asker := forwarder{node: from, id: id}
+	if _, seated := n.Map().SeatOf(group, from); !seated {
+		asker.group = n.replicas.group(group)
+	}
+	n.replicas.ask(out, group, &req, asker)
 	return nil
 }
 
@@ -511,10 +523,15 @@ func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) err
 type forwarder struct {
 	node uint32
 	id   uint64
+	// group is set if that node has no replica of it, and so must be told the reason for a refusal.
+	group *group
 }
 
 // Answered implements Asker.
 func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
+	if outcome == replica.Refused && f.group != nil {
+		value = f.group.node.replicas.WhyUnavailable(f.group.id)
+	}
 	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))
 	out.Send(f.node, peer.Urgent, wire.AppendString(b, value))
 }

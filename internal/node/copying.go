@@ -57,6 +57,7 @@ type source struct {
 	standing replica.Standing
 	// accepting is set if an operator has accepted a loss there, and that is taking effect.
 	accepting bool
+	heir      bool // it has claimed the seat from an earlier holder, and has yet to vote
 }
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
@@ -83,6 +84,9 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 			continue
 		}
 		s := &c.seats[seat]
+		if !s.heard.IsZero() && !g.heardFrom(seat) {
+			s.heard, s.joined, s.due = time.Time{}, false, time.Time{}
+		}
 		if g.node.up(header.Epoch[seat].Holder) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
@@ -98,6 +102,13 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	g.replica.Settle()
 	return next
+}
+
+// heardFrom reports whether there is a page from a seat that still describes it. Its holder may have restarted if
+// the link has broken since, and its replica has if it has closed its store.
+func (g *group) heardFrom(seat paxos.Seat) bool {
+	heard, holder := g.copying.seats[seat].heard, g.replica.Header().Epoch[seat].Holder
+	return !heard.IsZero() && !g.node.links.BrokeWithin(holder, time.Since(heard)) && !g.node.abstentions.of(holder).closed.After(heard)
 }
 
 // unreachable returns the seats whose holders' links have stayed down. It must not look at
@@ -241,8 +252,12 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	}
 
 	s := &c.seats[m.Seat]
+	voted := s.voting()
 	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
-	s.accepting = m.Page.Accepting
+	s.accepting, s.heir = m.Page.Accepting, m.Page.Heir
+	if !voted && s.voting() {
+		g.solicitAgain() // it has dropped what it was asked until now
+	}
 	switch {
 	case m.Page.End:
 		g.reachedEnd(s, now)
@@ -273,7 +288,8 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 	g.stopFetching()
 	if c.brought > fewEntries {
 		flusher.Wake()
-		c.notUntil = now.Add(reprobeDelay/2 + 2*time.Duration(flusher.took.Load()))
+		// The last flush stands for the next two, unless it took so long that the disk must have hung.
+		c.notUntil = now.Add(reprobeDelay/2 + 2*min(time.Duration(flusher.took.Load()), Patience))
 	}
 }
 

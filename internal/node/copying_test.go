@@ -42,7 +42,7 @@ func loneReplica(t *testing.T, fs vfs.FS) *group {
 	if err != nil {
 		t.Fatal(err)
 	}
-	n.links = &fakeLinks{up: func(uint32) bool { return false }}
+	n.links = &fakeLinks{up: func(uint32) bool { return false }, brokeWithin: func(uint32, time.Duration) bool { return false }}
 	rs, err := n.openReplicas()
 	if err != nil {
 		t.Fatal(err)

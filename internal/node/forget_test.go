@@ -16,17 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-func TestAllNodesRebootAndFourReturnUnaided(t *testing.T) {
-	c := startCluster(t, 5, 4)
-	c.decide(0, "slot/", 200)
-	c.stop(c.all()...)
-	c.reboot(c.all()...)
-	c.start(0, 1, 2)
-	c.refuses(0, read("slot/1"), "verdict node vouch")
-	c.start(3)
-	c.challenge(0, "slot/", 200)
-}
-
 func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.decide(0, "slot/", 50)
@@ -121,7 +110,7 @@ func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testi
 	defer mend()
 	c.start(0, 1, 3, 4)
 	c.keepsRefusing(3, "slot/1")
-	c.refuses(0, read("fresh"), "has yet to copy all that is on n2")
+	c.refuses(0, read("fresh"), "Mend the disk of n2")
 	mend()
 	c.ready(c.all()...)
 	c.stop(2)

@@ -32,6 +32,7 @@ type Replicas struct {
 	host    atomic.Pointer[host]
 	opened  chan struct{} // closed when the first opening has ended
 	openErr error         // of that opening
+	noRoom  atomic.Bool   // the latest opening failed for a full disk
 }
 
 // openPatience is how long a starting node waits for its store. After that it starts without, and forwards
@@ -74,6 +75,7 @@ func (rs *Replicas) awaitFilter() {
 func (rs *Replicas) open() error {
 	h, err := openHost(rs.node, rs.metrics)
 	rs.host.Store(h)
+	rs.noRoom.Store(errors.Is(err, store.ErrFull))
 	return err
 }
 

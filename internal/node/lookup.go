@@ -279,6 +279,8 @@ type reader struct {
 	// slowLately counts up with each read that is not quick and down with each that is, from 0 to limit.
 	slowLately int
 	lastRead   time.Time // when one last ended
+	reading    int       // how many are at the disk
+	busySince  time.Time // when that last rose from 0
 }
 
 type queued struct {
@@ -321,6 +323,16 @@ func (r *reader) behindLocked() bool {
 	diskIsSlow := r.slowLately > r.limit/2 || now.Sub(r.lastRead) > r.patience
 	waited := now.Sub(r.queue[0].since)
 	return waited > r.patience && (diskIsSlow || waited > Deadline)
+}
+
+// stuckFor returns how long reads have been at the disk without any of them ending.
+func (r *reader) stuckFor() time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.reading == 0 {
+		return 0
+	}
+	return min(time.Since(r.busySince), time.Since(r.lastRead))
 }
 
 func (r *reader) summon() {
@@ -369,11 +381,15 @@ func (r *reader) readNext() {
 	if len(r.queue)+len(r.finished) > 0 {
 		r.summon()
 	}
-	r.mu.Unlock()
 	began := time.Now()
+	if r.reading++; r.reading == 1 {
+		r.busySince = began
+	}
+	r.mu.Unlock()
 	e.read()
 	ended := time.Now()
 	r.mu.Lock()
+	r.reading--
 	if r.lastRead = ended; ended.Sub(began) > quickRead {
 		r.slowLately = min(r.slowLately+1, r.limit)
 	} else {

@@ -14,7 +14,7 @@ import (
 const (
 	TagReplica     byte = iota + 1 // message.go: group, replica.Message
 	TagForward                     // call.go: id, slot, whether to propose, proposal
-	TagReply                       // call.go: id, outcome, value
+	TagReply                       // call.go: id, outcome, value or the reason for a refusal
 	TagWatch                       // wait.go: slot
 	TagWake                        // wait.go: slot
 	TagVersion                     // gossip.go: the version of the sender's map

@@ -77,6 +77,7 @@ type Node struct {
 	links         failureDetector // peers, except in tests
 	outbox        *Outbox
 	replicas      *Replicas
+	abstentions   abstentions
 
 	timers    timers
 	admission admission
@@ -121,6 +122,7 @@ func Start(cfg Config) (*Node, error) {
 	n.records = newRecordReader(n)
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
+	n.tasks.Go(func() { n.announceAbstention(n.ctx) })
 	n.tasks.Go(func() {
 		if err := n.replicas.run(n.ctx); err != nil {
 			n.failed <- err
@@ -152,6 +154,8 @@ func newNode(cfg Config) (*Node, error) {
 	n.rpc = &RPC{node: n}
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)
+	n.abstentions.last = map[uint32]abstention{}
+	n.rpc.Handle(topicAbstains, n.abstentions.hear)
 
 	counter := func(name, help string) prometheus.Counter {
 		return promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{Name: name, Help: help})

@@ -182,7 +182,7 @@ func (g *group) unpark(slot string) {
 }
 
 // solicitAgain follows a change of epoch, which strikes a seat's promises and votes
-// from the rounds under way. A bare majority needs them, and would wait for Patience.
+// from the rounds under way, or a seat's return to voting. A bare majority needs that seat, and would wait for Patience.
 func (g *group) solicitAgain() {
 	for slot := range g.open {
 		if !g.replica.NeedsBallot(slot) || !g.rivalAtWork(slot) {

@@ -62,8 +62,7 @@ func (rpc *RPC) ask(ctx context.Context, to uint32, topic string, question []byt
 	defer rpc.waiting.Delete(id)
 
 	out := rpc.node.outbox.Begin()
-	b := wire.AppendString(wire.AppendWord(out.Message(TagRPCRequest), id), topic)
-	out.Send(to, peer.Urgent, wire.AppendString(b, string(question)))
+	out.Send(to, peer.Urgent, rpcRequest(out, id, topic, question))
 	out.End()
 
 	ctx, cancel := context.WithTimeout(ctx, rpcTimeout)
@@ -80,6 +79,10 @@ func (rpc *RPC) ask(ctx context.Context, to uint32, topic string, question []byt
 			}
 		}
 	}
+}
+
+func rpcRequest(out *OutputBatch, id uint64, topic string, question []byte) []byte {
+	return wire.AppendString(wire.AppendString(wire.AppendWord(out.Message(TagRPCRequest), id), topic), string(question))
 }
 
 // AskAll asks many nodes about a topic, and returns the answers that came.

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
@@ -20,6 +21,7 @@ type Status struct {
 	// Spare counts the records that it still holds of seats that it has handed over.
 	Spare    uint64          `json:"spare_records"`
 	DiskFull bool            `json:"disk_full"`
+	DiskHung bool            `json:"disk_hung,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
 	// OutOfReach names the nodes that are out of reach of replicas which cannot vote.
 	OutOfReach []string `json:"out_of_reach,omitempty"`
@@ -51,10 +53,12 @@ type ReplicaStatus struct {
 	Repairing bool `json:"repairing,omitempty"`
 	// Heir is set until a replica claims the seat that is being handed to it.
 	Heir bool `json:"heir,omitempty"`
-	// Voters counts the voting replicas in reach, this one included.
+	// Voters counts the replicas in reach that can vote now, this one included.
 	Voters int `json:"voters"`
 	// Trouble says why the replica cannot decide, and is empty if it can.
 	Trouble string `json:"trouble,omitempty"`
+	// InDoubt is set while the group has stopped because rebooted disks cannot be compared with one that is missing.
+	InDoubt bool `json:"in_doubt,omitempty"`
 
 	outOfReach []string
 	durable    bool // it would vote after a crash too
@@ -62,10 +66,10 @@ type ReplicaStatus struct {
 
 // Status describes the node's replicas.
 func (rs *Replicas) Status() Status {
-	status := Status{Node: rs.node.cfg.Name}
+	status := Status{Node: rs.node.cfg.Name, DiskFull: rs.noRoom.Load()}
 	h := rs.host.Load()
 	if h != nil {
-		status.Copied, status.DiskFull = h.repair.copied.Load(), h.flusher.full.Load()
+		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.flusher.full.Load(), h.hung() > 0
 		for _, id := range h.spare(rs.node.Map()) {
 			status.Spare += h.store.Group(id).Count()
 		}
@@ -114,14 +118,15 @@ func (g *group) status() (ReplicaStatus, bool) {
 		}
 	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
-		s.Trouble = g.explain(reach, g.missing())
+		missing := g.missing()
+		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
 	} else if s.State != Voting {
 		s.Trouble = fmt.Sprintf("this node's replica is %s, and does not vote until it has caught up", s.State)
 	} else if !s.durable {
 		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
 	}
 	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())
-	if g.host.flusher.full.Load() {
+	if g.host.flusher.full.Load() && !s.InDoubt {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
 	return s, true
@@ -190,11 +195,13 @@ var (
 	shortDesc     = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
 	spareDesc     = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
 	fullDesc      = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)
+	hungDesc      = prometheus.NewDesc("verdict_disk_hung", "1 while this node does not vote because its disk has not answered for 2 s.", nil, nil)
+	inDoubtDesc   = prometheus.NewDesc("verdict_groups_in_doubt", "This node's groups that have stopped because rebooted disks cannot be compared with one that is missing.", nil, nil)
 	copiedDesc    = prometheus.NewDesc("verdict_copied_records_total", "Records fetched to repair or catch up.", nil, nil)
 )
 
 func (statusCollector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, fullDesc, copiedDesc} {
+	for _, desc := range []*prometheus.Desc{replicasDesc, troubledDesc, repairingDesc, recordsDesc, conflictsDesc, shortDesc, spareDesc, fullDesc, hungDesc, inDoubtDesc, copiedDesc} {
 		out <- desc
 	}
 }
@@ -226,18 +233,36 @@ func (c statusCollector) Collect(out chan<- prometheus.Metric) {
 }
 
 func (c statusCollector) collectMargins(status Status, out chan<- prometheus.Metric) {
-	size := len(c.replicas.node.Map().Groups[0])
-	fewest, short, full := size, 0.0, 0.0
-	for _, s := range status.Replicas {
-		if s.State != Retired && s.Voters < size {
-			fewest = min(fewest, s.Voters)
+	n := c.replicas.node
+	layout := n.Map()
+	size := len(layout.Groups[0])
+	fewest, short, inDoubt := size, 0.0, 0.0
+	count := func(voters int) {
+		if voters < size {
+			fewest = min(fewest, voters)
 			short++
 		}
 	}
-	if status.DiskFull {
-		full = 1
+	for _, s := range status.Replicas {
+		if s.State != Retired {
+			count(s.Voters)
+		}
+		if s.InDoubt {
+			inDoubt++
+		}
 	}
+	if len(status.Replicas) == 0 { // the store is closed, so only the links show who may vote
+		for _, id := range layout.GroupsOf(n.id) {
+			count(len(slices.DeleteFunc(slices.Clone(layout.Groups[id]), func(seat topology.Seat) bool {
+				holder := seat.Incumbent().Node
+				return holder == n.id || !n.up(holder) || n.abstains(holder)
+			})))
+		}
+	}
+	oneIf := map[bool]float64{true: 1}
 	out <- prometheus.MustNewConstMetric(shortDesc, prometheus.GaugeValue, short)
 	out <- prometheus.MustNewConstMetric(spareDesc, prometheus.GaugeValue, float64(fewest-paxos.Majority(size)))
-	out <- prometheus.MustNewConstMetric(fullDesc, prometheus.GaugeValue, full)
+	out <- prometheus.MustNewConstMetric(inDoubtDesc, prometheus.GaugeValue, inDoubt)
+	out <- prometheus.MustNewConstMetric(fullDesc, prometheus.GaugeValue, oneIf[status.DiskFull])
+	out <- prometheus.MustNewConstMetric(hungDesc, prometheus.GaugeValue, oneIf[status.DiskHung])
 }

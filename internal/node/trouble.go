@@ -12,9 +12,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
-// hungDisk is longer than any flush whose votes a caller still waits for.
-const hungDisk = 2 * time.Second
-
 // Ready returns nil if every replica of the node votes and reaches a majority,
 // and otherwise says what is wrong.
 func (rs *Replicas) Ready() error {
@@ -25,8 +22,8 @@ func (rs *Replicas) Ready() error {
 	if _, member := rs.node.Map().Node(rs.node.id); !member {
 		return errors.New("this node has been removed from the cluster; stop it for good")
 	}
-	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
-		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
+	if took := h.hung(); took > 0 {
+		return fmt.Errorf("a flush or read of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
 	}
 	replicas := rs.Status().Replicas
 	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
@@ -86,25 +83,44 @@ func (rs *Replicas) WhyUnavailable(group uint32) string {
 // does not count itself: it has lost nothing, and the seat is still another's.
 type census map[ReplicaState][]string
 
-// accepting stands, in a census, for the state of a replica that will vote once an accepted loss has taken effect.
-const accepting ReplicaState = "accepting"
+// The states that a replica has only in a census.
+const (
+	accepting  ReplicaState = "accepting"  // it will vote once an accepted loss has taken effect
+	abstaining ReplicaState = "abstaining" // it would vote, but for a disk that is full or has hung
+	// arriving has claimed the seat from an earlier holder, who is in reach. If that one is not, it is orphaned.
+	arriving ReplicaState = "arriving"
+	orphaned ReplicaState = "orphaned"
+)
 
 func (g *group) census() census {
-	header, reach := g.replica.Header(), census{}
+	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		holder, _ := g.node.Map().Node(incarnation.Holder)
-		switch s, own := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat; {
-		case own && g.replica.Accepting(), !own && s.accepting && g.node.up(incarnation.Holder):
-			reach[accepting] = append(reach[accepting], holder.Address)
-		case own && !g.heir():
-			reach[g.state()] = append(reach[g.state()], holder.Address)
-		case !own && !s.heard.IsZero() && g.node.up(incarnation.Holder):
-			state := stateOf(s.joined, s.standing)
-			reach[state] = append(reach[state], holder.Address)
+		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
+		state, heir := stateOf(s.joined, s.standing), s.heir
+		if own {
+			state, heir = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.id
 		}
+		switch {
+		case own && g.replica.Accepting():
+			state = accepting
+		case own && g.heir(), !own && !(g.node.up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
+			continue
+		case !own && s.accepting:
+			state = accepting
+		case heir && handOver.Moving() && g.node.reaches(handOver.From):
+			state = arriving
+		case heir:
+			state = orphaned
+		case state == Voting && g.node.abstains(incarnation.Holder):
+			state = abstaining
+		}
+		holder, _ := layout.Node(incarnation.Holder)
+		reach[state] = append(reach[state], holder.Address)
 	}
 	return reach
 }
+
+func (n *Node) reaches(id uint32) bool { return id == n.id || n.up(id) }
 
 // awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
 // incarnation in which the group formed. It has lost nothing, and joins as soon as it hears of that.
@@ -119,17 +135,27 @@ func (g *group) awaitsFounder() bool {
 	return false
 }
 
-// missing names the nodes that a replica which cannot vote has yet to copy to their end.
+// missing names the nodes that the group waits for.
 type missing struct {
+	away  []string // out of this node's reach
+	stuck []string // in reach, but their disks are full, have hung or are not open
+	// A replica which cannot vote has yet to copy these to their end.
 	inReach []string
 	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
 }
 
 func (g *group) missing() (m missing) {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		if holder := header.Epoch[seat].Holder; !g.node.reaches(holder) {
+			m.away = append(m.away, g.holderName(seat))
+		} else if g.node.abstains(holder) {
+			m.stuck = append(m.stuck, g.holderName(seat))
+		}
+	}
 	if g.replica.Voting() || g.replica.Retired() {
 		return m
 	}
-	header := g.replica.Header()
 	seats, gone := g.replica.Missing()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		switch {
@@ -143,6 +169,37 @@ func (g *group) missing() (m missing) {
 	return m
 }
 
+// inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
+// back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.Settle.
+func inDoubt(c census, m missing, size int) bool {
+	voting, majority := len(c[Voting]), paxos.Majority(size)
+	return voting < majority && voting+len(c[Unknown]) >= majority && len(c[accepting]) == 0 && len(m.away)+len(m.stuck) > 0
+}
+
+// cures says what ends the wait of a group that is in doubt, the safest first.
+func cures(c census, m missing, size int) string {
+	majority, awaited := paxos.Majority(size), slices.Concat(m.away, m.stuck)
+	text := fmt.Sprintf("the disk of %s may have been rolled back, as after any reboot, so the group waits for %s.", commas(c[Unknown]), commas(awaited))
+	if len(m.away) > 0 {
+		text += " Start or reconnect " + commas(m.away) + "."
+	}
+	if len(m.stuck) > 0 {
+		text += " Mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open."
+	}
+	if len(c[Voting])+len(c[Unknown]) > majority {
+		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
+	}
+	enough := c[Unknown][:majority-len(c[Voting])]
+	if len(enough) == 1 {
+		text += " Or, if one of those in doubt is certainly current, run for it:"
+	} else {
+		text += fmt.Sprintf(" Or, if %d of those in doubt are certainly current, run for each:", len(enough))
+	}
+	return text + " verdict node vouch --endpoints " + strings.Join(enough, "; verdict node vouch --endpoints ")
+}
+
+func commas(names []string) string { return strings.Join(names, ", ") }
+
 // explain says why the group has no majority of voters. It names a command
 // that takes a risk only where no amount of waiting would end the trouble.
 func (g *group) explain(c census, m missing) string {
@@ -150,25 +207,29 @@ func (g *group) explain(c census, m missing) string {
 	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
 	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
 	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
-	list := func(names []string) string { return strings.Join(names, ", ") }
+	if len(lost) > 0 { // hand-overs alone have lost nothing
+		lost = append(lost, c[orphaned]...)
+	}
 	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0 && g.replica.Past() != replica.Used
 	switch {
 	case allBlank && len(c[Blank]) == size && g.replica.Hesitant() != 0:
 		return text + "; a new group forms once its nodes have found their other groups to be new too. If this lasts, see /readyz at " +
-			list(g.holderNames(g.replica.Hesitant()))
+			commas(g.holderNames(g.replica.Hesitant()))
 	case allBlank:
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case inDoubt(c, m, size):
+		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
-		return text + "; this replica is catching up, and has yet to copy all that is on " + list(m.inReach) +
-			". It waits for any node in reach, so stop one whose disk has hung or is full"
-	case len(m.cutOff) > 0 && (g.replica.Accepting() || voting+unknown > majority):
-		return text + "; this replica cannot reach " + list(m.cutOff) + ", and waits for as long as any other can"
+		return text + "; this replica is catching up, and has yet to copy all that is on " + commas(m.inReach) +
+			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
+	case len(m.cutOff) > 0 && g.replica.Accepting():
+		return text + "; this replica cannot reach " + commas(m.cutOff) + ", and waits for as long as any other can"
 	case g.replica.Accepting():
 		return text + "; a loss has been accepted here, and the catch-up is ending"
 	case len(c[accepting]) > 0 && len(lost) < majority:
-		return text + "; a loss has been accepted at " + list(c[accepting]) + ", and takes effect once the others have been copied there"
+		return text + "; a loss has been accepted at " + commas(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
 			"Check their --data. If no current disk can be brought back, %s", len(lost), g.lossAdvice(lost))
@@ -177,9 +238,12 @@ func (g *group) explain(c census, m missing) string {
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
 			"If that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
-	case unknown > 0 && voting+unknown == majority:
-		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too few others are up to tell. "+
-			"Start another node of the group or, if that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
+	case len(m.stuck) > 0:
+		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
+	case len(c[orphaned]) > 0:
+		return text + "; seats are changing hands, so start or reconnect the others, and the old holders of the seats of " + commas(c[orphaned])
+	case len(m.away) == 0:
+		return text + "; the others are catching up"
 	}
 	return text + "; start or reconnect the others"
 }
@@ -189,14 +253,13 @@ func (g *group) explain(c census, m missing) string {
 func (g *group) lossAdvice(lost []string) string {
 	const command = "run: verdict node accept-loss --endpoints "
 	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	inReach := func(id uint32) bool { return id == g.node.id || g.node.up(id) }
 	for i, seat := range layout.Groups[g.id] {
-		if !seat.Moving() || epoch[i].Term >= seat.Term || !inReach(seat.Node) {
+		if !seat.Moving() || epoch[i].Term >= seat.Term || !g.node.reaches(seat.Node) {
 			continue
 		}
 		old, _ := layout.Node(epoch[i].Holder)
 		heir, _ := layout.Node(seat.Node)
-		if !inReach(epoch[i].Holder) || slices.Contains(lost, old.Address) {
+		if !g.node.reaches(epoch[i].Holder) || slices.Contains(lost, old.Address) {
 			return fmt.Sprintf("begin with %s, which is taking over from %s and may hold the last copy. With %[2]s stopped, ", heir.Name, g.holderName(paxos.Seat(i))) +
 				command + heir.Address
 		}

@@ -179,15 +179,17 @@ func (s *script) allKilled(n cast) {
 	s.do("start", n.a, n.b)
 }
 
-// blackout brings back three of five, who must wait, and then a fourth, with
-// whom they must go on unaided.
+// blackout brings back three of five and then a fourth, who must wait. With the fifth
+// they must go on unaided, whether it has its disk or an empty one.
 func (s *script) blackout(n cast) {
 	s.do("power-loss", s.members...)
 	s.do("start", s.except(n.a, n.b)...)
 	s.wait(0, 2.5)
 	s.do("start", n.a)
-	s.do("await", s.except(n.b)...)
 	s.wait(0, 2)
+	if n.a < n.b {
+		s.do("wipe", n.b)
+	}
 	s.do("start", n.b)
 }
 

@@ -72,6 +72,9 @@ func (r *Record) Recovered(node int) {
 // shipped, and a run that shrinks their pages and logs makes each copy take many more round trips.
 func (r *Record) AllowSlowCopies() { r.stateLog.slowCopies = true }
 
+// ExpectSyncedCounters has a rebooted node owe its vote like any other. It must come before the first fault.
+func (r *Record) ExpectSyncedCounters() { r.stateLog.periods[0].situations[0].countersLast = true }
+
 // Findings holds what the caller has judged. Judge adds to it.
 func (r *Record) Findings() history.Findings { return r.findings }
 

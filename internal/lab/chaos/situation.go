@@ -56,6 +56,8 @@ type situation struct {
 	replaced uint64
 	// orImpaired lets impaired nodes and links count towards a majority.
 	orImpaired bool
+	// countersLast says that the rollback counters are synced, so a reboot casts no doubt on a disk.
+	countersLast bool
 }
 
 func firstSituation(healthy local.State) situation {
@@ -86,6 +88,9 @@ func (s situation) after(f workload.Fault) situation {
 		case "wipe":
 			next.memory[i], next.damaged = doubted, next.damaged&^(1<<i)
 		case "reboot", "power-loss":
+			if s.countersLast && next.memory[i] == sound {
+				continue
+			}
 			next.memory[i] = max(next.memory[i], rebooted)
 		case "restore", "truncate":
 			next.memory[i] = max(next.memory[i], doubted)
@@ -164,7 +169,7 @@ func (s situation) connected(a, b int) bool {
 // served reports whether a client's node must be able to answer: all the holders but those in few vote, and
 // are connected to each other and to that node. few must be no more nodes than a group can do without, so that
 // each of the holders' groups has a majority. A seat that is changing hands counts as that of the node that
-// joins or leaves. If there is one node more than a majority, rebooted nodes count too: see docs/failures.md.
+// joins or leaves. If there is one node more than a majority, rebooted nodes count too, unless they are held back.
 func (s situation) served(client int, holders, few []int) bool {
 	needed := func(node int) bool {
 		heirStandsForIt := s.orImpaired && s.replaced>>node&1 == 1
@@ -194,7 +199,8 @@ func (s situation) served(client int, holders, few []int) bool {
 }
 
 // holdsBack reports whether one of a few nodes keeps the other holders from voting, as docs/failures.md describes
-// under "Whom a catch-up waits for": too many of those have rebooted, and it is in reach but cannot be copied.
+// under "Whom a catch-up waits for": two or more of those have rebooted, and it cannot be copied. To them that looks
+// like two machines rolled back while it holds the last copy of a decision, so promise 1 forbids an answer.
 func (s situation) holdsBack(holders, few []int) bool {
 	rest := slices.DeleteFunc(slices.Clone(holders), func(node int) bool {
 		return s.faults[node].Role == local.Outside || slices.Contains(few, node)
@@ -210,7 +216,8 @@ func (s situation) holdsBack(holders, few []int) bool {
 	return count(func(node int) bool { return s.memory[node] == rebooted }) >= 2 && slices.ContainsFunc(few, func(fifth int) bool {
 		cut := count(func(node int) bool { return s.faults[node].Links[fifth].Cut || s.faults[fifth].Links[node].Cut })
 		disk := s.faults[fifth].Disk
-		return s.awake(fifth) && cut < len(rest) && (cut > 0 || disk.Full || disk.Stalled || disk.ReadsStalled || disk.Read > longestFlush)
+		return s.faults[fifth].Role != local.Outside &&
+			(!s.awake(fifth) || cut > 0 || disk.Full || disk.Stalled || disk.ReadsStalled || disk.Read > longestFlush)
 	})
 }
 

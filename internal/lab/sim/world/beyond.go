@@ -21,7 +21,7 @@ import (
 // goBeyond reports whether a step that loses decisions may strike now. If so it ends the round.
 func (a action) goBeyond() bool {
 	lossy, _ := a.losses()
-	a.roundOver = lossy == 0 && !a.mayExit() && !a.reseated && !a.rehomed && !a.setup.TrustDisk
+	a.roundOver = lossy == 0 && !a.reseated && !a.rehomed && !a.setup.TrustDisk
 	return a.roundOver
 }
 
@@ -108,7 +108,7 @@ func (a action) witnessedGroup() (group []*machine, witnessed bool) {
 	return group, slices.ContainsFunc(a.allBut(group), func(m *machine) bool { return len(a.layout.GroupsOf(uint32(m.number+1))) > 0 })
 }
 
-// rollBackBlind puts two machines back while a third is gone, which nothing can detect.
+// rollBackBlind puts two machines back while a third is gone. The group waits, until an operator accepts the loss.
 func (a action) rollBackBlind() {
 	if a.tolerance() < 2 || !a.goBeyond() {
 		return
@@ -122,7 +122,7 @@ func (a action) rollBackBlind() {
 	a.restoreService(a.allBut(three[2:]))
 	began := time.Now()
 	a.goOnWithout(three[2:], func(m *machine) {
-		if time.Since(began) > 10*time.Second { // the others may have seen through a rollback, and then rightly wait
+		if time.Since(began) > 10*time.Second {
 			_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, "accept-loss", names(three[2:])) // it is repeated
 		}
 	})

@@ -312,38 +312,46 @@ func (a action) putBack(nodes []*machine) {
 	a.strike("reboot", nodes...)
 }
 
-// rollBack puts whole machines back. Two are survived only while the other three are in reach,
-// so that ends the round: the others are brought back before the two start.
+// rollBack puts whole machines back. If they are two, a third may hold the last copy of a decision. Mostly
+// the round then ends with all the others up, and that one hard to copy or out of reach for any time.
 func (a action) rollBack() {
-	nodes := a.nodes[:min(2, len(a.nodes))]
-	if lossy, _ := a.losses(); lossy > 0 || a.mayExit() || len(nodes) < 2 || a.tolerance() < 2 || a.setup.TrustDisk {
-		if nodes = a.harming(nodes, wholeMachine); a.say(nodes, "roll-back") {
+	nodes := a.harming(a.nodes, wholeMachine)
+	if len(nodes) < 2 || a.r.IntN(4) == 0 {
+		if a.say(nodes, "roll-back") {
 			a.putBack(nodes)
 			a.perhapsStart(nodes)
 		}
 		return
 	}
-	nodes[0].harm, nodes[1].harm, a.roundOver = wholeMachine, wholeMachine, true
+	a.roundOver = true
 	others := a.allBut(nodes)
-	// One that is in reach must be waited for, however hard it is to copy.
 	hard := others[0]
 	for _, m := range others {
 		if !slices.Contains(a.everyHit, m) {
 			hard = m
 		}
 	}
-	hindrance := pick(a.r, workload.Fault{}, workload.Fault{}, workload.Fault{Do: "delay", Ms: 150}, workload.Fault{Do: "stall-reads"},
-		workload.Fault{Do: "slow-reads", Ms: 400}, workload.Fault{Do: "stall-disk"}, workload.Fault{Do: "isolate", To: numbers(nodes[:1])})
-	a.say(nodes, "roll-back-two", hindrance.Do, "on", hard.name)
+	hindrance := pick(a.r, workload.Fault{}, workload.Fault{Do: "delay", Ms: 150}, workload.Fault{Do: "stall-reads"},
+		workload.Fault{Do: "slow-reads", Ms: 400}, workload.Fault{Do: "stall-disk"}, workload.Fault{Do: "isolate", To: numbers(nodes[:1])},
+		workload.Fault{Do: "isolate"}, workload.Fault{Do: "mute"}, workload.Fault{Do: "pause"}, workload.Fault{Do: "pause"}, workload.Fault{Do: "kill"})
+	lasts := pick(a.r, time.Second, 4*time.Second, 8*time.Second, 8*time.Second, 8*time.Second, 20*time.Second, 70*time.Second)
+	a.say(nodes, "roll-back-two", hindrance.Do, "on", hard.name, "for", lasts)
 	a.putBack(nodes)
 	a.restoreService(others)
-	if a.awaitOpen(others); hindrance.Do != "" {
-		a.strikeWith(hindrance, hard)
-		a.strike("mend-disk", nodes...)
-		a.startAll(nodes)
-		a.crowd(a.setup.Slots, 8*time.Second, func() { a.revisit(a.anyone()) })
-		time.Sleep(8 * time.Second)
+	if a.awaitOpen(others); hindrance.Do == "" || !running(hard) {
+		return
 	}
+	switch hindrance.Do {
+	case "pause":
+		hook.Runtime.Freeze(hard.process.id, true)
+	case "kill":
+		a.world.kill(hard)
+	}
+	a.strikeWith(hindrance, hard)
+	a.strike("mend-disk", nodes...)
+	a.startAll(nodes)
+	a.crowd(a.setup.Slots, lasts, func() { a.revisit(a.anyone()) })
+	time.Sleep(lasts)
 }
 
 func (w *world) allBut(machines []*machine) []*machine {

@@ -198,6 +198,9 @@ func (w *world) run() {
 	var err error
 	w.record, err = chaos.NewRecord(endpoints, local.Healthy(w.setup.Nodes, joining))
 	check(err)
+	if w.setup.Counter == syncedCounter {
+		w.record.ExpectSyncedCounters()
+	}
 	if !formed {
 		return
 	}

@@ -59,10 +59,8 @@ func (w *world) mend() bool {
 		c.leaving.file = nil // it is gone for good
 	}
 	w.crowd(w.random.IntN(2), 500*time.Millisecond, w.readMany) // while the copies differ most
-	if down := those(w.members(), func(m *machine) bool { return !running(m) }); len(down) > 0 && w.canDoWithout(down[0]) {
-		rest := w.allBut(down[:1])
-		w.restoreService(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == down[0] }))
-		w.awaitAllBut(down[:1], func(*machine) { w.startAll(those(rest, func(m *machine) bool { return m.harm.mayExit })) })
+	if down := those(w.members(), func(m *machine) bool { return !running(m) }); len(down) > 0 {
+		w.doWithout(down[0])
 	}
 	w.restoreService(w.machines)
 	if rotten := those(w.members(), func(m *machine) bool { return m.harm.rotten }); len(rotten) > 0 {
@@ -84,10 +82,53 @@ func (w *world) mend() bool {
 	return true
 }
 
-// canDoWithout reports whether docs/failures.md has all the others vote again while one machine stays down.
-func (w *world) canDoWithout(down *machine) bool {
-	doubted := those(w.allBut([]*machine{down}), func(m *machine) bool { return m.harm.lossy || m.harm.rebooted })
-	return w.change == nil && (len(doubted) < w.tolerance() || w.tolerance() == 2 && !slices.ContainsFunc(doubted, func(m *machine) bool { return m.harm.lossy }))
+// doWithout brings back all machines but one, if docs/failures.md says what the others then do. They vote again
+// unaided, unless two or more have rebooted. Then they may wait, but must say why, and go on after any of the cures.
+func (w *world) doWithout(down *machine) {
+	away := []*machine{down}
+	doubted := those(w.allBut(away), func(m *machine) bool { return m.harm.lossy || m.harm.rebooted })
+	few := len(doubted) < w.tolerance()
+	if w.change != nil || !few && slices.ContainsFunc(doubted, func(m *machine) bool { return m.harm.lossy }) {
+		return
+	}
+	w.restoreService(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == down }))
+	if few || w.setup.TrustDisk || w.setup.Counter == syncedCounter && !w.mayExit() { // a failed call may tear a counter
+		w.awaitAllBut(away, func(*machine) {})
+		return
+	}
+	if !w.awaitReasons(down) {
+		return
+	}
+	switch cure := pick(w.random, "return", "empty-disk", "vouch"); {
+	case cure == "vouch":
+		w.result.Faults["cure-by-vouch"]++
+		w.awaitAllBut(away, w.vouchFor)
+	case cure == "empty-disk" && w.tolerance() == 2 && len(w.harming(away, harm{lossy: true})) > 0:
+		w.result.Faults["cure-by-empty-disk"]++
+		down.data.root = newDirectory()
+		w.strike("wipe", down)
+	}
+}
+
+// awaitReasons waits until each other member is ready, or names the cures for a group that waits for a machine.
+func (w *world) awaitReasons(down *machine) bool {
+	cures := []string{"Start or reconnect " + down.name, "verdict node vouch"}
+	if w.tolerance() == 2 {
+		cures = append(cures, "start "+down.name+" on an empty disk")
+	}
+	var trouble string
+	said := w.await(500*time.Millisecond, func() bool {
+		trouble = ""
+		rest := w.allBut([]*machine{down})
+		w.startAll(those(rest, func(m *machine) bool { return m.harm.mayExit }))
+		for _, m := range rest {
+			if why := w.notReady(m); why != "" && slices.ContainsFunc(cures, func(cure string) bool { return !strings.Contains(why, cure) }) {
+				trouble = fmt.Sprint("without ", down.name, ", node ", m.name, " is not ready, and does not name the cures: ", why)
+			}
+		}
+		return trouble == ""
+	})
+	return w.judge(history.Recovers, said, "", "%s", trouble)
 }
 
 // awaitAllBut waits until the members are ready but for some that are away, and helps each that is not.
@@ -95,6 +136,7 @@ func (w *world) awaitAllBut(away []*machine, help func(*machine)) {
 	var trouble string
 	ready := w.await(500*time.Millisecond, func() bool {
 		trouble = ""
+		w.startAll(those(w.allBut(away), func(m *machine) bool { return m.harm.mayExit }))
 		for _, m := range w.allBut(away) {
 			if why := w.notReady(m); why != "" {
 				trouble = fmt.Sprint("without ", names(away), ", node ", m.name, " is not ready: ", why)

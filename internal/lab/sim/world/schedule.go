@@ -159,11 +159,11 @@ func (w *world) mayExit() bool {
 	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m.harm.mayExit })
 }
 
-// survivable is the edge of docs/failures.md: a minority may lose its data, and one machine of those
-// unnoticed. Any number may be down, cut off or rebooted besides. See rollBack for two unnoticed.
+// survivable is the edge of docs/failures.md: a minority may lose its data, noticed or not. Any number may be
+// down, cut off or rebooted besides, for any time.
 func (w *world) survivable() bool {
 	lossy, rolledBack := w.losses()
-	return lossy <= w.tolerance() && (rolledBack == 0 || rolledBack == 1 && !w.setup.TrustDisk)
+	return lossy <= w.tolerance() && (rolledBack == 0 || !w.setup.TrustDisk)
 }
 
 // harming notes a harm to those of some machines that the cluster can survive it on, and returns them.

@@ -1,0 +1,36 @@
+//go:build known
+
+package node_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+func TestKnownIssueAMajorityWaitsAfterReboots(t *testing.T) {
+	for name, parts := range map[string]struct{ rebooted, away []int }{
+		"one rebooted, two away": {[]int{2}, []int{3, 4}},
+		"two rebooted, one away": {[]int{2, 3}, []int{4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 5, 4)
+			c.decide(0, "slot/", 50)
+			c.stop(2, 3, 4)
+			c.reboot(parts.rebooted...)
+			c.start(parts.rebooted...)
+			time.Sleep(history.Settling + history.Patience)
+			var broken error
+			if got := c.do(0, propose("fresh", "key", "value")); got.Outcome != node.Won {
+				broken = errors.New("a majority has been up for seven seconds, and refuses: " + got.Reason)
+			}
+			c.start(parts.away...)
+			c.challenge(2, "slot/", 50)
+			known.Issue(t, broken)
+		})
+	}
+}

@@ -1,0 +1,33 @@
+# A group that waited after reboots did not say why
+
+**How it showed.** A catch-up among rebooted disks now waits for every seat. With four of five up, the `503` said only that
+"the others are catching up". It named neither the missing node nor a cure, and a node outside the group gave no reason at all.
+
+**Cause.** The advice in `internal/node/trouble.go` assumed that such a wait ended after 3 s.
+
+**Fix.** `inDoubt` recognises the wait, and `cures` names the node and the three ways out. The status, its page, `/readyz` and the log
+show the same words, `verdict_groups_in_doubt` raises an alert, and a refusal carries its reason to a node that holds no seat.
+
+**Tests.** `TestRebootedNodesWaitForTheFifthSayWhyAndGoOnAfterEachCure` replaces the test in which four returned unaided, and
+`TestANodeWithoutASeatPassesOnWhyTheGroupWaits` is new. The simulator requires the words, then draws a cure, and times it.
+The judge of faults owes no answer while two or more have rebooted and the fifth cannot be copied. It owes one again when the
+fifth is back, with or without its disk, or when three say that they vote. In simulated runs with synced rollback counters it no longer
+excuses a reboot at all. The scene `blackout` now brings the fifth back, once with its disk and once without.
+
+**Cost.** Availability: after two reboots with another node away, the group decides nothing until one of the cures.
+
+## Why no protocol can do better
+
+Two runs that look the same to every node in reach must get the same answer. Call the nodes a to e.
+
+| | an honest run | a run that looks the same |
+|---|---|---|
+| one rebooted, two away | a reboots, and b and c are dead. | a, b and c decide a slot while d and e hear nothing. a is put back block for block, and b and c are cut off. |
+| two rebooted, one away | a and b reboot, and c is dead. | a, b and c decide a slot while d and e hear nothing. a and b are put back block for block, and c is cut off. |
+
+In both columns the nodes in reach hold the same bytes, and receive the same messages. On the left promise 4 wants a rival's
+proposal to win within seven seconds. On the right promise 1 forbids that, for as long as the cut lasts. Promise 1 comes first.
+Larger quorums would only move the conflict: four votes in five break promise 4 whenever two nodes are down.
+
+Only something that is never put back tells the runs apart: an operator's word, or the device of `--sync-rollback-counter`.
+`TestKnownIssueAMajorityWaitsAfterReboots` plays the left column.
