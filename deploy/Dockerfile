@@ -11,12 +11,14 @@ RUN CGO_ENABLED=0 go build -trimpath -o /verdict \
     -ldflags "-X github.com/verdict-project/verdict/internal/process.commit=$COMMIT" ./cmd/verdict
 
 FROM alpine:3
-RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /rollback-counter
+RUN adduser -D -u 7400 verdict && install -d -o verdict /data /config /rollback-counter /state
 COPY --from=build /verdict /usr/local/bin/verdict
 USER verdict
 # Give /rollback-counter a volume too. The default place for the rollback counter, /dev/shm, ends with the
 # container, and a node would take every restart for a reboot.
-VOLUME /data /rollback-counter
+# In /state the node notes that it has run, so that an empty /data cannot pass for a new disk.
+ENV XDG_STATE_HOME=/state
+VOLUME /data /rollback-counter /state
 # Mount the directory of --tls, not its files, or renewed ones will not be seen.
 EXPOSE 7400 7401
 ENTRYPOINT ["verdict"]

@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -31,5 +32,14 @@ func TestTheImageSetsAVersionThatExists(t *testing.T) {
 	folder, variable := set[1], set[2]
 	if source := read(t, path.Join("..", folder, "version.go")); !strings.Contains(source, "\nvar "+variable+" string") {
 		t.Errorf("the Dockerfile sets %s, and %s has no such variable", variable, folder)
+	}
+}
+
+func TestTheUnitKeepsTheLastingCounterOnDiskAndApartFromTheData(t *testing.T) {
+	unit := read(t, "verdict.service")
+	state := regexp.MustCompile(`\nEnvironment=XDG_STATE_HOME=/var/lib/([\w-]+)\n`).FindStringSubmatch(unit)
+	writable := strings.Fields(regexp.MustCompile(`\nStateDirectory=(.*)`).FindStringSubmatch(unit)[1])
+	if state == nil || !slices.Contains(writable, state[1]) || strings.Contains(unit, "--data /var/lib/"+state[1]+" ") {
+		t.Errorf("XDG_STATE_HOME is %q, and the node may write %v", state, writable)
 	}
 }

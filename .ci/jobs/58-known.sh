@@ -6,4 +6,4 @@ export VERDICT_SDKS
 trap 'rm -rf "$VERDICT_SDKS"' EXIT
 packages=$(git grep -l -E '^//go:build.*\bknown\b' -- '*_test.go' | xargs -n1 dirname | sort -u)
 [[ $packages != *sdk/* ]] || sdk/install-for-tests "$VERDICT_SDKS"
-sed 's|.*|go test ./& -tags known -timeout 15m -run ^TestKnownIssue -v|' <<<"$packages" | .ci/together $(($(nproc) / 8))
+sed 's|.*|go -C & test . -tags known -timeout 15m -run ^TestKnownIssue -v|' <<<"$packages" | .ci/together $(($(nproc) / 8))

@@ -122,7 +122,7 @@ func runDev(cmd *cobra.Command, cfg local.Config) error {
 	for range cluster.Nodes {
 		select {
 		case n := <-exited:
-			cmd.PrintErrf("Node %s has exited; see %s. To bring it back:\n  %s\n", n.Name, n.Log, strings.Join(n.Command, " "))
+			cmd.PrintErrf("Node %s has exited; see %s. To bring it back:\n  %s\n", n.Name, n.Log, n.StateVariable()+" "+strings.Join(n.Command, " "))
 		case <-ctx.Done():
 			cmd.PrintErrln("Stopping")
 			return cluster.Stop()

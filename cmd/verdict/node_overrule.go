@@ -31,6 +31,10 @@ It does without only those that this command names before it asks you to confirm
 and only while no replica reaches them. It leaves alone a seat that the node is to
 take over from one that is still up.
 
+It is also the word that is needed after a majority was moved to new disks at once,
+and for a new cluster that is first started long after 'verdict init'. With every
+node up, and none run on its old disk since it was copied, neither loses anything.
+
 WARNING: a decision that only the lost disks held is forgotten, and its slot may
 be decided again, differently. Bringing the disks back is always safe.`)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 type serveOptions struct {
@@ -31,7 +32,12 @@ func newServeCommand(fs vfs.FS) *cobra.Command {
 
 The command is the same for the first start, a restart, and a start on an empty
 or old directory: the node finds out which it is, and catches up before it votes.
-A group first forms once all its members have started.`,
+A group first forms once all its members have started, within two hours of
+'verdict init'. A copy of a data directory counts as an old one.
+
+So that a volume which is not mounted cannot pass for a new disk, the node notes
+that it has run in $XDG_STATE_HOME/verdict or, if that is not set, in
+~/.local/state/verdict and /var/tmp/verdict-UID.`,
 		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --tls /etc/verdict`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -58,6 +64,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
 		return err
 	}
+	o.cfg.Node.StateDirs = store.StateDirs()
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
 	if o.auditFile != "" {
 		file, err := os.OpenFile(o.auditFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)

@@ -33,7 +33,7 @@ data:
 # The rollback counter, which shows that a node's data is not an old copy. Choose before installing.
 rollbackCounter:
   # false: it is in the pod's memory. Every new pod catches up before it votes, whatever was done to its volume.
-  # true: it has a volume, and a new pod votes at once. RESTORING BOTH VOLUMES CAN THEN DECIDE A SLOT TWICE.
+  # true: it has a volume, and a new pod votes at once. RESTORING BOTH VOLUMES BLOCK FOR BLOCK CAN THEN DECIDE A SLOT TWICE.
   ownVolume: false
   storageClass: ""
 

@@ -37,8 +37,9 @@ func writeImage(binary, arch, tag, output string) error {
 		OS: "linux", Architecture: arch, RootFS: v1.RootFS{Type: "layers"},
 		Config: v1.Config{
 			User:         "7400:7400",
-			Env:          []string{"PATH=/usr/local/bin"},
+			Env:          []string{"PATH=/usr/local/bin", "XDG_STATE_HOME=/state"},
 			Entrypoint:   []string{"verdict"},
+			Volumes:      map[string]struct{}{"/state": {}},
 			ExposedPorts: map[string]struct{}{"7400/tcp": {}, "7401/tcp": {}},
 		},
 	})
@@ -64,7 +65,7 @@ func layerOf(binary string) (v1.Layer, error) {
 	var files bytes.Buffer
 	w := tar.NewWriter(&files)
 	for _, header := range []tar.Header{
-		{Name: "data/", Uid: 7400, Gid: 7400}, {Name: "rollback-counter/", Uid: 7400, Gid: 7400},
+		{Name: "data/", Uid: 7400, Gid: 7400}, {Name: "rollback-counter/", Uid: 7400, Gid: 7400}, {Name: "state/", Uid: 7400, Gid: 7400},
 		{Name: "usr/"}, {Name: "usr/local/"}, {Name: "usr/local/bin/"},
 		{Name: "usr/local/bin/verdict", Size: int64(len(program))},
 	} {

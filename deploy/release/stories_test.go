@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -87,9 +88,22 @@ func TestAnUpdateWaitsWhileItsPodIsNeededForAMajority(t *testing.T) {
 	load.readBack(0, 1, 2, 3, 4)
 }
 
+type restore bool
+
+const asFiles, blockForBlock restore = false, true
+
+// keepInodes links the files by which a store knows a copy into a backup, each as NAME.inode.
+func keepInodes(claim, backup string) {
+	for _, pattern := range []string{"/*/*/SEAL-*", "/*/*/*.log"} {
+		for _, path := range must(filepath.Glob(claim + pattern)) {
+			check(os.Link(path, backup+strings.TrimPrefix(path, claim)+".inode"))
+		}
+	}
+}
+
 // restoreBesideTwoThatNeverKnew decides a slot on pods 0 to 2, and stops 0 and 1. It then replaces pod 2, with
 // the named claims as they were before the decision. If 2 votes, it makes a majority with 3 and 4 that never knew.
-func (c *cluster) restoreBesideTwoThatNeverKnew(claims ...string) {
+func (c *cluster) restoreBesideTwoThatNeverKnew(how restore, claims ...string) {
 	c.allWell()
 	c.pods[3].stop()
 	c.pods[4].stop()
@@ -98,6 +112,9 @@ func (c *cluster) restoreBesideTwoThatNeverKnew(claims ...string) {
 	check(c.pods[2].process.Process.Signal(syscall.SIGSTOP))
 	for _, claim := range claims {
 		check(os.CopyFS(c.claim(claim, 2)+".backup", os.DirFS(c.pods[2].root+"/"+claim)))
+		if how == blockForBlock {
+			keepInodes(c.pods[2].root+"/"+claim, c.claim(claim, 2)+".backup")
+		}
 	}
 	check(c.pods[2].process.Process.Signal(syscall.SIGCONT))
 	c.expect(0, "fate", "capture", "capture")
@@ -107,6 +124,13 @@ func (c *cluster) restoreBesideTwoThatNeverKnew(claims ...string) {
 	c.delete(2)
 	for _, claim := range claims {
 		check(os.RemoveAll(c.claim(claim, 2)))
+		for _, inode := range must(filepath.Glob(c.claim(claim, 2) + ".backup/*/*/*.inode")) {
+			path := strings.TrimSuffix(inode, ".inode")
+			if filepath.Ext(path) == ".log" {
+				check(os.WriteFile(inode, must(os.ReadFile(path)), 0o600))
+			}
+			check(os.Rename(inode, path))
+		}
 		check(os.Rename(c.claim(claim, 2)+".backup", c.claim(claim, 2)))
 	}
 	c.create(2)
@@ -141,7 +165,7 @@ func TestByDefaultRestoringEveryClaimOfAPodChangesNoAnswer(t *testing.T) {
 	for _, claim := range c.set().VolumeClaimTemplates {
 		all = append(all, claim.Name)
 	}
-	c.restoreBesideTwoThatNeverKnew(all...)
+	c.restoreBesideTwoThatNeverKnew(blockForBlock, all...)
 	c.expectRefusalsUntilAFourthIsBack()
 }
 
@@ -150,7 +174,7 @@ func TestACounterOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *tes
 	file := found(t, 0, 1, 2, 3, 4)
 	c.makeSecretsByHand(file)
 	c.helm(valuesOf(file, "rollbackCounter: {ownVolume: true}\ntls: {certManager: false}"))
-	c.restoreBesideTwoThatNeverKnew("data")
+	c.restoreBesideTwoThatNeverKnew(blockForBlock, "data")
 	c.expectRefusalsUntilAFourthIsBack()
 
 	c.pods[2].awaitReady()
@@ -160,12 +184,76 @@ func TestACounterOnItsOwnVolumeCatchesRestoredDataAndSparesNewPodsTheWait(t *tes
 	c.create(3).awaitReady()
 }
 
-// This is why the rollback counter has no volume by default, and shows that the two tests above could fail.
-func TestACounterRestoredWithItsDataDecidesASlotTwice(t *testing.T) {
+func TestACounterRestoredWithItsDataFromABackupOfFilesChangesNoAnswer(t *testing.T) {
 	c := newCluster(t)
 	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "rollbackCounter: {ownVolume: true}"))
-	c.restoreBesideTwoThatNeverKnew("data", "rollback-counter")
+	c.restoreBesideTwoThatNeverKnew(asFiles, "data", "rollback-counter")
+	c.expectRefusalsUntilAFourthIsBack()
+}
+
+// This is why the rollback counter has no volume by default, and shows that the tests above could fail.
+func TestACounterRestoredWithItsDataBlockForBlockDecidesASlotTwice(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), "rollbackCounter: {ownVolume: true}"))
+	c.restoreBesideTwoThatNeverKnew(blockForBlock, "data", "rollback-counter")
 	c.expect(2, "fate", "void", "void")
+}
+
+func (c *cluster) expectNoPodToDecide(because string) {
+	c.t.Helper()
+	web := c.billing()
+	for ordinal, p := range c.pods {
+		p.await("it refuses, and says why", func() bool {
+			value, _, err := ask(web, c.url(ordinal), "fate", "void")
+			if err == nil {
+				c.t.Fatalf("pod %d answered %q on an empty volume", ordinal, value)
+			}
+			return strings.Contains(err.Error(), because)
+		})
+	}
+}
+
+func TestPodsWhoseMachinesRebootWithoutTheirVolumesFoundNothing(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
+	c.expect(0, "fate", "capture", "capture")
+	for _, p := range c.pods {
+		p.kill()
+		lost := []string{"/data"}
+		for _, volume := range p.spec.Volumes {
+			if volume.EmptyDir != nil && volume.EmptyDir.Medium == "Memory" {
+				lost = append(lost, "/"+volume.Name)
+			}
+		}
+		for _, dir := range lost {
+			for _, path := range must(filepath.Glob(p.root + dir + "/*")) {
+				check(os.RemoveAll(path))
+			}
+		}
+	}
+	for _, p := range c.pods {
+		p.start()
+	}
+	c.expectNoPodToDecide("volumes are mounted")
+}
+
+// Each pod gets a file that has just been written, at an upgrade as at the install.
+func TestNewPodsOnNewClaimsFoundNothingWithAnOldClusterFile(t *testing.T) {
+	for name, tail := range map[string]string{
+		"of three hours ago": fmt.Sprintf("da7ed1d0%08x", time.Now().Add(-3*time.Hour).Unix()),
+		"of release 0.1.0":   "0123456789abcdef",
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			file := regexp.MustCompile(`(cluster: "\w{16})\w{16}`).ReplaceAllString(found(t, 0, 1, 2, 3, 4), "${1}"+tail)
+			c.apply(valuesOf(file, ""))
+			c.apply(valuesOf(file, "extraArgs: [--log-level=info]"))
+			for ordinal := range 5 {
+				c.create(ordinal)
+			}
+			c.expectNoPodToDecide("too old to found a cluster")
+		})
+	}
 }
 
 func (c *cluster) makeSecretsByHand(file string) {

@@ -175,7 +175,7 @@ func openHost(n *Node, m *metrics) (*host, error) {
 func (n *Node) openStore() (*store.Store, error) {
 	s, err := store.Open(store.Options{
 		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
-		FS: n.cfg.FS, CounterDir: n.cfg.CounterDir, SyncCounter: n.cfg.SyncCounter, Logger: n.log,
+		FS: n.cfg.FS, CounterDir: n.cfg.CounterDir, SyncCounter: n.cfg.SyncCounter, StateDirs: n.cfg.StateDirs, Logger: n.log,
 	})
 	if err != nil {
 		return nil, err
@@ -196,6 +196,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	if len(layout.Groups) > 1 {
 		cfg.NodePast = replica.Unheard
 	}
+	cfg.NodePast = max(cfg.NodePast, h.node.pastByAge(time.Now()))
 	saved, evidence := disk.Saved()
 	if seat := layout.Groups[id][cfg.Seat]; resuming && seat.From == cfg.Self && saved.Joined && saved.Seat == cfg.Seat {
 		cfg.Term = seat.FromTerm // resume in the old term; if the seat is coming back to this node, reseat restarts it when that is safe

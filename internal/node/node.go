@@ -52,10 +52,11 @@ type Config struct {
 	PeerListener net.Listener
 	Guard        *access.Guard // nil for plain text
 
-	// FS, CounterDir and SyncCounter are as in store.Options.
+	// FS, CounterDir, SyncCounter and StateDirs are as in store.Options.
 	FS          vfs.FS
 	CounterDir  string
 	SyncCounter bool
+	StateDirs   []string
 	// TrustDisk takes a disk of unknown standing to be current at every start, as if an operator had vouched for
 	// it.
 	TrustDisk bool

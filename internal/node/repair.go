@@ -87,7 +87,7 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	out := r.host.node.outbox.Begin()
 	defer out.End()
 	groups := r.host.all()
-	past := worstPast(groups)
+	past := max(worstPast(groups), r.host.node.pastByAge(now))
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.SetNodePast(past)
@@ -96,6 +96,14 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 		}
 	}
 	return next
+}
+
+// pastByAge returns what the age of the cluster file shows of the node's past: see topology/founding.go.
+func (n *Node) pastByAge(now time.Time) replica.Past {
+	if n.cfg.Map.MayFound(now) {
+		return replica.New
+	}
+	return replica.Used
 }
 
 // worstPast returns the worst that any of a node's groups shows of its past.

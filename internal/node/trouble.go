@@ -212,6 +212,10 @@ func (g *group) explain(c census, m missing) string {
 	}
 	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0 && g.replica.Past() != replica.Used
 	switch {
+	case len(c) == 1 && len(c[Blank]) > 0 && !g.node.cfg.Map.MayFound(time.Now()):
+		return text + "; the disks in reach are empty, and the cluster file is too old to found a cluster. " +
+			"If the cluster has run, check --data and that the volumes are mounted. If it has never run, start again from " +
+			"a new 'verdict init', or start every node and, for each, run: verdict node accept-loss --endpoints " + c[Blank][0]
 	case allBlank && len(c[Blank]) == size && g.replica.Hesitant() != 0:
 		return text + "; a new group forms once its nodes have found their other groups to be new too. If this lasts, see /readyz at " +
 			commas(g.holderNames(g.replica.Hesitant()))
@@ -231,8 +235,9 @@ func (g *group) explain(c census, m missing) string {
 	case len(c[accepting]) > 0 && len(lost) < majority:
 		return text + "; a loss has been accepted at " + commas(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
-		return text + fmt.Sprintf("; %d have lost their disks, so decisions may be lost too. "+
-			"Check their --data. If no current disk can be brought back, %s", len(lost), g.lossAdvice(lost))
+		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
+			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
+			"If no current disk can be brought back, %s", len(lost), g.lossAdvice(lost))
 	case voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
 	"strings"
 	"testing"
 
@@ -13,6 +12,7 @@ import (
 
 	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
@@ -27,13 +27,14 @@ func TestEveryWayInReportsConflictingDecisions(t *testing.T) {
 	c.stop()
 	b.stop()
 	rolledBack := t.TempDir()
-	must(t, os.CopyFS(rolledBack, os.DirFS(b.cfg.Node.Dir)))
+	must(t, local.TakeImage(b.cfg.Node.Dir, rolledBack))
 	b.start()
 	decide(a, "twice", "first")
 	decide(a, "later", "its flush stores that decision")
 	a.stop()
 	b.stop()
-	b.cfg.Node.Dir, b.cfg.Node.CounterDir, b.cfg.Node.TrustDisk = rolledBack, t.TempDir(), true
+	must(t, local.PutImageBack(rolledBack, b.cfg.Node.Dir))
+	b.cfg.Node.CounterDir, b.cfg.Node.TrustDisk = t.TempDir(), true
 	b.start()
 	c.start()
 	decide(b, "twice", "second")

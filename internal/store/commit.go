@@ -68,6 +68,7 @@ func (s *Store) write(fill func(*stager)) error {
 		defer st.batch.Close()
 		fill(st)
 		st.stageInventory()
+		st.stageSeal()
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
 		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
 		s.committed.Add(int64(st.batch.Len()))
@@ -76,6 +77,7 @@ func (s *Store) write(fill func(*stager)) error {
 		}
 		if s.counter != nil && s.fuse.Err() == nil {
 			s.fuse.blow(s.counter.advance(s.position.stamp))
+			s.dir.lasting.advance(s.position.flushes)
 		}
 		return nil
 	})

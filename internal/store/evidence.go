@@ -17,6 +17,9 @@ import (
 // it, and Open does not return before it has moved the counter to its own lineage. So a store that has the commit
 // named by the counter either has all that was confirmed, or else records that an earlier Open found it in doubt:
 // that is written in the same commit as the new lineage.
+//
+// That needs a counter which was not itself lost or restored. So a store is also behind if its files are copies
+// (seal.go), or if it has not reached the lasting counter (lasting.go).
 
 // doubts holds the last flush at which Open found each kind of doubt, or 0.
 // A doubt applies to every group whose header is older.
@@ -68,7 +71,20 @@ func judge(p position, blank bool, counter *rollbackCounter) finding {
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadGroups))
-	return judge(s.position, len(s.groups) == 0, counter), err
+	f := judge(s.position, len(s.groups) == 0, counter)
+	if sign := s.dir.lasting.signOfLoss(s.position, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
+		f = finding{replica.Behind, sign}
+	}
+	return f, err
+}
+
+// checkOriginal returns f, unless the store is a copy. However recent that is, the original may have gone on since.
+func (s *Store) checkOriginal(f finding) (finding, error) {
+	sign, err := s.signOfCopy()
+	if sign != "" {
+		f = finding{replica.Behind, "it is a copy: " + sign}
+	}
+	return f, err
 }
 
 // beginLineage makes the finding durable, and only then moves the rollback counter.
@@ -85,6 +101,10 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	case replica.Behind:
 		p.doubts.behindAt = p.flushes + 1
 	}
+	sealNumber := p.flushes + 1
+	if err := s.makeSeal(sealNumber); err != nil {
+		return err
+	}
 	err := s.write(func(st *stager) {
 		for _, g := range s.groups {
 			st.chunk(g) // so that the journal can start afresh
@@ -93,7 +113,13 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if err != nil {
 		return err
 	}
+	if err := s.removeOtherSeals(sealNumber); err != nil {
+		return err
+	}
 	if err := s.use(s.beginLog); err != nil {
+		return err
+	}
+	if err := s.recordSeal(sealNumber); err != nil { // again, since a new store has only now got its logs
 		return err
 	}
 	if err := counter.begin(p.stamp); err != nil {

@@ -3,9 +3,14 @@ package store
 import (
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 )
 
 func identityOf(info fs.FileInfo) fileIdentity {
@@ -15,4 +20,75 @@ func identityOf(info fs.FileInfo) fileIdentity {
 	}
 	// The device's number is left out, since a reboot may change it.
 	return fileIdentity(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
+}
+
+// keepInodes lists, by their magic numbers, the file systems whose inode numbers outlast a remount.
+// FUSE, FAT, SMB and 9P are among those that may make them up.
+var keepInodes = []uint32{
+	unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
+	unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, 0x2fc12fc1, // ZFS
+}
+
+// factsOf adds to info what only the kernel can say. It says nothing of a simulated file.
+func factsOf(path string, info fs.FileInfo) fileFacts {
+	stat, ok := info.Sys().(*syscall.Stat_t)
+	var system unix.Statfs_t
+	if !ok || unix.Statfs(path, &system) == nil && !slices.Contains(keepInodes, uint32(system.Type)) {
+		return fileFacts{}
+	}
+	return fileFacts{
+		Inode: stat.Ino, Born: birthOf(path), Modified: stat.Mtim.Nano(), Changed: stat.Ctim.Nano(),
+		Access: [...]uint32{stat.Uid, stat.Gid, stat.Mode}, Reserved: stat.Blocks*512 >= sealReserve,
+	}
+}
+
+func birthOf(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}
+
+// devicesOf returns the serial numbers of the disks that hold path, as far as the kernel shows them.
+func devicesOf(path string) []string {
+	var stat unix.Stat_t
+	if unix.Stat(path, &stat) != nil {
+		return nil
+	}
+	return serialsOf(fmt.Sprintf("/sys/dev/block/%d:%d", unix.Major(uint64(stat.Dev)), unix.Minor(uint64(stat.Dev))))
+}
+
+// serialsOf takes the directory of a block device in sysfs. A device's name and number are no use, since a reboot may
+// change them, and the UUID of a file system is copied with it.
+func serialsOf(device string) (serials []string) {
+	device, err := filepath.EvalSymlinks(device)
+	if err != nil {
+		return nil
+	}
+	read := func(name string) string {
+		b, _ := os.ReadFile(filepath.Join(device, name)) // each kind of device has only some
+		return strings.TrimSpace(string(b))
+	}
+	if read("partition") != "" {
+		return serialsOf(filepath.Dir(device))
+	}
+	for _, name := range []string{"wwid", "device/wwid"} {
+		if kind, value, ok := strings.Cut(read(name), "."); ok {
+			return []string{kind + "=" + value}
+		}
+	}
+	if serial := read("serial"); serial != "" {
+		return []string{"serial=" + serial}
+	}
+	if image := read("loop/backing_file"); image != "" {
+		if born := birthOf(image); born != 0 {
+			return []string{fmt.Sprint("image=", born)}
+		}
+	}
+	beneath, _ := os.ReadDir(filepath.Join(device, "slaves")) // of LVM, RAID or encryption
+	for _, entry := range beneath {
+		serials = append(serials, serialsOf(filepath.Join(device, "slaves", entry.Name()))...)
+	}
+	return serials
 }

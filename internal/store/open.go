@@ -30,7 +30,9 @@ type Options struct {
 	// SyncCounter syncs the rollback counter at each commit, so that it is evidence after a
 	// reboot too. It needs a CounterDir, best on another device.
 	SyncCounter bool
-	Logger      *slog.Logger
+	// StateDirs each hold a lasting counter (lasting.go). With none, there is no such counter.
+	StateDirs []string
+	Logger    *slog.Logger
 }
 
 // currentBoot is a variable so that tests can reboot.
@@ -50,6 +52,9 @@ func Open(opts Options) (*Store, error) {
 	if err != nil {
 		return nil, explainFull(err)
 	}
+	if dir.lasting, err = readLastingCounter(opts); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
 	counter, err := openRollbackCounter(RollbackOptions{
 		Dir: opts.CounterDir, Sync: opts.SyncCounter, DataDir: opts.Dir, Boot: currentBoot(),
 		Cluster: opts.Cluster, Node: opts.Node, NodeName: opts.NodeName, Format: FormatVersion,
@@ -68,6 +73,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, counter.Close(), lock.Close())
 	}
 	s.lock = lock
+	dir.lasting.begin(s.position.stamp)
 	s.deletes.release()
 	s.fuse.waitForRoom(s.closing)
 	return s, nil
@@ -100,6 +106,9 @@ func start(dir *directory, counter *rollbackCounter) (*Store, error) {
 	finding, err := s.inspect(counter)
 	if err == nil && found.live && finding.standing == replica.Behind {
 		dir.copyLogsAside(found.lastDamaged + 1)
+	}
+	if err == nil && finding.standing != replica.Behind {
+		finding, err = s.checkOriginal(finding)
 	}
 	if err == nil {
 		err = s.flushFoundFiles(!found.live)
@@ -154,6 +163,8 @@ type directory struct {
 	name string // of the live database
 	opts Options
 	log  *slog.Logger
+
+	lasting *lastingCounter
 }
 
 var (

@@ -8,6 +8,7 @@
 //   - It detects lost writes, even if Pebble opens without an error (open.go, evidence.go). A running sum
 //     shows that no commit is missing from the middle of its history, a rollback counter outside the data
 //     directory that none is missing from the end (rollback.go), and checksums cover the rest (scrub.go).
+//     It tells its files from copies of them (seal.go), and an empty directory from a new node's (lasting.go).
 //     It syncs the files that it finds at a start (adopt.go), stops writing after any failure (files.go),
 //     and tells a failed call from lost data (recheck.go).
 package store
@@ -54,11 +55,13 @@ type Store struct {
 	closing chan struct{}
 	close   func() error
 
-	writing  sync.Mutex // guards the four below
+	writing  sync.Mutex // guards the five below
 	log      *wal       // nil until a lineage has begun
 	position position
 	journal  journal
 	stager   stager
+	// unrecorded is a description of the seal that the next commit is to store.
+	unrecorded []byte
 
 	pending pending
 
@@ -98,6 +101,7 @@ func (s *Store) shutDown() error {
 		err = nil
 	}
 	if s.lock != nil {
+		s.dir.lasting.close()
 		err = errors.Join(err, s.counter.Close(), s.lock.Close())
 	}
 	return err

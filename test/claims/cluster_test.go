@@ -166,6 +166,7 @@ func (c *cluster) start(nodes string, flags ...string) {
 	for _, node := range nodes {
 		name := string(node)
 		c.running[node] = c.command("serve", "--cluster", "cluster.yaml", "--node", name, "--data", name, "--rollback-counter-dir", "counter-"+name)
+		c.running[node].Env = append(c.running[node].Env, "XDG_STATE_HOME="+c.path("counter-"+name))
 		c.running[node].Args = slices.Concat(c.wrapper, c.running[node].Args, flags)
 		c.running[node].Path = must(exec.LookPath(c.running[node].Args[0]))
 		log := must(os.OpenFile(c.path("log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))

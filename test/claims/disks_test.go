@@ -8,6 +8,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
 // needs skips a story where the machine cannot run a command that it rests on.
@@ -21,6 +23,20 @@ func needs(t *testing.T, command ...string) {
 func (c *cluster) reboot() {
 	c.write("boot", "0f0e0d0c-0b0a-4908-8706-050403020100\n")
 	c.wrapper = []string{"unshare", "-rm", "sh", "-c", `mount --bind boot /proc/sys/kernel/random/boot_id && exec "$@"`, "sh"}
+}
+
+func (c *cluster) takeImages(nodes string) {
+	for _, node := range strings.Split(nodes, "") {
+		must(0, local.TakeImage(c.path(node), c.path("image-"+node)))
+	}
+}
+
+// putImagesBack stands in for a restore block for block, which leaves only the rollback counter to tell.
+func (c *cluster) putImagesBack(nodes string) {
+	for _, node := range strings.Split(nodes, "") {
+		must(0, local.PutImageBack(c.path("image-"+node), c.path(node)))
+		c.remove("counter-" + node + "/verdict") // the lasting counter
+	}
 }
 
 func TestOnlyTwoFlagsSpareTheWaitAfterAReboot(t *testing.T) {
@@ -57,12 +73,11 @@ func TestNeitherFlagLetsAnOldDiskVote(t *testing.T) {
 			c.start("abcde", flag)
 			c.awaitAllWell()
 			c.stop("abc", syscall.SIGKILL)
-			must(exec.Command("cp", "-a", c.path("a"), c.path("old")).Output())
+			c.takeImages("a")
 			c.start("a", flag)
 			c.expect(0, "propose", asApp, "--timeout=30s", "s", "kept")
 			c.stop("ade", syscall.SIGKILL)
-			c.remove("a")
-			must(exec.Command("mv", c.path("old"), c.path("a")).Output())
+			c.putImagesBack("a")
 			if flag == "--sync-rollback-counter" { // the other gives up the defence across a reboot
 				c.reboot()
 			}

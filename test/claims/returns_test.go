@@ -5,7 +5,6 @@ package claims
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"syscall"
@@ -73,14 +72,12 @@ func TestTwoMachinesThatAreRolledBackWholeAreCorrectedByAThird(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.stop("abcd", syscall.SIGKILL)
-	must(exec.Command("cp", "-a", c.path("a"), c.path("b"), must(os.MkdirTemp(c.dir, "old"))).Output())
+	c.takeImages("ab")
 	c.start("ab")
 	c.expect(0, "propose", asApp, "--timeout=30s", "s", "kept")
 	c.stop("abe", syscall.SIGKILL)
-	c.remove("a", "b", "counter-a", "counter-b")
-	for _, old := range must(filepath.Glob(c.path("old*/*"))) {
-		os.Rename(old, c.path(filepath.Base(old)))
-	}
+	c.putImagesBack("ab")
+	c.remove("counter-a", "counter-b")
 
 	c.start("abc")
 	c.expect(4, "propose", asApp, "--timeout=3s", "s", "another")

@@ -14,6 +14,10 @@ metadata:
 data:
   cluster.yaml: |
     {{- .Values.clusterFile | trim | nindent 4 }}
+    {{- /* The id of 0.1.0 holds no time of init, and each pod would take the file for new. */}}
+    {{- if ne (substr 16 24 $cluster.id) "da7ed1d0" }}
+    # This cluster has run: empty disks must not found it again.
+    {{- end }}
   access.yaml: |
     revoked: {{ toJson .Values.revoked }}
     identities: {{ include "verdict.identities" . }}

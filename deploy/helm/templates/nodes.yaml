@@ -19,7 +19,7 @@ spec:
     metadata:
       labels: {{ include "verdict.labels" . }}
       # Velero can copy even a volume in memory, and a rollback counter restored with its data would vouch for it.
-      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,rollback-counter") .Values.podAnnotations | toJson }}
+      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,rollback-counter,state") .Values.podAnnotations | toJson }}
     spec:
       terminationGracePeriodSeconds: {{ int .Values.terminationGracePeriodSeconds }}
       automountServiceAccountToken: false
@@ -68,6 +68,7 @@ spec:
               valueFrom: {fieldRef: {fieldPath: metadata.name}}
             - name: VERDICT_ENDPOINTS
               value: $(VERDICT_NODE).{{ $cluster.domain }}:7400,{{ .Release.Name }}-clients.{{ .Release.Namespace }}.svc:7400
+            - {name: XDG_STATE_HOME, value: /state}
             - {name: VERDICT_CA, value: /etc/verdict/admin/ca.crt}
             - {name: VERDICT_CREDENTIAL, value: /etc/verdict/admin/tls.crt}
           ports:
@@ -94,12 +95,16 @@ spec:
           volumeMounts:
             - {name: data, mountPath: /data}
             - {name: rollback-counter, mountPath: /rollback-counter}
+            - {name: state, mountPath: /state}
             - {name: config, mountPath: /etc/verdict, readOnly: true}
       volumes:
         {{- if not .Values.rollbackCounter.ownVolume }}
         - name: rollback-counter
           emptyDir: {medium: Memory, sizeLimit: 1Mi}
         {{- end }}
+        # On the machine's disk, so that it outlasts a reboot: an empty data volume is then known not to be a new node's.
+        - name: state
+          emptyDir: {}
         # All pods have one template, so each holds every node's certificate, and uses its own.
         - name: config
           projected:

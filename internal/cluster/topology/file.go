@@ -106,6 +106,7 @@ func Load(path string) (*Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	m.age = ageOf(path, data)
 	return m, nil
 }
 

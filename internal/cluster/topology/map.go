@@ -7,10 +7,10 @@ package topology
 
 import (
 	"cmp"
-	"crypto/rand"
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -71,6 +71,7 @@ type Map struct {
 	homes       []paxos.Homes // by group
 	fingerprint uint64
 	unchecked   bool
+	age         fileAge // of the file that it was loaded from: see founding.go
 }
 
 // New founds a cluster: it numbers the nodes from 1 and places the groups on
@@ -93,7 +94,7 @@ func New(nodes []Node, groups int, rules ...HomeRule) (m *Map, warnings []string
 	if err := m.checkHomes(size); err != nil {
 		return nil, nil, err
 	}
-	rand.Read(m.Cluster[:])
+	m.Cluster = newClusterID(time.Now())
 	m.Groups = place(m.Nodes, groups, size, m.homeZones())
 	m.assignHomes()
 	m.fingerprint = m.hashPlacement()

@@ -2,6 +2,7 @@ package local
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -38,7 +40,7 @@ func (n *Node) Snapshot() error {
 	// SIGSTOP lets a system call under way finish, so a file may still vanish.
 	var err error
 	for range 10 {
-		if err = replaceDir(n.snapshotDir(), n.Data); !os.IsNotExist(err) {
+		if err = TakeImage(n.Data, n.snapshotDir()); !os.IsNotExist(err) {
 			break
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -46,13 +48,13 @@ func (n *Node) Snapshot() error {
 	return err
 }
 
-// Restore puts the latest snapshot back on a stopped node.
+// Restore puts the latest snapshot back on a stopped node, as if block for block: only its rollback counter can tell.
 func (n *Node) Restore() error {
 	return n.whileStopped("restore", func() error {
 		if _, err := os.Stat(n.snapshotDir()); err != nil {
 			return fmt.Errorf("take a snapshot first: %w", err)
 		}
-		return replaceDir(n.Data, n.snapshotDir())
+		return errors.Join(PutImageBack(n.snapshotDir(), n.Data), os.RemoveAll(n.stateDir()))
 	})
 }
 
@@ -90,6 +92,47 @@ func (n *Node) whileStopped(verb string, change func() error) error {
 	}
 	return nil
 }
+
+// TakeImage copies a data directory so that PutImageBack can stand in for a disk that is restored block for block.
+// A store knows a copy by the inodes of its seal and its logs, so the image keeps those alive, as hard links.
+func TakeImage(dir, image string) error {
+	if err := os.RemoveAll(image); err != nil {
+		return err
+	}
+	if err := os.CopyFS(filepath.Join(image, "files"), os.DirFS(dir)); err != nil {
+		return err
+	}
+	return eachKnownFile(image, func(name, inode string) error {
+		return cmp.Or(os.MkdirAll(filepath.Dir(inode), 0o700), os.Link(filepath.Join(dir, name), inode))
+	})
+}
+
+// PutImageBack makes dir what it was when the image was taken, in a way that the store cannot tell from its files.
+func PutImageBack(image, dir string) error {
+	if err := replaceDir(dir, filepath.Join(image, "files")); err != nil {
+		return err
+	}
+	return eachKnownFile(image, func(name, inode string) error {
+		path := filepath.Join(dir, name)
+		content, err := os.ReadFile(path)
+		if err == nil && filepath.Ext(name) == ".log" {
+			err = os.WriteFile(inode, content, 0o600)
+		}
+		return errors.Join(err, os.Remove(path), os.Link(inode, path))
+	})
+}
+
+// eachKnownFile visits the seals and logs of an image, with the place of the link to each.
+func eachKnownFile(image string, visit func(name, inode string) error) error {
+	return fs.WalkDir(os.DirFS(filepath.Join(image, "files")), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || filepath.Ext(name) != ".log" && !isSeal(name) {
+			return err
+		}
+		return visit(name, filepath.Join(image, "inodes", name))
+	})
+}
+
+func isSeal(path string) bool { return strings.HasPrefix(filepath.Base(path), "SEAL-") }
 
 func replaceDir(to, from string) error {
 	if err := os.RemoveAll(to); err != nil {
@@ -135,10 +178,10 @@ type dataFile struct {
 	path string
 }
 
-// dataFiles lists what a stopped node stores, leaving out empty files.
+// dataFiles lists what a stopped node stores, leaving out empty files and the seal, which nothing reads.
 func dataFiles(n *Node) (files []dataFile, err error) {
 	err = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
+		if err != nil || !entry.Type().IsRegular() || isSeal(path) {
 			return err
 		}
 		info, err := entry.Info()

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -49,6 +51,15 @@ type process struct {
 	err    error // how it ended; set before exited is closed
 }
 
+// StateVariable keeps the node's lasting counter out of the user's home. It goes with the rollback counter, so that a
+// reboot here leaves a node as little to go by as a new machine has.
+func (n *Node) StateVariable() string { return "XDG_STATE_HOME=" + n.stateDir() }
+
+func (n *Node) stateDir() string {
+	dir, _ := filepath.Abs(filepath.Join(n.CounterDir, "state")) // fails only without a working directory
+	return dir
+}
+
 // Start starts the node's process and does not wait for it to be ready.
 func (n *Node) Start() error {
 	n.mu.Lock()
@@ -62,7 +73,7 @@ func (n *Node) Start() error {
 	}
 	defer log.Close()
 	cmd := exec.Command(n.Command[0], n.Command[1:]...)
-	cmd.Env = append(os.Environ(), n.Env...)
+	cmd.Env = slices.Concat(os.Environ(), []string{n.StateVariable()}, n.Env)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := spawn(cmd, n.cores); err != nil {
 		return fmt.Errorf("start node %s: %w", n.Name, err)

@@ -61,7 +61,7 @@ func (a action) loseMajority() {
 	real := map[*machine]*inode{}
 	for _, m := range lost {
 		if how == "unmounted" {
-			m.counter.root = newDirectory()
+			m.counter.root, m.system.root = newDirectory(), newDirectory()
 		}
 		if m.harm, real[m] = (harm{lossy: true}), m.data.root; how != "damaged" {
 			m.data.root = newDirectory()

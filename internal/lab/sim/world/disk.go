@@ -15,10 +15,11 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
-// Each machine has two devices. Nothing real is at these paths, for the few calls that go around vfs.
+// Each machine has three devices. Nothing real is at these paths, for the few calls that go around vfs.
 const (
 	dataDir    = "/simulated-data/verdict"
 	counterDir = "/simulated-counter/verdict"
+	stateDir   = "/simulated-system/verdict"
 )
 
 // device is a file system on a disk that can go wrong.
@@ -125,6 +126,8 @@ func (s disks) enter(kind call, op, name string) (*device, *inode, error) {
 	d := m.data
 	if strings.HasPrefix(name, path.Dir(counterDir)) {
 		d = m.counter
+	} else if strings.HasPrefix(name, path.Dir(stateDir)) {
+		d = m.system
 	}
 	err := d.enter(kind)
 	dir := d.find(path.Dir(name))

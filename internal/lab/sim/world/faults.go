@@ -28,6 +28,7 @@ var verbs = []verb{
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
 	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {3, action.changeHome},
 	{2, action.loseMajority}, {1, action.rollBackBlind},
+	{2, action.restoreFiles}, {1, action.restoreAllFiles}, {1, action.emptyAll},
 }
 
 // action is a step whose time has come.
@@ -244,10 +245,10 @@ func (a action) goDown(how string) {
 // What is stored.
 
 // snapshot is a copy of a machine's devices.
-type snapshot struct{ data, counter *inode }
+type snapshot struct{ data, counter, system *inode }
 
 func (m *machine) snapshot() {
-	m.snapshots = append(m.snapshots, snapshot{m.data.root.copy(true), m.counter.root.copy(true)})
+	m.snapshots = append(m.snapshots, snapshot{m.data.root.image(), m.counter.root.image(), m.system.root.image()})
 }
 
 func (a action) wipe() {
@@ -257,14 +258,14 @@ func (a action) wipe() {
 	for _, m := range nodes {
 		m.snapshot()
 		if m.data.root = newDirectory(); a.r.IntN(2) == 0 {
-			m.counter.root = newDirectory() // a new machine
+			m.counter.root, m.system.root = newDirectory(), newDirectory() // a new machine
 		}
 	}
 	a.strike("wipe", nodes...)
 	a.perhapsStart(nodes)
 }
 
-// goBack puts an earlier copy in place of each data directory: one that is moments old, or of the start of some round.
+// goBack puts an earlier image in place of each data directory: one that is moments old, or of the start of some round.
 func (a action) goBack(nodes []*machine, withCounter bool) {
 	recent := a.r.IntN(3) == 0
 	if recent {
@@ -276,15 +277,15 @@ func (a action) goBack(nodes []*machine, withCounter bool) {
 	}
 	a.killAll(nodes)
 	for _, m := range nodes {
-		earlier := snapshot{newDirectory(), newDirectory()}
+		earlier := snapshot{newDirectory(), newDirectory(), newDirectory()}
 		if len(m.snapshots) > 0 {
 			if earlier = m.snapshots[len(m.snapshots)-1]; !recent && a.r.IntN(3) == 0 {
 				earlier = pick(a.r, m.snapshots...)
 			}
 		}
 		m.snapshot() // a later step may bring this branch of its history back
-		if m.data.root = earlier.data.copy(true); withCounter {
-			m.counter.root = earlier.counter.copy(true)
+		if m.data.root = earlier.data.image(); withCounter {
+			m.counter.root, m.system.root = earlier.counter.image(), earlier.system.image()
 		}
 	}
 	a.strike("restore", nodes...)
@@ -371,7 +372,7 @@ func (w *world) awaitOpen(machines []*machine) bool {
 // move copies a data directory as cp does, which syncs nothing. The original is kept until the node has opened the copy.
 func (a action) move() {
 	m := a.nodes[0]
-	if m.harm.mayExit || len(a.layout.GroupsOf(uint32(m.number+1))) == 0 || a.change != nil {
+	if m.harm.mayExit || len(a.layout.GroupsOf(uint32(m.number+1))) == 0 || a.change != nil || len(a.harming(a.nodes[:1], harm{lossy: true, moved: true})) == 0 {
 		return
 	}
 	a.say(a.nodes[:1], "move")
@@ -379,6 +380,7 @@ func (a action) move() {
 	if dir := m.data.find(dataDir); dir != nil {
 		m.data.find(dataDir + "/..").rename(renaming{to: "verdict", inode: dir.copy(false)})
 	}
+	a.strike("restore", m) // a copy is behind, though it lacks nothing
 	a.restoreService(a.nodes[:1])
 	if a.awaitOpen(a.nodes[:1]); a.r.IntN(2) == 0 {
 		a.nodes = a.nodes[:1]

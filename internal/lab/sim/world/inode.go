@@ -136,6 +136,19 @@ func (n *inode) copy(saved bool) *inode {
 	return c
 }
 
+// image returns a tree as a copy block for block has it: saved, and in the same inodes.
+func (n *inode) image() *inode {
+	c := &inode{number: n.number, changed: n.changed, data: bytes.Clone(n.data), savedData: bytes.Clone(n.data)}
+	if n.names != nil {
+		c.names = map[string]*inode{}
+		for _, name := range n.list() {
+			c.names[name] = n.names[name].image()
+		}
+		c.savedNames = maps.Clone(c.names)
+	}
+	return c
+}
+
 func (n *inode) list() []string { return slices.Sorted(maps.Keys(n.names)) }
 
 // files returns the paths of those in a tree that are not empty.

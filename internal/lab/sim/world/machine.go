@@ -25,6 +25,7 @@ type machine struct {
 	file          *topology.Map // its cluster file, and nil while it is no part of the cluster
 	lastFile      *topology.Map // that it was started with
 	data, counter *device
+	system        *device // with the lasting counter
 	boots         int
 	off           bool
 	process       *process // nil while the node is down
@@ -44,6 +45,7 @@ type harm struct {
 	rebooted bool
 	rotten   bool // it may not have met the damage yet
 	mayExit  bool // a call to its disk has failed
+	moved    bool // it is lossy only in that its files are copies, so it is behind and must still hold all its records
 }
 
 func (m *machine) address() string { return addressOf(m, clientPort).String() }
@@ -117,7 +119,7 @@ func (w *world) start(m *machine, file *topology.Map) {
 	p.spawn(func() {
 		err := server.Run(ctx, server.Config{Insecure: true, Node: node.Config{
 			Map: file, Name: m.name, Dir: dataDir, CounterDir: counterDir, SyncCounter: w.setup.Counter == syncedCounter,
-			TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
+			StateDirs: w.stateDirs(), TrustDisk: w.setup.TrustDisk, Logger: w.log.With("node", m.name),
 		}})
 		w.kernel(func() { w.exit(p, err) })
 	})
@@ -161,7 +163,7 @@ func (w *world) reboot(m *machine, powerLost bool) {
 	w.kill(m)
 	m.boots++
 	m.counter.root.save(0, len(m.counter.root.unsavedNames), nil) // its one entry stands for the mount point
-	for _, d := range []*device{m.data, m.counter} {
+	for _, d := range []*device{m.data, m.counter, m.system} {
 		if powerLost {
 			d.root.losePower(w.random)
 		}

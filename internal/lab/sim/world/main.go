@@ -162,7 +162,7 @@ func newWorld() *world {
 
 	var founders []topology.Node
 	for i := range w.setup.Nodes + spares {
-		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), counter: newDevice(w), replicas: map[uint32]*shadow{},
+		m := &machine{number: i, zone: i % zones, name: fmt.Sprint("n", i), data: newDevice(w), counter: newDevice(w), system: newDevice(w), replicas: map[uint32]*shadow{},
 			seated: map[uint32]bool{}, links: make([]soundness, w.setup.Nodes+spares)}
 		inspector := w.newProcess(m)
 		inspector.inspector = true

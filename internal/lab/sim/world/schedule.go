@@ -134,7 +134,8 @@ func (w *world) tolerance() int { return len(w.founding.Groups[0]) / 2 }
 func (h harm) rolledBack() bool { return h.silently && h.rebooted }
 
 func (h harm) and(more harm) harm {
-	return harm{h.lossy || more.lossy, h.silently || more.silently, h.rebooted || more.rebooted, h.rotten || more.rotten, h.mayExit || more.mayExit}
+	moved := (h.moved || more.moved) && h.lossy == h.moved && more.lossy == more.moved
+	return harm{h.lossy || more.lossy, h.silently || more.silently, h.rebooted || more.rebooted, h.rotten || more.rotten, h.mayExit || more.mayExit, moved}
 }
 
 // losses counts the machines that may have lost data, and those among them that were rolled

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
+)
+
+// Backups of files, and clusters whose disks are all empty. No rollback counter can show these.
+
+// stateDirs leaves some clusters without lasting counters, which would hide mistakes about the rollback counter.
+func (w *world) stateDirs() []string {
+	if hook.Random("lasting").IntN(2) == 0 {
+		return nil
+	}
+	return []string{stateDir}
+}
+
+// copyBack puts a backup of every file of each machine in place, counters and all.
+func (a action) copyBack(nodes []*machine) {
+	a.goBack(nodes, true)
+	for _, m := range nodes {
+		m.data.root = m.data.root.copy(true)
+	}
+}
+
+// restoreFiles does that with no reboot, so that the rollback counters vouch for the copies.
+func (a action) restoreFiles() {
+	// A backup from before the first start is an empty machine, which the step wipe draws.
+	nodes := a.harming(those(a.nodes, func(m *machine) bool { return m.number < a.setup.Nodes }), harm{lossy: true})
+	if a.say(nodes, "restore-files") {
+		a.copyBack(nodes)
+		a.perhapsStart(nodes)
+	}
+}
+
+// restoreAllFiles gives every machine a backup, and then its own files again, as copies: the cluster has moved.
+func (a action) restoreAllFiles() {
+	if all := a.members(); a.goBeyond() && a.say(all, "restore-all-files") {
+		a.refuseUntilPutRight(func() {
+			a.copyBack(all)
+			for _, m := range all {
+				a.world.reboot(m, false)
+			}
+		})
+	}
+}
+
+// emptyAll reboots every machine without its data volume. If there are no lasting counters, the machines are new
+// ones, and the cluster file is old.
+func (a action) emptyAll() {
+	all, lasting := a.members(), a.stateDirs() != nil
+	if !lasting && topology.FoundingPeriod > time.Minute || !a.goBeyond() {
+		return
+	}
+	for !lasting && a.founding.MayFound(time.Now()) {
+		time.Sleep(time.Second)
+	}
+	a.say(all, "empty-all", "lasting counters:", lasting)
+	a.refuseUntilPutRight(func() {
+		for _, m := range all {
+			a.world.reboot(m, a.r.IntN(2) == 0)
+			m.data.root, m.counter.root = newDirectory(), newDirectory()
+		}
+	})
+}
+
+// refuseUntilPutRight has every machine start on what spoil leaves it. None may become ready, and no answer is
+// excused. Each then gets a copy of its real files, and an operator's word must bring every decision back.
+func (a action) refuseUntilPutRight(spoil func()) {
+	all, real := a.members(), map[*machine]*inode{}
+	a.killAll(all)
+	for _, m := range all {
+		m.harm, real[m] = harm{lossy: true}, m.data.root.copy(true)
+	}
+	spoil()
+	a.strike("wipe", all...)
+	a.restoreService(all)
+	a.awaitOpen(all)
+	a.crowd(a.setup.Slots, 5*time.Second, func() { a.revisit(a.anyone()) })
+	time.Sleep(8 * time.Second)
+	for _, m := range all {
+		seated := len(a.layout.GroupsOf(uint32(m.number+1))) > 0
+		a.judge(history.Remembers, !seated || a.notReady(m) != "", "", "node %s is ready, and no disk of the cluster is current", m.name)
+	}
+	a.killAll(all)
+	for _, m := range all {
+		m.data.root = real[m]
+	}
+	a.startAll(all)
+	a.goOnWithout(nil, func(m *machine) {
+		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, "accept-loss", nil) // it is repeated
+	})
+}

@@ -1,0 +1,181 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The lasting counter is a second rollback counter, on the machine's own disk, so that it outlasts a reboot. It shows
+// that an empty data directory is not a new node's, as when a volume was not mounted, and that one which was put back
+// block for block is old. It is written in the background, so it may lag and can never show a store to be current.
+// But it is never ahead of the store, and honest counts only rise, so one that is out of date does no harm.
+
+// lastingPause is the least time between two writes of the lasting counter.
+const lastingPause = 50 * time.Millisecond
+
+// sharedState is for users who have no home.
+const sharedState = "/var/tmp/verdict-"
+
+// StateDirs returns the usual places for the lasting counter: $XDG_STATE_HOME/verdict or, if that is not set, both
+// ~/.local/state/verdict and /var/tmp/verdict-UID. The home may be missing at one start, or be on the data's volume.
+func StateDirs() (dirs []string) {
+	if base := os.Getenv("XDG_STATE_HOME"); filepath.IsAbs(base) {
+		return []string{filepath.Join(base, "verdict")}
+	}
+	if home, err := os.UserHomeDir(); err == nil {
+		if _, err := os.Stat(home); err == nil {
+			dirs = append(dirs, filepath.Join(home, ".local", "state", "verdict"))
+		}
+	}
+	return append(dirs, fmt.Sprint(sharedState, os.Getuid()))
+}
+
+type lastingCounter struct {
+	paths []string
+	found map[string]*counterValue // by path
+	own   counterValue
+	log   *slog.Logger
+
+	flushes          atomic.Uint64
+	moved, stop, end chan struct{} // nil until begin
+}
+
+// readLastingCounter writes no counter, so an Open that fails leaves no sign that the node has run.
+func readLastingCounter(opts Options) (*lastingCounter, error) {
+	dataDir, err := filepath.Abs(opts.Dir)
+	if err != nil {
+		return nil, err
+	}
+	c := &lastingCounter{found: map[string]*counterValue{}, own: counterValue{format: FormatVersion, dataDir: hashOf(dataDir)}, log: opts.Logger}
+	for _, dir := range opts.StateDirs {
+		if checkApart(dataDir, dir) != nil {
+			continue
+		}
+		if strings.HasPrefix(dir, sharedState) && (makeDir(vfs.Default, dir) != nil || checkPrivate(dir) != nil) {
+			continue
+		}
+		// The file's name must never change, or an upgraded node would miss it.
+		path := filepath.Join(dir, fmt.Sprintf("%x-%d.last", opts.Cluster, opts.Node))
+		b, err := readFile(vfs.Default, path)
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.ENOTDIR) {
+			return nil, fmt.Errorf("cannot read the file that shows whether this node has run before: %w", explainUnreadable(err))
+		}
+		c.paths, c.found[path] = append(c.paths, path), decodeCounter(b)
+	}
+	if len(opts.StateDirs) > 0 && len(c.paths) == 0 {
+		c.warn(fmt.Errorf("%v is inside the data directory, or open to other users", opts.StateDirs))
+	}
+	return c, nil
+}
+
+// signOfLoss says what shows that a store lacks commits, if anything does.
+func (c *lastingCounter) signOfLoss(p position, blank bool) string {
+	for _, path := range c.paths {
+		found := c.found[path]
+		if found == nil {
+			continue
+		}
+		// The count of another directory is not compared: it may be that of a copy which was started beside this one.
+		here := found.dataDir == c.own.dataDir
+		if short := here && p.flushes < found.flushes; blank && (short || !here) {
+			return fmt.Sprintf("it is empty, and %s shows that this node has run before: check --data, and that its volume is mounted", path)
+		} else if short {
+			return fmt.Sprintf("it ends at flush %d, and %s says %d", p.flushes, path, found.flushes)
+		}
+	}
+	return ""
+}
+
+// begin makes the first commit of a lineage durable in the counter, which then follows the store until Close.
+// A node runs on without one, since nothing is ever trusted for its sake.
+func (c *lastingCounter) begin(at stamp) {
+	c.own.stamp = at
+	var files []vfs.File
+	var failure error
+	for _, path := range c.paths {
+		file, err := c.create(path)
+		if failure = errors.Join(failure, err); err == nil {
+			files = append(files, file)
+		}
+	}
+	if len(files) == 0 {
+		c.warn(failure)
+		return
+	}
+	c.flushes.Store(at.flushes)
+	c.moved, c.stop, c.end = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
+	go c.follow(files)
+}
+
+func (c *lastingCounter) create(path string) (vfs.File, error) {
+	if err := makeDir(vfs.Default, filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err := errors.Join(c.write(file), file.Sync(), syncDir(vfs.Default, filepath.Dir(path))); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (c *lastingCounter) write(file vfs.File) error {
+	_, err := file.WriteAt(c.own.append(nil), 0)
+	return err
+}
+
+func (c *lastingCounter) warn(err error) {
+	if err != nil {
+		c.log.Warn("cannot note outside the data directory that this node has run, so after a reboot an empty one may pass for new; set XDG_STATE_HOME to a writable directory that lasts", "error", err)
+	}
+}
+
+// advance follows a commit that is durable. It never waits.
+func (c *lastingCounter) advance(flushes uint64) {
+	c.flushes.Store(flushes)
+	select {
+	case c.moved <- struct{}{}:
+	default:
+	}
+}
+
+func (c *lastingCounter) follow(files []vfs.File) {
+	defer close(c.end)
+	for stopping := false; !stopping; {
+		select {
+		case <-c.moved:
+		case <-c.stop:
+			stopping = true
+		}
+		c.own.flushes = c.flushes.Load()
+		for _, file := range files {
+			_ = c.write(file) // it may lag
+		}
+		select {
+		case <-time.After(lastingPause):
+		case <-c.stop:
+		}
+	}
+	for _, file := range files {
+		_ = file.Close() // the kernel saves it soon, and before a reboot
+	}
+}
+
+func (c *lastingCounter) close() {
+	if c != nil && c.stop != nil {
+		close(c.stop)
+		<-c.end
+	}
+}

@@ -1,0 +1,103 @@
+package store_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// lastingNode is a workingNode with a lasting counter. Its files cannot be told from copies.
+func lastingNode(t *testing.T) *node {
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{t.TempDir()}
+	n.open().expectEvidence(0, replica.Current)
+	n.join(0)
+	n.decide(0, 10)
+	return n
+}
+
+func TestAnEmptyDirectoryIsBehindAfterARebootThatEndedTheRollbackCounter(t *testing.T) {
+	for _, dir := range []string{dataDir, "/mistyped"} {
+		n := lastingNode(t)
+		n.opts.Dir, n.opts.CounterDir = dir, t.TempDir()
+		n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+	}
+}
+
+func TestTheLastingCounterRaisesNoDoubtAboutASoundDisk(t *testing.T) {
+	n := lastingNode(t)
+	dirs := n.opts.StateDirs
+	for i, meanwhile := range [][]string{dirs, nil, dirs} { // as in a run of release 0.1.0
+		n.opts.StateDirs = meanwhile
+		n.crash().open().expectEvidence(0, replica.Current)
+		n.decide(10+i, 11+i)
+	}
+	n.opts.CounterDir = t.TempDir()
+	n.crash().open().expectEvidence(0, replica.Unknown)
+}
+
+func TestACounterDirectoryThatIsChangedAndChangedBackDoesNotVouchForABackup(t *testing.T) {
+	n := lastingNode(t).crash()
+	old, first := n.backup(), n.opts.CounterDir
+	n.opts.CounterDir = t.TempDir()
+	n.open().join(0)
+	n.decide(10, 11)
+
+	n.opts.CounterDir = first
+	n.swap(old).open().expectEvidence(0, replica.Behind)
+}
+
+func TestTheLastingCounterFollowsARunningStore(t *testing.T) {
+	n := lastingNode(t).crash().open()
+	paths, _ := filepath.Glob(n.opts.StateDirs[0] + "/*")
+	atOpen, err := os.ReadFile(paths[0])
+	must(t, err)
+	old := n.backup()
+	n.decide(10, 11)
+	later := atOpen
+	for end := time.Now().Add(time.Minute); bytes.Equal(later, atOpen) && time.Now().Before(end); time.Sleep(time.Millisecond) {
+		later, _ = os.ReadFile(paths[0])
+	}
+	n.swap(old)
+	must(t, os.WriteFile(paths[0], later, 0o600)) // as if the node had been killed
+	n.opts.CounterDir = t.TempDir()
+	n.open().expectEvidence(0, replica.Behind)
+}
+
+func TestANodeRunsWithAnyOneOfItsStateDirectoriesOrNone(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{file + "/impossible"}
+	n.open().join(0)
+	n.opts.StateDirs = append(n.opts.StateDirs, t.TempDir())
+	n.crash().open().expectEvidence(0, replica.Current)
+	n.opts.CounterDir = t.TempDir()
+	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
+}
+
+func TestThereIsAStateDirectoryWithOrWithoutAHome(t *testing.T) {
+	home := t.TempDir()
+	t.Setenv("XDG_STATE_HOME", "")
+	t.Setenv("HOME", home)
+	both := store.StateDirs()
+	if len(both) != 2 || both[0] != filepath.Join(home, ".local/state/verdict") {
+		t.Fatalf("with a home: %v", both)
+	}
+	t.Setenv("HOME", home+"/missing")
+	if dirs := store.StateDirs(); !slices.Equal(dirs, both[1:]) {
+		t.Errorf("without: %v", dirs)
+	}
+	t.Setenv("XDG_STATE_HOME", home)
+	if dirs := store.StateDirs(); !slices.Equal(dirs, []string{filepath.Join(home, "verdict")}) {
+		t.Errorf("with XDG_STATE_HOME: %v", dirs)
+	}
+}

@@ -1,0 +1,202 @@
+package store_test
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// machine is a node on the real file system, with its data in live/data and a synced rollback counter in live/counter.
+type machine struct {
+	*node
+	t    *testing.T
+	base string
+}
+
+func newMachine(t *testing.T, base string) *machine {
+	m := &machine{node: newNodeIn(t, filepath.Join(base, "live/counter")), t: t, base: base}
+	m.opts.Dir, m.opts.SyncCounter, m.wrap = filepath.Join(base, "live/data"), true, func(vfs.FS) vfs.FS { return vfs.Default }
+	m.open().join(0)
+	m.decide(0, 10)
+	if !m.TellsCopies() {
+		t.Skip("the file system of the temporary directory cannot tell copies")
+	}
+	return m
+}
+
+// sh runs a script in the machine's directory, at a later tick of the file system's clock than what came before.
+func (m *machine) sh(script string) {
+	m.t.Helper()
+	time.Sleep(20 * time.Millisecond)
+	if _, err := exec.LookPath(strings.Fields(script)[0]); err != nil {
+		m.t.Skip(err)
+	}
+	cmd := exec.Command("sh", "-ec", script)
+	cmd.Dir = m.base
+	if out, err := cmd.CombinedOutput(); err != nil {
+		m.t.Fatalf("%s: %v\n%s", script, err, out)
+	}
+}
+
+// backUp copies the files of the running store, once they are at rest.
+func (m *machine) backUp() {
+	m.sh("env true; until rm -rf backup && cp -a live backup && diff -r live backup; do sleep 0.1; done")
+}
+
+func TestAStoreThatIsRestoredWithItsCounterIsBehind(t *testing.T) {
+	for _, restore := range []string{
+		"rm -r live; cp -a backup live", // which ext4 gives the same inode numbers, as a rule
+		"rm -r live; mv backup live",
+		"cp -a backup/. live",
+		"cp -r backup/. live",
+		"cp -a backup/counter backup/data live; chmod -R u+w live",
+		"tar -cf backup.tar -C backup .; tar -xf backup.tar -C live",
+		"tar -cf backup.tar -C backup .; tar --overwrite -xf backup.tar -C live",
+		"rsync -ac --delete backup/ live",
+		"rsync -ac --inplace --delete backup/ live",
+		"rsync -ac --inplace backup/ live",
+		"rsync -aI --inplace backup/ live",
+		"rsync -rI --inplace backup/ live",
+	} {
+		for _, restarted := range []bool{false, true} {
+			t.Run(fmt.Sprint(restore, ", restarted since the backup: ", restarted), func(t *testing.T) {
+				t.Parallel()
+				m := newMachine(t, t.TempDir())
+				m.backUp()
+				if restarted {
+					m.stop()
+					m.open()
+				}
+				m.decide(10, 11)
+				m.stop()
+				m.sh(restore)
+				m.open().expectEvidence(0, replica.Behind)
+				m.stop()
+				m.open().expectEvidence(0, replica.Behind)
+
+				m.join(0)
+				m.stop()
+				m.open().expectEvidence(0, replica.Current)
+			})
+		}
+	}
+}
+
+// Nothing tells such a write from the store's own.
+func TestLogsThatAreWrittenOverAloneAndWithoutTheirTimesAreLeftToTheLastingCounter(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.opts.StateDirs = []string{t.TempDir()}
+	m.open()
+	m.backUp()
+	m.decide(10, 11)
+	m.stop()
+	m.sh("rsync -rc --inplace --delete backup/ live")
+	m.open().expectEvidence(0, replica.Behind)
+}
+
+func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.sh("cp -a live twin")
+	original := m.opts
+	m.opts.Dir, m.opts.CounterDir = filepath.Join(m.base, "twin/data"), filepath.Join(m.base, "twin/counter")
+	m.open().expectEvidence(0, replica.Behind)
+	m.expectDecided(0, 10)
+	if m.HasDamagedFiles() {
+		t.Error("a sound copy has files set aside")
+	}
+	m.stop()
+	m.opts = original
+	m.open().expectEvidence(0, replica.Current)
+}
+
+func TestWhatIsDoneToTheOriginalDoesNotMakeItACopy(t *testing.T) {
+	scripts := []string{
+		"true",
+		"mv live/data live/other; ln -s other live/data",
+		"chown -R $(id -u):$(id -g) live",
+		"chmod -R g+rwX live",
+		"chmod -R g+w live; chmod -R g-w live",
+		"find live -name '*.log' -exec chmod 0604 {} +",
+		"cp -a live backup",
+		"cp -al live links; rm -r links",
+		"tar --atime-preserve -cf backup.tar live",
+	}
+	if os.Geteuid() == 0 {
+		scripts = append(scripts, "chown -R 7400:7400 live")
+	}
+	for _, script := range scripts {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			m := newMachine(t, t.TempDir())
+			for i := 10; i < 12; i++ {
+				m.stop()
+				if i == 10 {
+					m.sh(script)
+				}
+				m.open().expectEvidence(0, replica.Current)
+				m.stop()
+				m.open().expectEvidence(0, replica.Current) // with no commit between
+				m.decide(i, i+1)
+			}
+			if seals, _ := filepath.Glob(m.opts.Dir + "/*/SEAL-*"); len(seals) != 1 {
+				t.Errorf("the seals are %v", seals)
+			}
+		})
+	}
+}
+
+func TestAFileSystemThatCannotTellCopiesIsReported(t *testing.T) {
+	var log strings.Builder
+	n := newNodeIn(t, t.TempDir())
+	n.opts.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	if n.open().stop(); !strings.Contains(log.String(), "cannot tell files from their copies") {
+		t.Errorf("the log is:\n%s", &log)
+	}
+}
+
+// The volume holds the data and the rollback counter, and its image is copied block for block.
+func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(t *testing.T) {
+	m := &machine{t: t, base: t.TempDir()}
+	m.sh("mkfs.ext4 -q first.img 64M; mkdir live")
+	live := filepath.Join(m.base, "live")
+	if out, err := exec.Command("mount", "-o", "loop", filepath.Join(m.base, "first.img"), live).CombinedOutput(); err != nil {
+		t.Skipf("cannot mount an image: %v %s", err, out)
+	}
+	t.Cleanup(func() { exec.Command("umount", "-l", live).Run() })
+	m = newMachine(t, m.base)
+	m.stop()
+	m.sh("umount live; cp first.img second.img; mv first.img renamed.img; mount -o loop renamed.img live")
+	m.open().expectEvidence(0, replica.Current)
+	m.decide(10, 11)
+	m.stop()
+	m.sh("umount live; mount -o loop second.img live")
+	m.open().expectEvidence(0, replica.Behind)
+}
+
+func TestADiskIsKnownByItsSerialNumberBeneathPartitionsAndVolumes(t *testing.T) {
+	m := &machine{t: t, base: t.TempDir()}
+	m.sh(`mkdir -p nvme/p1 virtio scsi/device plain raid/slaves lvm/slaves
+		echo 1 >nvme/p1/partition; echo eui.01 >nvme/wwid; echo vol-2 >virtio/serial; echo naa.03 >scsi/device/wwid
+		ln -s ../../nvme/p1 ../../virtio ../../scsi ../../plain raid/slaves; ln -s ../../raid lvm/slaves`)
+	was := store.SerialsOf(filepath.Join(m.base, "lvm"))
+	if got := strings.Join(was, " "); got != "eui=01 naa=03 serial=vol-2" {
+		t.Fatalf("the serial numbers are %s", got)
+	}
+	for now, other := range map[string]bool{"": false, "eui=01 naa=04": false, "uuid=05": false, "eui=06": true} {
+		if store.OtherDevices(was, strings.Fields(now)) != other {
+			t.Errorf("%q is taken for another device: %t", now, !other)
+		}
+	}
+}
