@@ -17,6 +17,7 @@ one that is written over. The time of change would, but `chown` moves it too. So
 | `cp -a` over the files, `tar --overwrite` | the space reserved beyond the seal's end, which truncating frees and `chown` does not |
 | `rsync -a --inplace` | a log whose times were set while the seal's were not |
 | any of these, after a restart | an earlier seal that is back |
+| a snapshot of Btrfs | the number of its subvolume |
 | a new device | its serial number or WWID in sysfs, through partitions, LVM and RAID; tried on loop devices and a made-up sysfs only |
 | block for block, or the logs alone written over | only the [lasting counter](bug-empty-disks-founded-again.md), if that was not put back too |
 

@@ -21,6 +21,9 @@ import (
 // devPort is the first node's port, where the other commands look by default.
 const devPort = access.DevPort
 
+// devPatience is how long dev waits before it says why. Nodes in a directory that was copied wait for an operator.
+const devPatience = 10 * time.Second
+
 func newDevCommand() *cobra.Command {
 	var cfg local.Config
 	cmd := &cobra.Command{
@@ -108,7 +111,13 @@ func runDev(cmd *cobra.Command, cfg local.Config) error {
 	}
 	defer cluster.Close()
 	cmd.PrintErrf("Starting %d nodes with %d groups; data and logs are in %s\n", cfg.Nodes, cfg.Groups, cfg.Dir)
-	if err := cluster.Start(ctx); ctx.Err() != nil {
+	slow := time.AfterFunc(devPatience, func() {
+		if why := cluster.Nodes[0].Ready(ctx); why != nil {
+			cmd.PrintErrf("Not ready yet: %v\nTo start afresh instead, stop this and delete %s.\n", why, cfg.Dir)
+		}
+	})
+	err = cluster.Start(ctx)
+	if slow.Stop(); ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err

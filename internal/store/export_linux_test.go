@@ -8,3 +8,9 @@ func (s *Store) TellsCopies() bool {
 
 // How disks are told apart.
 var SerialsOf, OtherDevices = serialsOf, otherDevices
+
+// TellsSubvolumes reports whether the kernel says which subvolume a file is in.
+func TellsSubvolumes(path string) bool {
+	_, subvolume := originOf(path)
+	return subvolume != 0
+}

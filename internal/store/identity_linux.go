@@ -22,32 +22,48 @@ func identityOf(info fs.FileInfo) fileIdentity {
 	return fileIdentity(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
 }
 
-// keepInodes lists, by their magic numbers, the file systems whose inode numbers outlast a remount.
-// FUSE, FAT, SMB and 9P are among those that may make them up.
-var keepInodes = []uint32{
-	unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
-	unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, 0x2fc12fc1, // ZFS
-}
+// File systems whose inode numbers outlast a remount, by their magic numbers. FUSE, FAT, SMB and 9P are among those
+// that may make them up. On a remote one the times of a file are another machine's doing, and are not used.
+var (
+	localSystems = []uint32{
+		unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC, unix.F2FS_SUPER_MAGIC, unix.BCACHEFS_SUPER_MAGIC,
+		unix.TMPFS_MAGIC, unix.OVERLAYFS_SUPER_MAGIC, 0x2fc12fc1, // ZFS
+	}
+	remoteSystems = []uint32{unix.NFS_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC}
+)
 
-// factsOf adds to info what only the kernel can say. It says nothing of a simulated file.
+// factsOf adds to info what only the kernel can say. That is nothing for a simulated file, which counts as local.
 func factsOf(path string, info fs.FileInfo) fileFacts {
 	stat, ok := info.Sys().(*syscall.Stat_t)
-	var system unix.Statfs_t
-	if !ok || unix.Statfs(path, &system) == nil && !slices.Contains(keepInodes, uint32(system.Type)) {
+	if !ok {
 		return fileFacts{}
 	}
-	return fileFacts{
-		Inode: stat.Ino, Born: birthOf(path), Modified: stat.Mtim.Nano(), Changed: stat.Ctim.Nano(),
-		Access: [...]uint32{stat.Uid, stat.Gid, stat.Mode}, Reserved: stat.Blocks*512 >= sealReserve,
+	facts := fileFacts{Inode: stat.Ino}
+	facts.Born, facts.Subvolume = originOf(path)
+	var system unix.Statfs_t
+	switch {
+	case unix.Statfs(path, &system) != nil, slices.Contains(localSystems, uint32(system.Type)):
+		facts.Modified, facts.Changed = stat.Mtim.Nano(), stat.Ctim.Nano()
+		facts.Access, facts.Reserved = [...]uint32{stat.Uid, stat.Gid, stat.Mode}, stat.Blocks*512 >= sealReserve
+	case !slices.Contains(remoteSystems, uint32(system.Type)):
+		return fileFacts{}
 	}
+	return facts
 }
 
-func birthOf(path string) int64 {
+// originOf returns 0 for what the kernel does not tell.
+func originOf(path string) (born int64, subvolume uint64) {
 	var stat unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
-		return 0
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_SUBVOL, &stat) != nil {
+		return 0, 0
 	}
-	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+	if stat.Mask&unix.STATX_BTIME != 0 {
+		born = stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+	}
+	if stat.Mask&unix.STATX_SUBVOL != 0 {
+		subvolume = stat.Subvol
+	}
+	return born, subvolume
 }
 
 // devicesOf returns the serial numbers of the disks that hold path, as far as the kernel shows them.
@@ -82,7 +98,7 @@ func serialsOf(device string) (serials []string) {
 		return []string{"serial=" + serial}
 	}
 	if image := read("loop/backing_file"); image != "" {
-		if born := birthOf(image); born != 0 {
+		if born, _ := originOf(image); born != 0 {
 			return []string{fmt.Sprint("image=", born)}
 		}
 	}

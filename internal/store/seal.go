@@ -39,13 +39,15 @@ const (
 type fileFacts struct {
 	Inode             uint64 // 0 if the file is missing, or the file system does not keep inode numbers
 	Born              int64  // 0 if unknown
+	Subvolume         uint64 // likewise; a snapshot of Btrfs keeps the two above
 	Modified, Changed int64
 	Access            [3]uint32 // owner, group and mode
 	Reserved          bool      // it takes up sealReserve or more
 }
 
 func (f fileFacts) sameFile(g fileFacts) bool {
-	return f.Inode == g.Inode && (f.Born == g.Born || f.Born == 0 || g.Born == 0)
+	return f.Inode == g.Inode && (f.Born == g.Born || f.Born == 0 || g.Born == 0) &&
+		(f.Subvolume == g.Subvolume || f.Subvolume == 0 || g.Subvolume == 0)
 }
 
 // seal is the record, which is stored as JSON.

@@ -166,22 +166,44 @@ func TestAFileSystemThatCannotTellCopiesIsReported(t *testing.T) {
 	}
 }
 
-// The volume holds the data and the rollback counter, and its image is copied block for block.
-func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(t *testing.T) {
+// onVolume returns a machine whose data and rollback counter are on a mounted image, first.img. That takes root.
+func onVolume(t *testing.T, mkfs string) *machine {
 	m := &machine{t: t, base: t.TempDir()}
-	m.sh("mkfs.ext4 -q first.img 64M; mkdir live")
+	m.sh(mkfs + " -V; truncate -s 400M first.img; " + mkfs + " -q first.img; mkdir live")
 	live := filepath.Join(m.base, "live")
 	if out, err := exec.Command("mount", "-o", "loop", filepath.Join(m.base, "first.img"), live).CombinedOutput(); err != nil {
 		t.Skipf("cannot mount an image: %v %s", err, out)
 	}
 	t.Cleanup(func() { exec.Command("umount", "-l", live).Run() })
-	m = newMachine(t, m.base)
+	return newMachine(t, m.base)
+}
+
+func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(t *testing.T) {
+	for _, mkfs := range []string{"mkfs.ext4", "mkfs.xfs"} {
+		t.Run(mkfs, func(t *testing.T) {
+			m := onVolume(t, mkfs)
+			m.stop()
+			m.sh("umount live; cp first.img second.img; mv first.img renamed.img; mount -o loop renamed.img live; chown -R 1:1 live")
+			m.open().expectEvidence(0, replica.Current)
+			m.decide(10, 11)
+			m.stop()
+			m.sh("umount live; mount -o loop second.img live")
+			m.open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
+func TestASnapshotOfBtrfsIsBehind(t *testing.T) {
+	m := onVolume(t, "mkfs.btrfs")
 	m.stop()
-	m.sh("umount live; cp first.img second.img; mv first.img renamed.img; mount -o loop renamed.img live")
+	if !store.TellsSubvolumes(m.opts.Dir) {
+		t.Skip("the kernel is too old")
+	}
+	m.sh("btrfs subvolume snapshot live live/old; umount live; mount -o loop first.img live; chown -R 1:1 live")
 	m.open().expectEvidence(0, replica.Current)
 	m.decide(10, 11)
 	m.stop()
-	m.sh("umount live; mount -o loop second.img live")
+	m.sh("umount live; mount -o loop,subvol=old first.img live")
 	m.open().expectEvidence(0, replica.Behind)
 }
 

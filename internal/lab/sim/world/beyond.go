@@ -63,7 +63,7 @@ func (a action) loseMajority() {
 		if how == "unmounted" {
 			m.counter.root, m.system.root = newDirectory(), newDirectory()
 		}
-		if m.harm, real[m] = (harm{lossy: true}), m.data.root; how != "damaged" {
+		if m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root; how != "damaged" {
 			m.data.root = newDirectory()
 			continue
 		}
@@ -115,7 +115,7 @@ func (a action) rollBackBlind() {
 	}
 	three := a.some(3)
 	a.say(three[:2], "roll-back-blind", "away:", three[2].name)
-	three[0].harm, three[1].harm = wholeMachine, wholeMachine
+	three[0].harm, three[1].harm = three[0].harm.and(wholeMachine), three[1].harm.and(wholeMachine)
 	a.putBack(three[:2])
 	a.killAll(three)
 	a.excuseAllBut(a.allBut(three))

@@ -74,7 +74,7 @@ func (a action) refuseUntilPutRight(spoil func()) {
 	all, real := a.members(), map[*machine]*inode{}
 	a.killAll(all)
 	for _, m := range all {
-		m.harm, real[m] = harm{lossy: true}, m.data.root.copy(true)
+		m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root.copy(true)
 	}
 	spoil()
 	a.strike("wipe", all...)
