@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"sync"
 	"syscall"
@@ -52,6 +53,32 @@ func TestASlowSenderIsCutOff(t *testing.T) {
 	cutOff("half of the chunks", app.dial('a'), putHead+chunked+"\r\n1\r\nv\r\n")
 	running.Wait()
 	app.ask(404, "GET", slots+"s", "", "")
+}
+
+func TestStrangersAtBothPortsLeaveANodeWithFewFilesVoting(t *testing.T) {
+	t.Parallel()
+	c := found(t, "abc")
+	c.start("bc")
+	c.wrapper = []string{"sh", "-c", `ulimit -n 1024 && exec "$@"`, "sh"}
+	c.start("a")
+	c.awaitAllWell()
+	c.stop("c", syscall.SIGKILL)
+	clients := netip.MustParseAddrPort(c.addresses['a'])
+	for _, port := range []netip.AddrPort{clients, netip.AddrPortFrom(clients.Addr(), clients.Port()+1)} {
+		for range 1100 {
+			if conn, err := net.DialTimeout("tcp", port.String(), time.Second); err == nil {
+				defer conn.Close()
+			}
+		}
+	}
+	atA := c.as("client-app.pem").ways('a')["http"]
+	large := strings.Repeat("v", 64<<10) // so that the store must open new files
+	for i := range 200 {
+		expectAnswer(t, "at a", atA, propose(fmt.Sprint(i), "", large), won, large)
+	}
+	if strings.Contains(c.read("log"), "too many open files") {
+		t.Error("the node ran out of files")
+	}
 }
 
 // The node is needed for a majority, so it must keep files for its store and its peers.

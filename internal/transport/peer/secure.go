@@ -38,6 +38,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		beneath.room, config.Certificates = maxClientHello, nil
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // called once the hello is accepted
 			beneath.room += access.MaxHandshakeBytes - maxClientHello
+			c.stranger.reach(greeted)
 			return own, nil
 		}
 	}
@@ -52,6 +53,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 	} else if err != nil {
 		return &refusal{"certificate", err.Error()}
 	}
+	c.stranger.reach(certified)
 	c.stream, c.frames = stream, newFrameReader(stream)
 	c.chain = access.NewChain(stream.ConnectionState().PeerCertificates)
 	return nil

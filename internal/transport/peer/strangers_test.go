@@ -1,9 +1,13 @@
 package peer_test
 
 import (
+	"context"
 	"io"
 	"net"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
@@ -47,4 +51,32 @@ func TestSilentStrangersAreBoundedAndSentAway(t *testing.T) {
 	three := start(t, b, 3)
 	three.Keep([]uint32{1})
 	three.sees(t, 1, true)
+}
+
+func TestANodeConnectsThroughACrowdOfStrangersThatIsKeptFull(t *testing.T) {
+	b := new(book)
+	one := start(t, b, 1)
+	ctx, leave := context.WithCancel(t.Context())
+	var strangers sync.WaitGroup
+	defer strangers.Wait()
+	defer leave()
+	var dials atomic.Int64
+	for i := range 2200 {
+		strangers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+				if stranger, err := new(net.Dialer).DialContext(ctx, "tcp", one.address); err == nil {
+					dials.Add(1)
+					keep := context.AfterFunc(ctx, func() { stranger.Close() })
+					io.WriteString(stranger, "VERD"[:i%5])
+					io.Copy(io.Discard, stranger)
+					keep()
+					stranger.Close()
+				}
+			}
+		})
+	}
+	eventually(t, "the crowd has come", func() bool { return dials.Load() >= 2200 })
+	two := start(t, b, 2)
+	two.Keep([]uint32{1})
+	two.sees(t, 1, true)
 }

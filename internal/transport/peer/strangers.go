@@ -1,0 +1,139 @@
+package peer
+
+import (
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
+)
+
+// maxStrangers bounds the connections that have been accepted, and have not yet shown that they are a node's.
+const maxStrangers = 1024
+
+// strangers is those connections. When there is no room, a new one displaces another: if it had to wait, silent
+// connections would keep every node out, since a node gives its dial up sooner than they are sent away.
+type strangers struct {
+	places chan struct{} // an element for each, until its descriptor is closed
+
+	mu       sync.Mutex
+	arrivals int
+	waiting  []*stranger
+	crowds   map[crowdKey]*crowd
+}
+
+// A crowd is the strangers from one host that have come equally far.
+type crowd struct {
+	crowdKey
+	size int
+}
+
+type crowdKey struct {
+	host  string
+	stage stage
+}
+
+// stage is how far a connection has come in showing who it is.
+type stage int
+
+const (
+	silent    stage = iota
+	greeted         // it has sent a TLS hello
+	certified       // it has shown a node's certificate; without TLS, a node's hello
+)
+
+type stranger struct {
+	all     *strangers
+	tcp     net.Conn
+	arrival int
+	crowd   *crowd // nil once it has been displaced
+}
+
+// newStrangers takes at most an eighth of the process's descriptors, since a store that cannot open a file stops
+// the node. Clients leave half of them, or 4,096.
+func newStrangers() *strangers {
+	return &strangers{places: make(chan struct{}, max(1, min(maxStrangers, socket.MakeRoom()/8))), crowds: map[crowdKey]*crowd{}}
+}
+
+// admit makes room for a connection, whose leave must be called. It is for one goroutine.
+func (all *strangers) admit(tcp net.Conn) *stranger {
+	select {
+	case all.places <- struct{}{}:
+	default:
+		all.displace()
+		all.places <- struct{}{}
+	}
+	host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String()) // it is TCP, and so has a port
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.arrivals++
+	s := &stranger{all: all, tcp: tcp, arrival: all.arrivals}
+	s.join(crowdKey{host, silent})
+	all.waiting = append(all.waiting, s)
+	return s
+}
+
+// displace closes the connection whose age, times the size of its crowd, is greatest. So a flood displaces its own
+// connections, however fast it comes, and not one from another host or one that has come further.
+func (all *strangers) displace() {
+	all.mu.Lock()
+	var chosen *stranger
+	most := 0
+	for _, s := range all.waiting {
+		if weight := (1 + all.arrivals - s.arrival) * s.crowd.size; weight > most {
+			chosen, most = s, weight
+		}
+	}
+	if chosen != nil {
+		chosen.remove()
+	}
+	all.mu.Unlock()
+	if chosen != nil {
+		chosen.tcp.Close()
+	}
+}
+
+// reach notes that a connection has come further. One that this node dialled has no stranger, and s is nil.
+func (s *stranger) reach(next stage) {
+	if s == nil {
+		return
+	}
+	s.all.mu.Lock()
+	defer s.all.mu.Unlock()
+	if from := s.crowd; from != nil {
+		s.quit()
+		s.join(crowdKey{from.host, next})
+	}
+}
+
+// leave gives up the place of a connection that is closed, or is a node's. It reports false if that was displaced.
+func (s *stranger) leave() (kept bool) {
+	s.all.mu.Lock()
+	defer s.all.mu.Unlock()
+	if kept = s.crowd != nil; kept {
+		s.remove()
+	}
+	<-s.all.places
+	return kept
+}
+
+func (s *stranger) remove() {
+	s.quit()
+	i := slices.Index(s.all.waiting, s)
+	s.all.waiting = slices.Delete(s.all.waiting, i, i+1)
+}
+
+func (s *stranger) join(key crowdKey) {
+	if s.crowd = s.all.crowds[key]; s.crowd == nil {
+		s.crowd = &crowd{crowdKey: key}
+		s.all.crowds[key] = s.crowd
+	}
+	s.crowd.size++
+}
+
+func (s *stranger) quit() {
+	if s.crowd.size--; s.crowd.size == 0 {
+		delete(s.all.crowds, s.crowd.crowdKey)
+	}
+	s.crowd = nil
+}
