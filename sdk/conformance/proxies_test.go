@@ -1,15 +1,25 @@
 package conformance
 
 import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
 
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
@@ -122,7 +132,7 @@ func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
 	c.holds("curl/b").is(t, "value", "v")
 }
 
-func TestAProposalThatNginxSendsAgainDoesNotLoseToItself(t *testing.T) {
+func startNginxBeforeAFront(t *testing.T) (*cluster, *front, string) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	f := c.startFront(t)
 	var replacements []string
@@ -130,12 +140,134 @@ func TestAProposalThatNginxSendsAgainDoesNotLoseToItself(t *testing.T) {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
 	}
 	address, _ := c.startProxy(t, "nginx.conf", replacements...)
+	return c, f, address
+}
+
+func TestAProposalThatNginxSendsAgainDoesNotLoseToItself(t *testing.T) {
+	c, f, address := startNginxBeforeAFront(t)
 	f.meddle(first(func(node int, _ http.ResponseWriter, r *http.Request) bool {
 		f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
 		panic(http.ErrAbortHandler) // the proposal has won, and its reply is lost
 	}))
 	if status, attempts := c.put(t, address, "slot"), f.take(); status != http.StatusCreated || attempts < 2 {
 		t.Errorf("got %d after %d attempts, want 201 after a retry", status, attempts)
+	}
+}
+
+func TestAProposalThatNginxSendsAgainIsNotCalledDenied(t *testing.T) {
+	c, f, address := startNginxBeforeAFront(t)
+	for _, refusal := range []int{http.StatusUnauthorized, http.StatusForbidden} {
+		slot := fmt.Sprint(refusal)
+		refuse := answerWith(refusal, "application/problem+json", "{}") // as a node does that has other rights
+		f.meddle(refuse)
+		if status := c.put(t, address, slot); status != refusal {
+			t.Errorf("a first try that was refused with %d got %d", refusal, status)
+		}
+		f.meddle(func(node int, _ http.ResponseWriter, r *http.Request) bool {
+			f.meddle(nil)
+			f.servers[node].Config.Handler.ServeHTTP(httptest.NewRecorder(), r)
+			f.meddle(refuse)
+			panic(http.ErrAbortHandler)
+		})
+		if status := c.put(t, address, slot); status != http.StatusServiceUnavailable {
+			t.Errorf("a proposal that has won got %d", status)
+		}
+		c.holds(slot).is(t, "value", "v")
+	}
+}
+
+// A proposer sends a proposal that no library would, and returns once it is answered or turned away.
+type proposer func(t *testing.T, c *cluster, address, slot string)
+
+func (c *cluster) dial(t *testing.T, address, protocol string) net.Conn {
+	config := &tls.Config{RootCAs: c.Client.TLS.RootCAs, NextProtos: []string{protocol}}
+	conn, err := tls.Dial("tcp", address, config)
+	must(t, err)
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(patience))
+	return conn
+}
+
+func inHTTP1(version, headers, body string) proposer {
+	return func(t *testing.T, c *cluster, address, slot string) {
+		conn := c.dial(t, address, "http/1.1")
+		fmt.Fprintf(conn, "PUT /v1/slots/%s HTTP/%s\r\nHost: verdict\r\nAuthorization: Bearer %s\r\n%s\r\n%s", slot, version, c.Client.Token(), headers, body)
+		bufio.NewReader(conn).ReadString('\n')
+	}
+}
+
+// inHTTP2 pauses before each part of the body, so that a proxy can pass on what it has.
+func inHTTP2(headers []string, body ...string) proposer {
+	return func(t *testing.T, c *cluster, address, slot string) {
+		conn := c.dial(t, address, "h2")
+		io.WriteString(conn, http2.ClientPreface)
+		frames := http2.NewFramer(conn, conn)
+		frames.WriteSettings()
+		var block bytes.Buffer
+		encoder := hpack.NewEncoder(&block)
+		usual := []string{":method", "PUT", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/" + slot, "authorization", "Bearer " + c.Client.Token()}
+		for field := range slices.Chunk(append(usual, headers...), 2) {
+			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+		}
+		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: body == nil})
+		for i, part := range body {
+			time.Sleep(300 * time.Millisecond)
+			frames.WriteData(1, i == len(body)-1, []byte(part))
+		}
+		for {
+			frame, err := frames.ReadFrame()
+			if err != nil || slices.Contains([]http2.FrameType{http2.FrameHeaders, http2.FrameRSTStream, http2.FrameGoAway}, frame.Header().Type) {
+				return
+			}
+		}
+	}
+}
+
+func TestTheShippedProxiesDecideNothingThatANodeRefuses(t *testing.T) {
+	const chunks = "5\r\nhello\r\n0\r\n\r\n"
+	part := strings.Repeat("x", 13000)
+	malformed := map[string]proposer{
+		"no-length-in-1.0":  inHTTP1("1.0", "", "hello"),
+		"chunks-in-1.0":     inHTTP1("1.0", "Transfer-Encoding: chunked\r\n", chunks),
+		"2.0-as-text":       inHTTP1("2.0", "", "hello"),
+		"length-and-chunks": inHTTP1("1.1", "Content-Length: 15\r\nTransfer-Encoding: chunked\r\n", chunks),
+		"two-lengths":       inHTTP1("1.1", "Content-Length: 3\r\nContent-Length: 5\r\n", "hello"),
+		"two-keys":          inHTTP1("1.1", "Content-Length: 5\r\nIdempotency-Key: a\r\nIdempotency-Key: b\r\n", "hello"),
+		"an-expectation":    inHTTP1("1.1", "Content-Length: 5\r\nExpect: a-dry-run\r\n", "hello"),
+		"no-body":           inHTTP2([]string{"content-length", "5"}),
+		"too-short":         inHTTP2([]string{"content-length", "9"}, "hello"),
+		"too-long":          inHTTP2([]string{"content-length", "3"}, "hel", "lo"),
+		"large-and-longer":  inHTTP2([]string{"content-length", "65000"}, part, part, part, part, part, "x"),
+		"chunks-in-2":       inHTTP2([]string{"transfer-encoding", "chunked"}, chunks),
+	}
+	c := startCluster(t, local.Config{Nodes: 3})
+	nginx, _ := c.startProxy(t, "nginx.conf")
+	haproxy, _ := c.startProxy(t, "haproxy.cfg")
+	var proposing sync.WaitGroup
+	for way, address := range map[string]string{"node": c.Nodes[0].Addr, "nginx": nginx, "haproxy": haproxy} {
+		for name, propose := range malformed {
+			proposing.Go(func() {
+				t.Run(way+"/"+name, func(t *testing.T) {
+					propose(t, c, address, way+"/"+name)
+					c.holds(way+"/"+name).is(t, "Undecided")
+				})
+			})
+		}
+		inHTTP1("1.0", "Content-Length: 5\r\n", "hello")(t, c, address, way+"//x/../1.0")
+		c.holds(way+"//x/../1.0").is(t, "value", "hello")
+		inHTTP2(nil, "hel", "lo")(t, c, address, way+"//x/../2")
+		c.holds(way+"//x/../2").is(t, "value", "hello")
+	}
+	proposing.Wait()
+}
+
+func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfNginx(t *testing.T) {
+	c, f, address := startNginxBeforeAFront(t)
+	f.meddle(func(int, http.ResponseWriter, *http.Request) bool { panic(http.ErrAbortHandler) })
+	c.put(t, address, "fails")
+	f.meddle(nil)
+	if status := c.put(t, address, "next"); status != http.StatusCreated {
+		t.Errorf("the next proposal got %d", status)
 	}
 }
 
