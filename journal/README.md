@@ -122,6 +122,12 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [What no node can tell](what-no-node-can-tell.md)
+- [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)
+- [Requests outlived their connection and their credential](bug-departed-caller.md)
+- [Strangers at the peer port kept nodes out, and took the store's files](bug-strangers-at-the-peer-port.md)
+- [One request shut everybody out of nginx](bug-one-request-downs-nginx.md)
+- [A stranger spent the room that was kept for a tenant's proposals](bug-stranger-spends-room.md)
+- [The shipped balancers decided what a node would refuse](bug-balancers-decide-malformed.md)
 
 ## Words
 

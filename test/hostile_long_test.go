@@ -47,6 +47,8 @@ type attacker struct {
 	addr  string
 	tls   *tls.Config
 	token string
+	// withheld is how many bytes at the end of each write after the hello are kept back, until all attackers send theirs.
+	withheld int
 }
 
 // Each attack is made by so many attackers at once. None takes an answer that it can avoid.
@@ -79,6 +81,23 @@ var attacks = map[string]struct {
 	}},
 	"a stranger's unfinished health checks": {20, func(a attacker) {
 		a.openStreams(16000, []byte("\x00\x00\x40\x00\x00x"), grpcCall("/grpc.health.v1.Health/Check", "")...)
+	}},
+	"a stranger's records, completed at once": {400, func(a attacker) { a.completeRecord() }},
+	"a caller's records, completed at once":   {100, func(a attacker) { a.completeRecord("authorization", "Bearer "+a.token) }},
+	"a stranger's certificates, completed at once": {2000, func(a attacker) {
+		a.tls, a.withheld = a.tls.Clone(), 200 // the signature and the last message, and so the end of the certificate
+		a.tls.Certificates = hugeCertificates()[:1]
+		a.dial("h2")
+	}},
+	"a stranger's headers, completed at once": {4000, func(a attacker) {
+		conn := a.dial("http/1.1")
+		io.WriteString(conn, "POST /livez HTTP/1.1\r\nHost: verdict\r\nTransfer-Encoding: chunked\r\nTrailer: "+shortNames(4800)+"\r\n\r")
+		a.awaitOthers()
+		io.WriteString(conn, "\n")
+	}},
+	"watches whose callers have left": {3000, func(a attacker) {
+		io.WriteString(a.dial("http/1.1"), fmt.Sprintf("POST /grpc.health.v1.Health/Watch HTTP/1.1\r\nHost: verdict\r\nAuthorization: Bearer %s\r\n"+
+			"Content-Type: application/grpc\r\nContent-Length: 5\r\n%s:\r\n\r\n\x00\x00\x00\x00\x00GET", a.token, strings.ReplaceAll(shortNames(2500), ",", ":\r\n")))
 	}},
 	"waits in HTTP2": {20, func(a attacker) {
 		a.openStreams(16000, nil, ":method", "GET", ":path", "/v1/slots/never?wait=1h", "authorization", "Bearer "+a.token)
@@ -140,7 +159,9 @@ func TestNoClientTakesANodePastOneGiB(t *testing.T) {
 			defer stop()
 			var attacking sync.WaitGroup
 			for range attack.attackers {
-				attacking.Go(func() { attack.attack(attacker{ctx, c.Nodes[0].Addr, c.Client.TLS, c.Client.Token()}) })
+				attacking.Go(func() {
+					attack.attack(attacker{ctx: ctx, addr: c.Nodes[0].Addr, tls: c.Client.TLS, token: c.Client.Token()})
+				})
 			}
 			<-ctx.Done()
 			attacking.Wait()
@@ -236,7 +257,10 @@ func (a attacker) dial(protocols ...string) io.Writer {
 		config := a.tls.Clone()
 		config.NextProtos = protocols
 		config.ServerName, _, _ = net.SplitHostPort(a.addr)
-		secure := tls.Client(tcp, config)
+		if a.withheld > 0 {
+			conn = &withholder{Conn: tcp, attacker: a}
+		}
+		secure := tls.Client(conn, config)
 		if conn = secure; secure.Handshake() != nil {
 			tcp.Close()
 			return io.Discard
@@ -249,10 +273,57 @@ func (a attacker) dial(protocols ...string) io.Writer {
 	return conn
 }
 
+// awaitOthers returns half-way through the attack.
+func (a attacker) awaitOthers() {
+	end, _ := a.ctx.Deadline()
+	time.Sleep(time.Until(end.Add(-attackTime / 2)))
+}
+
+// withholder keeps back the end of each large write but the first, which is the hello.
+type withholder struct {
+	net.Conn
+	attacker
+	writes int
+}
+
+func (w *withholder) Write(b []byte) (int, error) {
+	if w.writes++; w.writes == 1 || len(b) < 8<<10 {
+		return w.Conn.Write(b)
+	}
+	n, _ := w.Conn.Write(b[:len(b)-w.withheld]) // if this fails, so does the next
+	w.awaitOthers()
+	rest, err := w.Conn.Write(b[n:])
+	return n + rest, err
+}
+
+// completeRecord sends a thousand requests in one TLS record, whose last byte comes when all the others' do. Each
+// announces trailers, which HPACK repeats for one byte and net/http makes a map of.
+func (a attacker) completeRecord(fields ...string) {
+	a.tls, a.withheld = a.tls.Clone(), 1
+	a.tls.DynamicRecordSizingDisabled = true
+	conn, record := a.dial("h2"), new(bytes.Buffer)
+	writeStreams(record, 800, nil, append([]string{":method", "GET", ":path", "/", "trailer", shortNames(1200)}, fields...)...)
+	conn.Write(record.Bytes())
+}
+
+// shortNames returns so many names for headers, with commas between them.
+func shortNames(count int) string {
+	const signs = "abcdefghijklmnopqrsuvwxyz0123456789!#$%&'*+.^_`|~" // no t, since "te" has a meaning
+	return join(count, func(i int) (name string) {
+		for i += len(signs); i > 0; i /= len(signs) {
+			name += string(signs[i%len(signs)])
+		}
+		return name
+	})
+}
+
 // openStreams sends one request many times, on a connection whose window lets no answer through.
 // A body that begins with a gRPC length longer than itself is left unfinished.
 func (a attacker) openStreams(count int, body []byte, fields ...string) {
-	conn := a.dial("h2")
+	writeStreams(a.dial("h2"), count, body, fields...)
+}
+
+func writeStreams(conn io.Writer, count int, body []byte, fields ...string) {
 	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, nil)
 	frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize})

@@ -237,6 +237,8 @@ func (a *api) checkHealth(_ context.Context, in *health.HealthCheckRequest) (*he
 }
 
 func (a *api) watchHealth(ctx context.Context, in *health.HealthCheckRequest, out *connect.ServerStream[health.HealthCheckResponse]) error {
+	ctx, cancel := a.gate.whileWanted(ctx)
+	defer cancel()
 	for told := health.HealthCheckResponse_UNKNOWN; ctx.Err() == nil; {
 		exchangeOf(ctx).allowMoreTime(maxWait)
 		stopping := a.gate.stopping.Err() != nil

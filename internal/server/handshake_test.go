@@ -325,7 +325,7 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for busy, want := range map[bool]time.Duration{true: 0, false: requestTimeout} {
 			near, far := net.Pipe()
-			c := &http1Conn{Conn: near, base: &conn{set: &connSet{busy: func() bool { return busy }}}}
+			c := &servedConn{Conn: near, base: &conn{set: &connSet{busy: func() bool { return busy }}}}
 			withConn(t.Context(), c)
 			c.SetReadDeadline(time.Now()) // as net/http does after each request
 			c.Read(make([]byte, 1))

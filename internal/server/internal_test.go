@@ -74,14 +74,16 @@ func TestAPanicInsideTheNodeStopsTheProcess(t *testing.T) {
 	broken := &gate{node: new(node.Node)} // a node that was never started panics at its first request
 	clients := newAcceptor(listener, nil, 1, s.Log)
 	go clients.run()
-	go newHTTPServer(true, s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)
+	go newHTTPServer(s.Log, func(w http.ResponseWriter, r *http.Request) { s.serveRequest(SlotHandler{Backend: broken}, w, r) }).Serve(clients)
 	http.Get("http://" + listener.Addr().String() + "/v1/slots/s")
 }
 
 func openConn(t *testing.T, set *connSet) *conn {
 	near, far := net.Pipe()
 	t.Cleanup(func() { far.Close() })
-	return set.add(near)
+	c := set.add(near)
+	c.served = &servedConn{Conn: c, base: c, requests: t.Context()}
+	return c
 }
 
 // fill reserves for a caller until it is refused, and returns how much that was.
@@ -114,6 +116,98 @@ func TestAConnectionACallerAndANodeEachHoldOnlySoMuch(t *testing.T) {
 	if modest.release(); modest.grow(1) || set.budget.total() != before {
 		t.Error("a request that has ended still holds memory")
 	}
+}
+
+func TestStrangersHaveRoomOfTheirOwnAndNoMore(t *testing.T) {
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	set.guarded = true
+	for range 10 {
+		for c := openConn(t, set); c.reserveFor(nil).grow(requestBytes); {
+		}
+	}
+	if held := set.budget.total(); held != maxStrangersBytes {
+		t.Errorf("strangers hold %d MiB", held>>20)
+	}
+	var held int
+	for range 10 {
+		held += fill(openConn(t, set), "tenant")
+	}
+	if held != maxNodeBytes/4*3 {
+		t.Errorf("beside them a tenant has room for %d MiB", held>>20)
+	}
+}
+
+func TestWaitsLeaveRoomForProposalsHoweverManyCallersHoardThem(t *testing.T) {
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	for caller := range 5 {
+		for range 3 {
+			for c := openConn(t, set); ; {
+				if r := c.reserveFor(&access.Identity{Name: fmt.Sprint(caller)}); !r.grow(requestBytes) || !r.beginWait(requestBytes) {
+					r.release()
+					break
+				}
+			}
+		}
+	}
+	for caller := range 5 {
+		if !openConn(t, set).reserveFor(&access.Identity{Name: fmt.Sprint(caller)}).grow(1 << 20) {
+			t.Errorf("caller %d has no room for a proposal", caller)
+		}
+	}
+}
+
+func TestNoCallerIsClosedForMemoryWhileAStrangerIsOpen(t *testing.T) {
+	set := newConnSet(slog.New(slog.DiscardHandler))
+	caller := openConn(t, set)
+	fill(caller, "tenant")
+	for range 100 {
+		openConn(t, set)
+	}
+	set.memoryIsShort = func() bool { return set.count() > 1 }
+	if caller.noteArrival(checkBytes); !slices.Contains(set.all(), caller) {
+		t.Error("the caller's connection was closed")
+	}
+}
+
+func TestAtTheLimitOnConnectionsACallerTakesAStrangersPlace(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := newAcceptor(listener, nil, 2, slog.New(slog.DiscardHandler))
+	defer a.Close()
+	a.conns.guarded = true
+	caller, stranger := openConn(t, a.conns), openConn(t, a.conns)
+	caller.identify()
+	go a.run()
+	newcomer, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer newcomer.Close()
+	select {
+	case <-stranger.closed:
+	case <-caller.closed:
+		t.Error("the caller's connection was closed")
+	case <-time.After(time.Minute):
+		t.Error("the stranger has kept its place")
+	}
+}
+
+// net/http clears the write deadline after each write, also while another goroutine is closing the connection.
+type withoutDeadlines struct{ net.Conn }
+
+func (withoutDeadlines) SetWriteDeadline(time.Time) error { return nil }
+
+func TestClosingDoesNotWaitForAClientThatReadsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		near, _ := net.Pipe()
+		c, began := newCoalescer(withoutDeadlines{near}, nil), time.Now()
+		c.queue = []byte("last frames")
+		if c.finish(); time.Since(began) > time.Millisecond {
+			t.Errorf("it took %v", time.Since(began))
+		}
+	})
 }
 
 func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {

@@ -148,6 +148,9 @@ func (a *api) restrict(to audience, handler http.HandlerFunc) http.HandlerFunc {
 		if to == admins {
 			x.allowMoreTime(idleTimeout) // an import or a copy may take long
 			a.auditCommand(r)
+			ctx, cancel := a.gate.whileWanted(r.Context())
+			defer cancel()
+			r = r.WithContext(ctx)
 		}
 		handler(w, r)
 	}

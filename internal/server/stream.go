@@ -44,11 +44,12 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 		return // the client has gone
 	}
 	s.deliver = conn.Send
-	x.conn.http1.switched.Store(true)
+	x.conn.served.switched.Store(true)
 	defer conn.Close()
 	defer context.AfterFunc(a.gate.stopping, conn.Close)()
-	open, cancel := context.WithCancel(r.Context())
+	open, cancel := a.gate.whileWanted(r.Context())
 	defer cancel()
+	defer context.AfterFunc(open, conn.Close)()
 	for deadline := time.Now(); ; {
 		if time.Until(deadline) < idleTimeout/2 {
 			deadline = time.Now().Add(idleTimeout)
@@ -81,6 +82,10 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 	}
 	if err != nil {
 		BadRequest.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
+	if call.Kind == stream.Cancel { // which has no reply to end the request
+		BadRequest.Because("only a call on a stream can be cancelled").ServeHTTP(w, r)
 		return
 	}
 	x, replies := exchangeOf(r.Context()), make(chan stream.Reply, 1)
@@ -143,7 +148,7 @@ func (s *clientStream) serveCall(open context.Context, burst gateBurst, call *st
 		go func(req node.Request) {
 			defer cancel()
 			defer s.waits.Delete(id)
-			answer(s.gate.ask(ctx, s.from, req))
+			answer(s.gate.ask(ctx, s.from, req, size))
 		}(req)
 	default:
 		burst.Submit(s.from, req, answer)

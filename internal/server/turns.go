@@ -41,7 +41,7 @@ func (t *turns) take(bytes int) {
 func (c *conn) awaitTurn(n int, more bool) {
 	if c.unpaid += n; !c.midTurn || c.unpaid >= turnBytes {
 		line := c.set.multiplexed
-		if c.http1 != nil && !c.http1.switched.Load() {
+		if c.served != nil && !c.agreedHTTP2 && !c.served.switched.Load() {
 			line = c.set.pooled
 		}
 		line.take(c.unpaid)

@@ -28,7 +28,7 @@ func TestACrowdsRequestsDoNotStandAheadOfTheNodesOwnWork(t *testing.T) {
 	var clients sync.WaitGroup
 	for range crowd {
 		c := set.add(talker{})
-		c.http1 = &http1Conn{}
+		c.served = &servedConn{}
 		clients.Go(func() {
 			for buffer := make([]byte, 1024); served.Add(1) < requests; runtime.Gosched() {
 				if _, err := c.Read(buffer); err != nil {

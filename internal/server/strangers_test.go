@@ -1,0 +1,153 @@
+package server_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	verdictv1 "github.com/verdict-project/verdict/api/verdict/v1"
+	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/transport/stream"
+)
+
+// begunInHTTP2 sends many requests at once and takes no answer's body. It returns how many of them the node begins to
+// answer, up to all or until it hangs up.
+func (m *member) begunInHTTP2(requests int, fields ...string) (begun int) {
+	client := m.client
+	client.TLS = client.TLS.Clone()
+	client.TLS.NextProtos = []string{"h2"}
+	c := m.as(client).dial()
+	var out, block bytes.Buffer
+	out.WriteString(http2.ClientPreface)
+	frames, encoder := http2.NewFramer(&out, c.answers), hpack.NewEncoder(&block)
+	must(m.t, frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	for i := range uint32(requests) {
+		block.Reset()
+		for field := range slices.Chunk(append([]string{":method", "GET", ":scheme", "https", ":authority", "verdict", ":path", "/livez"}, fields...), 2) {
+			must(m.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		must(m.t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: true}))
+	}
+	c.send(out.String())
+	for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+		if frame.Header().Type == http2.FrameHeaders {
+			if begun++; begun == requests {
+				break
+			}
+		}
+	}
+	return begun
+}
+
+func TestAConnectionBeginsFewRequestsUntilItHasShownACredential(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	a, token := l.members[0], l.token("app", access.Rights{}, tomorrow).Token()
+	a.start()
+	if begun := a.begunInHTTP2(500, "authorization", "Bearer "+token); begun != 500 {
+		t.Errorf("a caller with a token had %d of its 500 requests begun", begun)
+	}
+	if begun := a.begunInHTTP2(500); begun == 0 || begun > 16 {
+		t.Errorf("a stranger had %d requests begun", begun)
+	}
+}
+
+func grpcInHTTP1(method string, in proto.Message) string {
+	message, _ := proto.Marshal(in) // it has no text that could be invalid
+	body := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(message))), message...)
+	return head("POST", method, "Content-Type: application/grpc", fmt.Sprint("Content-Length: ", len(body))) + string(body)
+}
+
+// lastingRequests hold memory for hours, unless something ends them.
+var lastingRequests = []string{
+	head("GET", "/v1/slots/never?wait=1h"),
+	grpcInHTTP1(verdictv1.VerdictService_Read_FullMethodName, &verdictv1.ReadRequest{Slot: "never", Wait: durationpb.New(time.Hour)}),
+	grpcInHTTP1("/grpc.health.v1.Health/Watch", nil),
+}
+
+func TestARequestEndsWithItsConnectionThoughInputFollowsIt(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells that the other end has closed")
+	}
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	var conns []*conn
+	for _, request := range lastingRequests {
+		conns = append(conns, a.dial().send(request+strings.Repeat("G", 8<<10)))
+	}
+	eventually(t, "the requests have begun", func() bool { return a.reserved() >= float64(len(conns)*(16<<10)) })
+	for _, c := range conns {
+		c.Close()
+	}
+	eventually(t, "they have ended", func() bool { return a.reserved() == 0 })
+}
+
+func TestARequestEndsWithItsCredential(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	root := l.members[0].as(l.token("root", almighty, tomorrow))
+	path := filepath.Join(l.dir, access.AccessFile)
+	without, err := os.ReadFile(path)
+	must(t, err)
+	former := l.members[0].as(l.token("former", almighty, tomorrow))
+	l.start()
+	for _, request := range lastingRequests {
+		former.dial().send(former.signed(request))
+	}
+	calls, _, err := stream.Dialer{TLS: former.client.TLS, Token: former.client.Token}.Dial(t.Context(), former.addr)
+	must(t, err)
+	defer calls.Close()
+	eventually(t, "the requests have begun", func() bool { return root.reserved() >= float64(len(lastingRequests)*(16<<10)) })
+
+	must(t, os.WriteFile(path, without, 0o644))
+	eventually(t, "they have ended", func() bool { return root.reserved() == 0 })
+	defer time.AfterFunc(patience, func() { t.Error("the stream is still open"); calls.Close() }).Stop()
+	calls.Receive()
+}
+
+func TestAPostedCancelDoesNotWaitForEver(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	a.start()
+	call := string([]byte{1, byte(stream.Cancel), 0, 0, 0, 0, 0})
+	a.ask(head("POST", stream.Path, "Content-Type: application/vnd.verdict.frame", "Content-Length: 7") + call).has("cancelled")
+}
+
+// A load balancer takes a reset, or a connection that ends without an answer, for a failure of the node.
+func TestAnUnparsableRequestIsReadToItsEnd(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	a.start()
+	c := a.dial().send(head("PUT", "/v1/slots/s", "X: \x01", "Content-Length: 20000"))
+	c.receive().isProblem(http.StatusBadRequest, "bad-request")
+	// The node reads on for two seconds. A reset would come at once.
+	for began := time.Now(); time.Since(began) < 100*time.Millisecond; time.Sleep(time.Millisecond) {
+		if _, err := io.WriteString(c, strings.Repeat("x", 100)); err != nil && time.Since(began) < 100*time.Millisecond {
+			t.Fatalf("the rest of the request met %v", err)
+		}
+	}
+}
+
+func TestAWaitThatIsFarTooLongIsAnswered(t *testing.T) {
+	t.Parallel()
+	a := layOut(t)[0]
+	a.start()
+	got := a.ask(grpcInHTTP1(verdictv1.VerdictService_Read_FullMethodName, &verdictv1.ReadRequest{Slot: "s", Wait: &durationpb.Duration{Seconds: 1 << 62}}))
+	if said := got.Header.Get("Grpc-Message") + got.Trailer.Get("Grpc-Message"); !strings.Contains(said, "cannot wait") {
+		t.Errorf("got %q", said)
+	}
+}
