@@ -31,3 +31,6 @@ Larger quorums would only move the conflict: four votes in five break promise 4 
 
 Only something that is never put back tells the runs apart: an operator's word, or the device of `--sync-rollback-counter`.
 `TestKnownIssueAMajorityWaitsAfterReboots` plays the left column.
+
+A node that is up, but has not read its disk yet, has said nothing of what that holds. So the same argument covers a fifth whose store is slow to open,
+which is what seed 95462 of the third 100,000 showed.

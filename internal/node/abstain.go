@@ -64,15 +64,12 @@ func (n *Node) abstains(id uint32) bool {
 		return time.Since(n.abstentions.of(id).at) < abstentionLasts
 	}
 	h := n.replicas.host.Load()
-	return h == nil || h.flusher.full.Load() || h.hung() > 0
+	return h == nil || h.flusher.full.Load() || h.hung()
 }
 
-// hung returns how long the disk has left a flush or the reads of records unanswered, or 0 if that is not long.
-func (h *host) hung() time.Duration {
-	if took := max(h.flusher.running(), h.records.stuckFor()); took > hungDisk && !h.flusher.full.Load() {
-		return took
-	}
-	return 0
+// hung reports whether the disk has long left a flush, or the reads of records, unanswered.
+func (h *host) hung() bool {
+	return max(h.flusher.running(), h.records.stuckFor()) > hungDisk && !h.flusher.full.Load()
 }
 
 // announceAbstention tells the neighbours whenever this node abstains, until ctx ends.

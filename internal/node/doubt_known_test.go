@@ -34,3 +34,25 @@ func TestKnownIssueAMajorityWaitsAfterReboots(t *testing.T) {
 		})
 	}
 }
+
+// A fifth whose store has not opened cannot be copied, and so is as good as away.
+func TestKnownIssueRebootedNodesWaitForAStoreThatIsSlowToOpen(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	stall := c.stallable(4)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decide(0, "slot/", 50)
+	c.stop(2, 3, 4)
+	c.reboot(2, 3)
+	mend := stall()
+	defer mend()
+	c.start(2, 3, 4)
+	time.Sleep(history.Settling + history.Patience)
+	var broken error
+	if got := c.do(0, propose("fresh", "key", "value")); got.Outcome != node.Won {
+		broken = errors.New("four sound nodes have been up for seven seconds, and refuse: " + got.Reason)
+	}
+	mend()
+	c.challenge(2, "slot/", 50)
+	known.Issue(t, broken)
+}

@@ -121,6 +121,8 @@ type lookup struct {
 	group *group
 	event func(*OutputBatch) // runs with the group entered
 	asker Asker              // if set, is refused should the event never run
+	// needed is set if no other replica can take this one's place, so that a late result is better than none.
+	needed bool
 
 	pins []*pin
 	cold []coldRecord
@@ -146,7 +148,7 @@ func (g *group) lookUp(event func(*OutputBatch), slots ...string) *lookup {
 // start runs the event now if it lacks nothing, and otherwise leaves it to r.
 // The group must be entered.
 func (l *lookup) start(out *OutputBatch, r *reader) {
-	if len(l.cold) == 0 || !r.add(l) {
+	if len(l.cold) == 0 || !r.add(l, l.needed) {
 		l.conclude(out, len(l.cold) == 0)
 	}
 }
@@ -293,11 +295,11 @@ func newReader(h *host, limit int, patience time.Duration) *reader {
 }
 
 // add queues a task, unless the disk is too far behind. That also bounds the memory that piles up behind a hung
-// disk.
-func (r *reader) add(e readTask) bool {
+// disk. A task that is needed may queue for as long as a call lasts.
+func (r *reader) add(e readTask, needed bool) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.behindLocked() {
+	if r.behindLocked() && (!needed || time.Since(r.queue[0].since) > Deadline) {
 		r.refused.Inc()
 		return false
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -93,7 +94,7 @@ func (g *group) send(out *OutputBatch, m *replica.Message) {
 		delete(g.rivals.rounds, m.Slot) // such as that of a former home, which every seat rejects
 	}
 	if m.Kind == replica.Page && !m.Pull.Probe {
-		g.host.pages.add(&blankPage{group: g, Message: *m})
+		g.host.pages.add(&blankPage{group: g, Message: *m}, false)
 	} else {
 		g.transmit(out, m)
 	}
@@ -155,10 +156,23 @@ func (g *group) receive(out *OutputBatch, m *replica.Message) {
 		g.lookUp(func(out *OutputBatch) { g.takePage(out, &later) }, slotsOf(m.Page.Entries)...).start(out, g.host.pages)
 	case g.needsRecord(m.Kind) && !g.inMemory(m.Slot):
 		later := *m
-		g.lookUp(func(out *OutputBatch) { g.receive(out, &later) }, m.Slot).start(out, g.host.records)
+		l := g.lookUp(func(out *OutputBatch) { g.receive(out, &later) }, m.Slot)
+		l.needed = m.Kind != replica.Decided && g.neededForMajority()
+		l.start(out, g.host.records)
 	default:
 		g.replica.Receive(m)
 	}
+}
+
+// neededForMajority reports whether the other voters in reach are too few to decide without this replica.
+func (g *group) neededForMajority() bool {
+	header, others := g.replica.Header(), 0
+	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
+		if holder := incarnation.Holder; holder != g.node.id && g.copying.seats[seat].voting() && g.node.up(holder) && !g.node.abstains(holder) {
+			others++
+		}
+	}
+	return others < paxos.Majority(header.Epoch.Size())
 }
 
 // needsRecord reports whether the replica reads a slot's record to handle a message of this kind. Replies need no

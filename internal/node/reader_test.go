@@ -1,11 +1,15 @@
 package node
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // delay is a task whose read takes so long.
@@ -26,7 +30,7 @@ func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 			r := newReader(h, 2, recordPatience)
 			r.lastRead = time.Now()
 			for range 2*backlog/c.read + 3 {
-				r.add(delay(c.read))
+				r.add(delay(c.read), false)
 			}
 			time.Sleep(2 * recordPatience)
 			if got := r.behind(); got != c.behind {
@@ -38,4 +42,28 @@ func TestALongQueueIsTurnedAwaySoonOnlyIfTheDiskIsWhatItWaitsFor(t *testing.T) {
 			time.Sleep(time.Hour)
 		})
 	}
+}
+
+func TestAPrepareWaitsBehindSlowReadsIfTheGroupNeedsThisReplica(t *testing.T) {
+	g, b, c := loneVoter(t)
+	vote, _ := paxos.Record{}.Accept(paxos.Ballot{Round: 1}, paxos.Proposal{Key: "key", Value: strings.Repeat("too large to cache", 2<<10)})
+	keep(t, g, "slot", vote)
+	synctest.Test(t, func(t *testing.T) { // in which no time passes
+		r := g.host.records
+		kept := func(behindBy time.Duration) bool {
+			r.workers, r.queue = r.limit, []queued{{delay(0), time.Now().Add(-behindBy)}}
+			g.receive(g.node.outbox.Begin(), &replica.Message{Kind: replica.Prepare, Slot: "slot"})
+			return len(r.queue) > 1
+		}
+		g.copying.seats[b].joined = true
+		if !kept(2 * recordPatience) {
+			t.Error("it drops a request that no other replica can answer")
+		}
+		if kept(2 * Deadline) {
+			t.Error("it keeps one that no call would live to see answered")
+		}
+		if g.copying.seats[c].joined = true; kept(2 * recordPatience) {
+			t.Error("it keeps one that the others will answer sooner")
+		}
+	})
 }

@@ -69,7 +69,7 @@ func (rs *Replicas) Status() Status {
 	status := Status{Node: rs.node.cfg.Name, DiskFull: rs.noRoom.Load()}
 	h := rs.host.Load()
 	if h != nil {
-		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.flusher.full.Load(), h.hung() > 0
+		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.flusher.full.Load(), h.hung()
 		for _, id := range h.spare(rs.node.Map()) {
 			status.Spare += h.store.Group(id).Count()
 		}
