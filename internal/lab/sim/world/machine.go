@@ -162,7 +162,9 @@ func (w *world) reboot(m *machine, powerLost bool) {
 	m.off = m.off || powerLost
 	w.kill(m)
 	m.boots++
-	m.counter.root.save(0, len(m.counter.root.unsavedNames), nil) // its one entry stands for the mount point
+	for _, d := range []*device{m.counter, m.system} {
+		d.root.save(0, len(d.root.unsavedNames), nil) // its one entry stands for the mount point
+	}
 	for _, d := range []*device{m.data, m.counter, m.system} {
 		if powerLost {
 			d.root.losePower(w.random)

@@ -1,0 +1,42 @@
+//go:build known
+
+package sim_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/lab/plant"
+	"github.com/verdict-project/verdict/internal/lab/sim"
+	"github.com/verdict-project/verdict/internal/lab/sim/overlay"
+)
+
+// The product is as shipped, and only the draw of faults is bent. Any change to the code changes which seeds fail.
+func TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer(t *testing.T) {
+	draw, err := plant.Load("testdata/draws/failing-links-on-slow-disks.diff")
+	if err != nil {
+		t.Fatal(err)
+	}
+	program, err := overlay.Build(t.Context(), t.TempDir(), draw)
+	if errors.Is(err, overlay.ErrUnfit) {
+		t.Skip(err)
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	var broken error
+	err = sim.Simulator{Program: program}.Search(t.Context(), 1, 400, func(run *sim.Run) bool {
+		if slices.Equal(run.Broken, []string{string(history.Progress)}) {
+			broken = errors.New(run.Report)
+		} else if len(run.Broken) > 0 {
+			t.Error(run.Report)
+		}
+		return len(run.Broken) == 0
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	known.Race(t, broken)
+}
