@@ -1,6 +1,9 @@
 package check
 
 import (
+	"cmp"
+	"fmt"
+	"reflect"
 	"slices"
 )
 
@@ -12,21 +15,20 @@ import (
 type Ending struct {
 	// Name says what is assumed, such as which nodes stay connected.
 	Name string
-	// Nodes, if set, are the only ones that Play looks at.
+	// Nodes, if set, are the only ones that Play looks at. To it, the others are nil.
 	Nodes []int
-	// Play must depend on nothing but the states of the nodes, so it can use no
+	// Play must depend on nothing but the states of the nodes, so its run has no
 	// budget and no message that was sent before it began. It takes steps with [Run.Do], in
 	// an order that its network would allow, tells a reader what they need to know, and
 	// returns the promise that was broken, if any.
 	Play func(run *Run, tell func(line string)) *Violation
+
+	// ofLemma is set if it takes no step, and looks at all that was sent.
+	ofLemma bool
 }
 
 // Step returns the step that plays the ending.
 func (e Ending) Step() Step { return Step{Node: Everyone, Action: e.Name} }
-
-// Resume returns a run of nodes in any state, for an [Ending] to be played on.
-// It has no monitor, no budget and no message in flight.
-func Resume(nodes []Node) *Run { return &Run{Nodes: nodes, sent: map[Step]Message{}} }
 
 // Everyone is the Node of a [Step] that plays the [Ending] named by its Action.
 // No step can follow that one.
@@ -37,12 +39,41 @@ func (r *Run) end(name string) (effects Effects, err error) {
 	if i < 0 {
 		return effects, ErrNotEnabled
 	}
-	r.network = Duplicating // Play chooses its own deliveries
-	violation := r.endings[i].Play(r, func(line string) { effects.Events = append(effects.Events, line) })
-	if r.ended = true; violation != nil {
+	ending, rest := r.endings[i], r
+	if !ending.ofLemma {
+		rest = r.forEnding(ending.Nodes)
+	}
+	violation := ending.Play(rest, func(line string) { effects.Events = append(effects.Events, line) })
+	r.ended = true
+	if violation = cmp.Or(rest.invalid, violation); violation != nil {
 		return effects, violation
 	}
 	return effects, nil
+}
+
+// forEnding returns the run as an ending may see it. A search plays an ending once for all
+// the runs that leave its nodes in the same states, so nothing else of this run may show.
+func (r *Run) forEnding(nodes []int) *Run {
+	rest := &Run{Nodes: slices.Clone(r.Nodes), Monitor: r.Monitor, sent: map[Step]Message{}, inEnding: true, sys: r.sys, scope: r.scope, twins: r.twins}
+	for id := range rest.Nodes {
+		if nodes != nil && !slices.Contains(nodes, id) {
+			rest.Nodes[id] = nil
+		}
+	}
+	return rest
+}
+
+// requireOwnName notes if a message of an ending prints as an earlier one does, which would be
+// delivered in its place. A search tests the messages of all other steps itself.
+func (r *Run) requireOwnName(earlier, m Message) {
+	if !r.inEnding || r.invalid != nil || reflect.DeepEqual(earlier.Body, m.Body) {
+		return
+	}
+	keys := r.scope.NewEncoder()
+	if field := keys.Difference(keys.Key(earlier.Body), m.Body); field != "" {
+		r.invalid = &Violation{Property: Checkable, Detail: fmt.Sprintf(
+			"two messages of an ending both print as %q, but they differ in %s; give them a String method that tells them apart", m.Delivery().Message, field)}
+	}
 }
 
 // Argument is why a system should keep its promises. It is optional.
@@ -82,7 +113,7 @@ func (l Lemma) Judge(nodes, sent []any) *Violation {
 func (a Argument) endings(others []Ending) []Ending {
 	endings := slices.Clip(others)
 	for _, lemma := range a.Lemmas {
-		endings = append(endings, Ending{Name: lemma.Step().Action, Play: func(run *Run, _ func(string)) *Violation {
+		endings = append(endings, Ending{Name: lemma.Step().Action, ofLemma: true, Play: func(run *Run, _ func(string)) *Violation {
 			var nodes, sent []any
 			for _, node := range run.Nodes {
 				nodes = append(nodes, a.Node(node))

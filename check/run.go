@@ -24,8 +24,9 @@ type Run struct {
 	queued     []Step   // what is in flight, oldest first, unless the network is Duplicating
 	endings    []Ending `check:"-"`
 	ended      bool
+	inEnding   bool
+	invalid    *Violation // the first rule that an ending has broken
 
-	// sys and scope are nil in a run that was resumed, which copies nothing.
 	sys   *System         `check:"-"`
 	scope *snapshot.Scope `check:"-"`
 	twins []twin
@@ -37,7 +38,13 @@ type Run struct {
 type twin struct {
 	node Node
 	// behind holds the steps that the node has taken, and the twin has not.
-	behind []Step
+	behind []input
+}
+
+// input is an action, or else a message.
+type input struct {
+	action  string
+	message Message
 }
 
 // ErrNotEnabled is wrapped by the error for a step that cannot be taken now.
@@ -77,6 +84,9 @@ func (s *System) Try(steps []Step) *Violation {
 func (r *Run) Enabled() []Step {
 	var steps []Step
 	for id, node := range r.Nodes {
+		if node == nil {
+			continue
+		}
 		for _, action := range node.Actions() {
 			if r.affords(action) {
 				steps = append(steps, Step{Node: id, Action: action.Name})
@@ -120,7 +130,9 @@ func (r *Run) Do(step Step) (Effects, error) {
 	r.detach(step, &effects)
 	for _, m := range effects.Sent {
 		delivery := m.Delivery()
-		if _, known := r.sent[delivery]; !known {
+		if earlier, known := r.sent[delivery]; known {
+			r.requireOwnName(earlier, m)
+		} else {
 			r.sent[delivery] = m
 			r.deliveries = append(r.deliveries, delivery)
 		}
@@ -135,7 +147,7 @@ func (r *Run) Do(step Step) (Effects, error) {
 }
 
 func (r *Run) handle(step Step) (Effects, bool) {
-	if r.ended || step.Node < 0 || step.Node >= len(r.Nodes) {
+	if r.ended || step.Node < 0 || step.Node >= len(r.Nodes) || r.Nodes[step.Node] == nil {
 		return Effects{}, false
 	}
 	node := r.Nodes[step.Node]
@@ -162,7 +174,7 @@ func (r *Run) handle(step Step) (Effects, bool) {
 }
 
 func (r *Run) copyOf(v any) any {
-	if r.sys == nil || !snapshot.Mutable(v) {
+	if !snapshot.Mutable(v) {
 		return v
 	}
 	return snapshot.Clone(r.scope, v)
@@ -170,11 +182,8 @@ func (r *Run) copyOf(v any) any {
 
 // detach replaces what a step has sent and shown with copies.
 func (r *Run) detach(step Step, effects *Effects) {
-	if r.sys == nil {
-		return
-	}
 	t := &r.twins[step.Node]
-	t.behind = append(t.behind, step)
+	t.behind = append(t.behind, input{step.Action, r.sent[step]})
 	if !slices.ContainsFunc(effects.Events, snapshot.Mutable) && !slices.ContainsFunc(effects.Sent, func(m Message) bool { return snapshot.Mutable(m.Body) }) {
 		return
 	}
@@ -183,12 +192,12 @@ func (r *Run) detach(step Step, effects *Effects) {
 			t.node = r.sys.NewNode(step.Node)
 		}
 		var again Effects
-		for _, step := range t.behind {
-			if m := r.sent[step]; step.Action == "" {
+		for _, in := range t.behind {
+			if m := in.message; in.action == "" {
 				m.Body = r.copyOf(m.Body)
 				again = Deliver(t.node, m)
 			} else {
-				again = Act(t.node, step.Node, step.Action)
+				again = Act(t.node, step.Node, in.action)
 			}
 		}
 		t.behind = nil

@@ -121,6 +121,8 @@ func Judge(monitor Monitor, id int, events []any) *Violation {
 		var err error
 		if panicked := guard(func() { err = monitor.Observe(id, event) }); panicked != nil {
 			return panicked
+		} else if errors.Is(err, ErrInvalid) {
+			return &Violation{Property: Checkable, Detail: strings.TrimPrefix(err.Error(), ErrInvalid.Error()+": ")}
 		} else if named, ok := errors.AsType[*Violation](err); ok && named != nil {
 			return &Violation{Property: named.Property, Detail: named.Detail}
 		} else if err != nil {
@@ -135,6 +137,8 @@ const (
 	NoPanic          = "no panic"
 	ValidDestination = "valid destination"
 	Invariant        = "invariant" // a monitor's error that names no property
+	// Checkable is broken by a run that shows the system to be invalid. A search returns that as [ErrInvalid].
+	Checkable = "checkable"
 )
 
 // Violation is a broken promise.

@@ -154,7 +154,7 @@ func (e *Env) step() *Effects {
 // what all nodes share, such as a sentinel error, stay as they are.
 //
 // Traces name a message by its String method, or else much as fmt's %+v prints it. That
-// must be one line, and differ for different messages between the same two nodes.
+// must differ for different messages between the same two nodes.
 func (e *Env) Send(to int, message any) {
 	e.step().Sent = append(e.step().Sent, Message{From: e.self, To: to, Body: message})
 }

@@ -129,6 +129,12 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [One request shut everybody out of nginx](bug-one-request-downs-nginx.md)
 - [A stranger spent the room that was kept for a tenant's proposals](bug-stranger-spends-room.md)
 - [The shipped balancers decided what a node would refuse](bug-balancers-decide-malformed.md)
+- [`Linearizable` gave a specification false copies](bug-linearizable-copies-sentinels.md)
+- [An ending was searched otherwise than it was replayed](bug-ending-shares-messages.md)
+- [Two method values had one key](bug-generic-method-values.md)
+- [A violation with an empty message had no trace](bug-empty-message-has-no-trace.md)
+- [The stateless search overran its budget](bug-stateless-overruns-budget.md)
+- [A handler that never returned hung every search](bug-endless-handler.md)
 
 ## Words
 

@@ -45,6 +45,10 @@ type caseSearch struct {
 // ByCases is the [Method] for protocols in which a few broadcasts are answered by quorums, when
 // the ways to answer are too many for [Merge]. It may end as [check.Incomplete] with time to spare.
 func ByCases(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	return supervise(ctx, sys, opts, searchByCases)
+}
+
+func searchByCases(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if len(sys.Endings) > 0 {
 		return check.Report{}, errEndings
 	}

@@ -52,6 +52,10 @@ type dpor struct {
 // Stateless is the [Method] of dynamic partial-order reduction. It shares no reduction with
 // [Merge], and so is a second opinion on it at small sizes.
 func Stateless(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	return supervise(ctx, sys, opts, searchStatelessly)
+}
+
+func searchStatelessly(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if len(sys.Endings) > 0 {
 		return check.Report{}, errEndings
 	}

@@ -222,7 +222,7 @@ func (b *macroSteps) choices(at *position) *choices {
 	var c choices
 	groups := b.groups()
 	for _, g := range groups {
-		if g.asleep {
+		if g.asleep || b.stopped.Load() { // to compare every pair can take minutes
 			continue
 		}
 		var asleep []*stateGroup

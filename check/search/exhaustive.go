@@ -43,6 +43,10 @@ type enumerator struct {
 // Exhaustive is the [Method] that visits states one by one, breadth first, and plays every
 // [check.Ending] from each.
 func Exhaustive(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	return supervise(ctx, sys, opts, searchExhaustively)
+}
+
+func searchExhaustively(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if opts.Certificate != nil {
 		return check.Report{}, errCertificate
 	}
@@ -83,14 +87,8 @@ func (s *enumerator) playEndings(w *globalState) {
 			continue
 		}
 		s.endings.Add(1)
-		nodes := make([]check.Node, len(w.states))
-		for _, state := range states {
-			nodes[s.graph.Node(state)] = s.graph.Rebuild(state)
-		}
-		if violation := ending.Play(check.Resume(nodes), func(string) {}); violation != nil {
-			// With the monitor watching, the same ending may break another promise first.
-			violation.Steps = append(w.steps(s.graph), ending.Step())
-			s.stop(cmp.Or(s.sys.Try(violation.Steps), violation))
+		if violation := s.sys.Try(append(w.steps(s.graph), ending.Step())); violation != nil {
+			s.stop(violation)
 		}
 	}
 }

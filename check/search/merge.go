@@ -55,6 +55,10 @@ func ParseReductions(names []string) (set Reductions, err error) {
 
 // Merge is the [Method] for large, complete claims. It merges runs that come to the same state.
 func Merge(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	return supervise(ctx, sys, opts, searchByMerging)
+}
+
+func searchByMerging(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if len(sys.Endings) > 0 {
 		return check.Report{}, errEndings
 	}

@@ -60,6 +60,10 @@ func newRunTotals() runTotals { return runTotals{reached: map[string]bool{}, cut
 // Sample is the [Method] that tries random schedules, until one breaks a promise or opts.Runs
 // have been tried. A broken lemma does not end it. Its best outcome is [check.Sampled].
 func Sample(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
+	return supervise(ctx, sys, opts, searchBySampling)
+}
+
+func searchBySampling(ctx context.Context, sys *check.System, opts Options) (check.Report, error) {
 	if opts.Certificate != nil {
 		return check.Report{}, errCertificate
 	}

@@ -24,6 +24,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +34,7 @@ import (
 // Options are the settings of a search. The zero value is fine.
 type Options struct {
 	// Timeout, unless it is 0, ends the search as [check.Incomplete] after so long. So does
-	// the end of the context.
+	// the end of the context. A handler that does not return then is named, and left running.
 	Timeout time.Duration
 	// MemoryBytes ends it in the same way once the process's heap is larger. For [Run], 0
 	// means GOMEMLIMIT if that is set, and otherwise 8 GiB. For a [Method] it means no limit.
@@ -188,7 +189,7 @@ func methodsFor(sys *check.System, opts Options) (main Method, others []Method) 
 }
 
 // takeTurns runs the methods until one settles the question or ctx ends. A method that
-// gives up before its turn is over gets no other.
+// gives up before its turn is over, or is stuck in a handler, gets no other.
 func takeTurns(ctx context.Context, sys *check.System, opts Options, methods []Method) (best answer) {
 	// With half the memory, they give way before the main method would have to stop.
 	opts.Workers, opts.MemoryBytes = max(cmp.Or(opts.Workers, runtime.GOMAXPROCS(0))/2, 1), max(opts.MemoryBytes/2, 1)
@@ -204,10 +205,11 @@ func takeTurns(ctx context.Context, sys *check.System, opts Options, methods []M
 			}
 			limited, cancel := context.WithTimeout(ctx, turn)
 			defer cancel()
-			if result := try(limited, sys, opts, method); result.weight() > best.weight() {
+			result := try(limited, sys, opts, method)
+			if result.weight() > best.weight() {
 				best = result
 			}
-			return limited.Err() == nil
+			return limited.Err() == nil || strings.Contains(result.report.Stopped, stuckIn)
 		})
 	}
 	return best
@@ -242,10 +244,8 @@ func watch(ctx context.Context, opts Options, figures func() check.Report) (_ co
 				return
 			case <-ticker.C:
 			}
-			if opts.Timeout > 0 && time.Since(began) >= opts.Timeout {
-				cancel(context.DeadlineExceeded)
-			} else if opts.MemoryBytes > 0 && liveHeap() > opts.MemoryBytes {
-				cancel(errMemory)
+			if cause := exceeded(opts, began); cause != nil {
+				cancel(cause)
 			}
 			if opts.Progress != nil && elapsed%time.Second == 0 {
 				opts.Progress(figures())
@@ -253,6 +253,16 @@ func watch(ctx context.Context, opts Options, figures func() check.Report) (_ co
 		}
 	})
 	return ctx, func() { cancel(nil); watcher.Wait() }
+}
+
+// exceeded returns the limit in opts that a search has passed, if any.
+func exceeded(opts Options, began time.Time) error {
+	if opts.Timeout > 0 && time.Since(began) >= opts.Timeout {
+		return context.DeadlineExceeded
+	} else if opts.MemoryBytes > 0 && liveHeap() > opts.MemoryBytes {
+		return errMemory
+	}
+	return nil
 }
 
 // whyStopped says, for [check.Report.Stopped], why a context from watch has ended.

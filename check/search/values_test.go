@@ -179,10 +179,13 @@ func (fickleMonitor) Observe(int, any) error {
 	return nil
 }
 
-var errStale = errors.New("stale")
+var (
+	errStale = errors.New("stale")
+	// These are on the heap, and have one text.
+	errFirst, errSecond = fmt.Errorf("refused"), fmt.Errorf("refused")
+)
 
 func valueTraps() []*valueTrap {
-	errFirst, errSecond := fmt.Errorf("refused"), fmt.Errorf("refused")
 	var flag struct {
 		sync.Mutex
 		raised bool

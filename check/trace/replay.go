@@ -27,12 +27,14 @@ type Result struct {
 // Replay runs the trace on the handlers of sys, which may have changed since it
 // was written. It does so many times, and its error wraps
 // [check.ErrNondeterministic] unless the result is the same each time.
-func (t *Trace) Replay(sys *check.System) (Result, error) {
+func (t *Trace) Replay(sys *check.System) (Result, error) { return t.replay(sys, repeats) }
+
+func (t *Trace) replay(sys *check.System, times int) (Result, error) {
 	steps, err := t.resolve(sys)
 	if err != nil {
 		return Result{}, err
 	}
-	run, err := repeat(sys, steps)
+	run, err := repeat(sys, steps, times)
 	if err != nil {
 		return Result{}, err
 	}

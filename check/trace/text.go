@@ -8,7 +8,9 @@ import (
 	"io"
 	"os"
 	"regexp"
+	"strconv"
 	"strings"
+	"unicode/utf8"
 )
 
 const (
@@ -36,7 +38,7 @@ var ErrCorrupt = errors.New("corrupt trace")
 // Whoever edits a trace by hand deletes the checksum, and may delete hashes.
 func (t *Trace) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s\nsystem:  %s\nbroken:  %s\nbecause: %s\n\n", firstLine, t.System, t.Property, t.Detail)
+	fmt.Fprintf(&b, "%s\nsystem:  %s\nbroken:  %s\nbecause: %s\n\n", firstLine, quote(t.System), t.Property, t.Detail)
 	for i, step := range t.Steps {
 		fmt.Fprintf(&b, "%3d. %v", i+1, step)
 		if step.State != "" {
@@ -44,11 +46,27 @@ func (t *Trace) String() string {
 		}
 		b.WriteByte('\n')
 		for _, note := range step.Notes {
-			fmt.Fprintf(&b, "       %s%s\n", notePrefix, note)
+			fmt.Fprintf(&b, "       %s%s\n", notePrefix, quote(note))
 		}
 	}
 	fmt.Fprintf(&b, "end %s\n", t.checksum())
 	return b.String()
+}
+
+// quote writes as a Go string what would not come back from a line as it is. All else stays plain.
+func quote(text string) string {
+	if text == "" || text != strings.TrimSpace(text) || strings.ContainsAny(text, "\n\r") || !utf8.ValidString(text) || unquote(text) != text {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// unquote undoes quote, and leaves alone quotation marks that quote would not have written.
+func unquote(written string) string {
+	if text, err := strconv.Unquote(written); err == nil && quote(text) == written {
+		return text
+	}
+	return written
 }
 
 // checksum covers all that a replay depends on.
@@ -122,6 +140,7 @@ func (p *parser) parse() error {
 		}
 		*field.value = strings.TrimSpace(rest)
 	}
+	p.trace.System = unquote(p.trace.System)
 	for {
 		line := p.next()
 		if sum, last := strings.CutPrefix(line, "end"); last {
@@ -141,14 +160,14 @@ func (p *parser) step(line string) error {
 		return errors.New(`it is cut short: there is no "end" line`)
 	}
 	if note, ok := strings.CutPrefix(line, notePrefix); ok && len(steps) > 0 {
-		steps[len(steps)-1].Notes = append(steps[len(steps)-1].Notes, note)
+		steps[len(steps)-1].Notes = append(steps[len(steps)-1].Notes, unquote(note))
 		return nil
 	}
 	parts := stepLine.FindStringSubmatch(line)
 	if parts == nil {
 		return fmt.Errorf(`expected "1. NODE: ACTION" or "1. NODE <- SENDER: MESSAGE", not %.60q`, line)
 	}
-	p.trace.Steps = append(steps, Step{Node: parts[1], From: parts[2], Input: parts[3], State: parts[4]})
+	p.trace.Steps = append(steps, Step{Node: parts[1], From: parts[2], Input: unquote(parts[3]), State: parts[4]})
 	return nil
 }
 

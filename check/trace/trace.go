@@ -42,44 +42,62 @@ type Step struct {
 
 func (s Step) String() string {
 	if s.From == "" {
-		return s.Node + ": " + s.Input
+		return s.Node + ": " + quote(s.Input)
 	}
-	return s.Node + " <- " + s.From + ": " + s.Input
+	return s.Node + " <- " + s.From + ": " + quote(s.Input)
 }
 
 // New shrinks a violation that a search of sys found, and returns its trace,
 // which it has written, read back and replayed.
 func New(sys *check.System, found *check.Violation) (*Trace, error) {
-	if _, err := repeat(sys, found.Steps); err != nil {
+	if _, err := repeat(sys, found.Steps, repeats); err != nil {
 		return nil, err
 	}
 	steps, ok := Shrink(sys, found)
 	if !ok {
-		return nil, fmt.Errorf("the %d steps found do not break %q when run again: either the search is wrong, or %w",
-			len(found.Steps), found.Property, check.ErrNondeterministic)
+		return nil, notAgain(found)
 	}
-	shrunk, err := repeat(sys, steps)
+	shrunk, err := repeat(sys, steps, repeats)
 	if err != nil {
 		return nil, err
 	}
 	t := shrunk.trace(sys)
-	if err := t.confirm(sys); err != nil {
-		return nil, fmt.Errorf("the trace does not replay from its text (node names must be distinct and hold no colon, "+
-			"and messages must print on one line, the same every time): %w", err)
+	if err := t.confirm(sys, repeats); err != nil {
+		return nil, err
 	}
 	return t, nil
 }
 
-func (t *Trace) confirm(sys *check.System) error {
+// Confirm is the quick part of [New], which every search applies to what it has found. It writes the steps
+// as they are, reads them back and replays them once. Its error wraps [check.ErrInvalid].
+func Confirm(sys *check.System, found *check.Violation) error {
+	run := execute(sys, found.Steps)
+	if run.violation == nil || run.violation.Property != found.Property {
+		return notAgain(found)
+	}
+	run.steps = slices.DeleteFunc(run.steps, func(done executed) bool { return done.skipped })
+	return run.trace(sys).confirm(sys, 1)
+}
+
+func notAgain(found *check.Violation) error {
+	return fmt.Errorf("the %d steps found do not break %q when run again: either the search is wrong, or %w",
+		len(found.Steps), found.Property, check.ErrNondeterministic)
+}
+
+func (t *Trace) confirm(sys *check.System, times int) error {
+	var result Result
 	read, err := Parse(strings.NewReader(t.String()))
-	if err != nil {
-		return err
+	if err == nil {
+		result, err = read.replay(sys, times)
 	}
-	result, err := read.Replay(sys)
 	if err == nil && (result.Violation == nil || result.Diverged != 0) {
-		return errors.New(result.String())
+		err = errors.New(result.String())
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("%w: a run breaks %q, but its trace does not replay from its text (node names must be distinct "+
+			"and hold no colon, and messages must print the same every time): %w", check.ErrInvalid, t.Property, err)
+	}
+	return nil
 }
 
 // execution is what happened when a list of steps was run.
@@ -103,8 +121,8 @@ type executed struct {
 const repeats = 100
 
 // repeat executes steps, and fails unless that gives the same result each time.
-func repeat(sys *check.System, steps []check.Step) (execution, error) {
-	runs := make([]execution, repeats)
+func repeat(sys *check.System, steps []check.Step, times int) (execution, error) {
+	runs := make([]execution, times)
 	var all sync.WaitGroup
 	for i := range runs {
 		all.Go(func() { runs[i] = execute(sys, steps) })

@@ -307,9 +307,7 @@ func (g *Graph) Describe(s State, look func(check.Node) any) any {
 	return snapshot.Clone(&g.scope, look(bare(t.subject)))
 }
 
-// Rebuild returns a node in state s that shares nothing with any other.
-func (g *Graph) Rebuild(s State) check.Node { return bare(g.rebuild(s)) }
-
+// rebuild returns a node in state s that shares nothing with any other.
 func (g *Graph) rebuild(s State) any {
 	st := g.states.At(uint32(s))
 	if st.depth == 0 {

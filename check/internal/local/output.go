@@ -111,6 +111,9 @@ func (g *Graph) Record(step Step, effects check.Effects) Effect {
 	add := func(info OutputInfo) {
 		info = snapshot.Clone(&g.scope, info) // it may share memory with the node, which undoing will overwrite
 		info.Hash, info.Origin = encoder.Sum(&info), step
+		if encoder.Problem != "" { // such as a method, whose receiver would stay with the sender
+			g.fail(fmt.Errorf("%w: in the copy of a message or event, %s", check.ErrInvalid, encoder.Problem))
+		}
 		outputs = append(outputs, g.internOutput(&info))
 	}
 	for _, m := range effects.Sent {

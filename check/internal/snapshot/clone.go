@@ -18,12 +18,21 @@ func Clone[T any](scope *Scope, v T) T {
 	return v
 }
 
+// CloneValues returns a copy of v in which each map and slice has storage of its own, and every
+// pointer stays as it is. A map or slice that occurs twice is copied once.
+func CloneValues[T any](v T) T {
+	c := copier{keepPointers: true}
+	c.unshare(planOf(reflect.TypeFor[T]()), unsafe.Pointer(&v))
+	return v
+}
+
 // Mutable reports whether v refers to any memory that its holder could change.
 func Mutable(v any) bool { return v != nil && len(planOf(reflect.TypeOf(v)).deep) > 0 }
 
 type copier struct {
-	scope  *Scope
-	copies []copied
+	scope        *Scope
+	keepPointers bool
+	copies       []copied
 }
 
 type copied struct {
@@ -70,7 +79,7 @@ func (c *copier) redirect(kind reflect.Kind, pointer *unsafe.Pointer, typ reflec
 }
 
 func (c *copier) pointer(elem *plan, pointer *unsafe.Pointer) {
-	if c.scope.find(*pointer, elem.typ) != nil || c.redirect(reflect.Pointer, pointer, elem.typ, 1) {
+	if c.keepPointers || c.scope.find(*pointer, elem.typ) != nil || c.redirect(reflect.Pointer, pointer, elem.typ, 1) {
 		return
 	}
 	duplicate := address(addressable(elem.pointer.at(*pointer)))
@@ -85,14 +94,16 @@ func (c *copier) slice(p *part, at unsafe.Pointer) {
 	}
 	duplicate := reflect.MakeSlice(p.typ, header.len, header.len)
 	reflect.Copy(duplicate, p.value(at))
-	// The copy is remembered only while it is being made, in case the slice holds itself.
+	// For a network, the copy is remembered only while it is being made, in case the slice holds itself.
 	own := len(c.copies)
 	c.copies = append(c.copies, copied{reflect.Slice, target{header.data, p.typ}, header.len, duplicate.UnsafePointer()})
 	header.data = duplicate.UnsafePointer()
 	for i := 0; i < header.len && !p.elem.plain(); i++ {
 		c.unshare(p.elem, unsafe.Add(header.data, uintptr(i)*p.elem.typ.Size()))
 	}
-	c.copies = slices.Delete(c.copies, own, own+1)
+	if !c.keepPointers {
+		c.copies = slices.Delete(c.copies, own, own+1)
+	}
 }
 
 func (c *copier) entries(p *part, at unsafe.Pointer) {

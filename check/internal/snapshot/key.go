@@ -130,6 +130,18 @@ func (e *Encoder) Difference(key string, v any) string {
 	return fmt.Sprintf("the type (%T)", v)
 }
 
+// Addresses returns those that the pointers and funcs in the value last encoded hold. They
+// tell apart two values with one key, for a caller that does not know what is shared.
+func (e *Encoder) Addresses() string {
+	var all []byte
+	for i := range e.regions {
+		if r := &e.regions[i]; r.kind == reflect.Pointer || r.kind == reflect.Func {
+			all = binary.AppendUvarint(all, uint64(uintptr(r.at)))
+		}
+	}
+	return string(all)
+}
+
 // LargestMap returns the most entries that any map had in the value last encoded.
 func (e *Encoder) LargestMap() (entries int) {
 	for i := range e.regions {
@@ -306,6 +318,11 @@ func (e *Encoder) function(typ reflect.Type, closure unsafe.Pointer) {
 	if strings.HasSuffix(name, "-fm") && strings.Contains(name, ".(*") {
 		e.out = append(e.out, tagPrivate)
 		e.methods = append(e.methods, method{(*[2]unsafe.Pointer)(closure)[1], e.field()})
+		if strings.Contains(name, "[...]") {
+			// All instances of a generic type have one name, but each has code of its own.
+			// Its distance from other code is the same in every process of one binary.
+			name += fmt.Sprint(int64(*(*uintptr)(closure) - reflect.ValueOf(Mutable).Pointer()))
+		}
 	} else if !e.enter(region{kind: reflect.Func, at: closure, typ: typ}) {
 		return
 	}
