@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
@@ -75,6 +76,11 @@ func (c *certsCommand) run() error {
 	if err != nil {
 		return err
 	}
+	unlock, err := c.lock()
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	authority, err := access.OpenAuthority(c.dir, m.Cluster)
 	if err != nil {
 		return err
@@ -97,6 +103,20 @@ func (c *certsCommand) run() error {
 	}
 	c.PrintErrf("Copy %s to every node.\n", filepath.Join(c.dir, access.AccessFile))
 	return nil
+}
+
+// lock waits for other runs in the same directory. Two at once would found two authorities, or each write the
+// rights without the other's change.
+func (c *certsCommand) lock() (unlock func(), err error) {
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return nil, err
+	}
+	for end := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		unlock, err = admin.Lock(filepath.Join(c.dir, ".lock"))
+		if !errors.Is(err, admin.ErrLocked) || c.Context().Err() != nil || time.Now().After(end) {
+			return unlock, err
+		}
+	}
 }
 
 func (c *certsCommand) issueNodes(authority *access.Authority, m *topology.Map, expires time.Time) error {

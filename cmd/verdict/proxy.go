@@ -30,6 +30,7 @@ The credential's file is read again for each new connection to a node.`,
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			process.LimitMemory()
+			process.OutliveLogReader()
 			defer runtime.KeepAlive(process.Ballast())
 			c, err := cluster.client()
 			if err != nil {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -55,6 +57,8 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if runtime.GOOS == "windows" {
 		return usagef("a node does not run on Windows, where its flushes are untested; the commands for clients and the proxy do")
 	}
+	process.OutliveLogReader()
+	defer exitIfStuck(cmd.Context())()
 	log, err := process.OpenLog(cmd.ErrOrStderr(), o.logFormat, o.logLevel)
 	if err != nil {
 		return exit(exitUsage, err)
@@ -82,6 +86,22 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 		return exit(exitError, nil)
 	}
 	return nil
+}
+
+// stopLimit is how long a node outlasts SIGTERM at most.
+const stopLimit = 14 * time.Second
+
+// exitIfStuck ends the process stopLimit after ctx has ended, whatever file it is waiting for, unless cancel is called.
+func exitIfStuck(ctx context.Context) (cancel func()) {
+	done := make(chan struct{})
+	context.AfterFunc(ctx, func() {
+		select {
+		case <-done:
+		case <-time.After(stopLimit):
+			os.Exit(exitError)
+		}
+	})
+	return func() { close(done) }
 }
 
 func (o *serveOptions) addFlags(cmd *cobra.Command) {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
@@ -48,8 +49,14 @@ type proposal struct {
 	At          time.Time `json:"at,omitzero"`
 }
 
-// Time returns when the winning proposal was first seen, in UTC.
-func (d Decision) Time() time.Time { return time.UnixMilli(int64(d.At)).UTC() }
+// lastTime is the latest that JSON and gRPC can carry.
+var lastTime = time.Date(9999, 12, 31, 23, 59, 59, 999e6, time.UTC)
+
+// Time returns when the winning proposal was first seen, in UTC. A time after the year 9999, which release 0.1.0
+// would import, is given as the end of that year.
+func (d Decision) Time() time.Time {
+	return time.UnixMilli(int64(min(d.At, uint64(lastTime.UnixMilli())))).UTC()
+}
 
 // MarshalJSON implements json.Marshaler.
 func (d Decision) MarshalJSON() ([]byte, error) {
@@ -85,6 +92,9 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 	}
 	value, badValue := join("value", l.Value, l.ValueBase64, 0, topology.MaxValue)
 	key, badKey := join("key", l.Key, l.KeyBase64, 1, access.MaxOwnedKey)
+	if l.At.UnixMilli() > lastTime.UnixMilli() {
+		return errors.New("the time is after the year 9999 in UTC, so it could not be exported again")
+	}
 	*d = Decision{l.Slot, paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
 	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
 }
@@ -247,13 +257,37 @@ func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
 
 // ToFile exports to a file, which appears only once it is complete. Until then it writes
 // beside it, under a name that only an export of the same cluster and prefix would resume.
+//
+// A lock keeps other exports from that name. Nothing else heeds the lock, so in the end the file is moved out of
+// everyone's way and compared with what was written.
 func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Position, err error) {
 	partial := fmt.Sprintf("%s.%08x.partial", path, crc32.ChecksumIEEE([]byte(e.Map.Cluster.String()+e.Prefix)))
-	file, err := os.OpenFile(partial, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	unlock, err := Lock(partial + ".lock")
+	if err != nil {
+		return at, fmt.Errorf("%w: if another export is writing %s, wait for it or stop it", err, path)
+	}
+	defer unlock()
+	written := sha256.New()
+	if at, err = e.toPartial(ctx, partial, resume, written); err != nil {
+		return at, err
+	}
+	private := partial + "." + rand.Text()
+	if err := os.Rename(partial, private); err != nil {
+		return at, err
+	}
+	defer os.Remove(private) // one with a gap must not be resumed
+	if err := checkSum(private, written.Sum(nil)); err != nil {
+		return at, err
+	}
+	return at, access.RenameDurably(private, path)
+}
+
+// toPartial exports to a file and syncs it. It gives sum all that the file should then hold.
+func (e Exporter) toPartial(ctx context.Context, path string, resume bool, sum io.Writer) (at Position, err error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {
 		return at, err
 	}
-	defer file.Close()
 	var kept int64
 	if resume {
 		at, kept, err = e.Recover(file)
@@ -262,12 +296,29 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 		err = file.Truncate(kept)
 	}
 	if err == nil {
-		at, err = e.Export(ctx, at, file)
+		_, err = io.CopyN(sum, io.NewSectionReader(file, 0, kept), kept)
 	}
-	if err = errors.Join(err, file.Sync()); err != nil {
-		return at, err
+	if err == nil {
+		// Not by appending: if the file is cut meanwhile, this leaves zeros, at which Recover stops.
+		at, err = e.Export(ctx, at, io.MultiWriter(io.NewOffsetWriter(file, kept), sum))
 	}
-	return at, access.RenameDurably(partial, path)
+	return at, errors.Join(err, file.Sync(), file.Close())
+}
+
+func checkSum(path string, want []byte) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	if _, err := io.Copy(sum, file); err != nil {
+		return err
+	}
+	if !bytes.Equal(sum.Sum(nil), want) {
+		return errors.New("something else changed the file while it was being written, so it has been removed")
+	}
+	return nil
 }
 
 // The most that one request to import may hold.
@@ -354,6 +405,9 @@ func (im Importer) Import(ctx context.Context, from io.Reader, skip int) (done i
 	}
 	for done < skip && in.Scan() {
 		done++
+	}
+	if done < skip {
+		return done, cmp.Or(in.Err(), fmt.Errorf("there are only %d lines, and %d were to be skipped: is this the same file, and all of it?", done, skip))
 	}
 	for in.Scan() {
 		if err := json.Unmarshal(in.Bytes(), new(Decision)); err != nil {

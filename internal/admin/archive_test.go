@@ -6,6 +6,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +55,7 @@ func TestALineThatLeavesRoomForAGuessIsRefused(t *testing.T) {
 		`{"slot": "a", "value": "` + strings.Repeat("v", topology.MaxValue+1) + `", "key": "k"}`,
 		`{"slot": "a\udcff", "value": "v", "key": "k"}`,
 		`{"slot": "a", "value": "\\\ud83d", "key": "k"}`,
+		`{"slot": "a", "value": "v", "key": "k", "at": "9999-12-31T23:59:59-05:00"}`,
 		`{"slot": "\u0000map/1", "value": "v", "key": "k"}`,
 	} {
 		if json.Unmarshal([]byte(line), new(admin.Decision)) == nil {
@@ -160,5 +164,61 @@ func TestAnExportThatFailsOverToAnotherClusterStops(t *testing.T) {
 	}
 	if at, err := e.Export(t.Context(), admin.Position{}, new(bytes.Buffer)); err == nil || at.Group != 1 {
 		t.Errorf("it came to %+v: %v", at, err)
+	}
+}
+
+func TestADecisionWithAnyTimeCanBeExportedAndImported(t *testing.T) {
+	for _, at := range []uint64{253402318799000, math.MaxInt64, math.MaxUint64} {
+		line, err := json.Marshal(admin.Decision{Slot: "a", Proposal: paxos.Proposal{Key: "k", At: at}})
+		var got admin.Decision
+		if err = errors.Join(err, json.Unmarshal(line, &got)); err != nil || got.Time().Year() != 9999 {
+			t.Errorf("%d became %s: %v", at, line, err)
+		}
+	}
+}
+
+func TestAnImportThatIsToSkipMoreLinesThanThereAreFails(t *testing.T) {
+	if _, err := (admin.Importer{}).Import(t.Context(), strings.NewReader("one\ntwo\n"), 3); err == nil {
+		t.Error("it succeeded")
+	}
+}
+
+func TestAnExportToAFileIsCompleteOrFailsWhateverRunsBesideIt(t *testing.T) {
+	var whole bytes.Buffer
+	e := exporter(t)
+	if _, err := e.Export(t.Context(), admin.Position{}, &whole); err != nil {
+		t.Fatal(err)
+	}
+	interrupted := e
+	interrupted.Fetch = func(context.Context, uint32, string, string) (admin.Page, error) {
+		return admin.Page{}, context.Canceled
+	}
+	for name, c := range map[string]struct {
+		beside   func(path, partial string)
+		succeeds bool
+	}{
+		"another export": {func(path, _ string) { interrupted.ToFile(t.Context(), path, false) }, true},
+		"a cut":          {func(_, partial string) { os.Truncate(partial, 0) }, false},
+		"another file":   {func(_, partial string) { os.Remove(partial); os.WriteFile(partial, nil, 0o600) }, false},
+	} {
+		dir, first, once := t.TempDir(), e, false
+		path := filepath.Join(dir, "out.jsonl")
+		first.Progress = func(at admin.Position) {
+			if partials, _ := filepath.Glob(path + "*.partial"); at.Written > 8 && !once {
+				c.beside(path, partials[0])
+				once = true
+			}
+		}
+		_, err := first.ToFile(t.Context(), path, false)
+		if _, absent := os.Stat(path); c.succeeds != (err == nil) || c.succeeds != (absent == nil) {
+			t.Errorf("beside %s: %v, and %v", name, err, absent)
+		}
+		if err != nil {
+			_, err = e.ToFile(t.Context(), path, true)
+		}
+		left, _ := os.ReadDir(dir)
+		if got, _ := os.ReadFile(path); err != nil || string(got) != whole.String() || len(left) != 1 {
+			t.Errorf("beside %s: %v, and of %v the export holds\n%s", name, err, left, got)
+		}
 	}
 }

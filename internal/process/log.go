@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -69,3 +72,7 @@ func (l *Log) Close() {
 	case <-time.After(lastLinesPatience):
 	}
 }
+
+// OutliveLogReader has a write fail, and no more, once the reader of standard output or standard error has gone.
+// By default Go ends the process for that, even if it was started with SIGPIPE ignored.
+func OutliveLogReader() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }

@@ -124,7 +124,12 @@ func (a *api) router() http.Handler {
 
 func writeJSON(w http.ResponseWriter, body any) {
 	w.Header().Set("Content-Type", "application/json")
-	json.NewEncoder(w).Encode(body)
+	text, err := json.Marshal(body)
+	if err != nil { // which must not pass for an empty answer
+		Unavailable.Because("the answer cannot be written as JSON: %v", err).ServeHTTP(w, nil)
+		return
+	}
+	w.Write(append(text, '\n'))
 }
 
 // audience is who may use a route.
