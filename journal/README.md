@@ -135,6 +135,15 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A violation with an empty message had no trace](bug-empty-message-has-no-trace.md)
 - [The stateless search overran its budget](bug-stateless-overruns-budget.md)
 - [A handler that never returned hung every search](bug-endless-handler.md)
+- [An export lacked decisions, and exited 0](bug-two-exports-one-file.md)
+- [A store without its logs passed for sound](bug-a-lost-log-passed-for-sound.md)
+- [Ten seconds of failed reads condemned five sound stores](bug-failed-reads-condemned-stores.md)
+- [A salvage skipped records that were readable](bug-salvage-skipped-readable-blocks.md)
+- [A salvage of large values took 1.5 GiB](bug-salvage-took-gigabytes.md)
+- [A node hung when its store failed, or its disk hung](bug-failed-store-hung.md)
+- [A node died with the reader of its log](bug-log-reader-killed-nodes.md)
+- [One imported time broke every export](bug-imported-time-broke-exports.md)
+- [A full disk stayed full of what the node no longer needed](bug-full-disk-never-freed.md)
 
 ## Words
 

@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -91,6 +93,19 @@ func TestDevKeepsDecisionsAndLeavesNothingRunning(t *testing.T) {
 	r.expect(suggestion, exitNo, "bob")
 }
 
+// storesOpen reports whether some node holds its data directory, as it does for a moment after closing its ports.
+func (r *devRig) storesOpen() bool {
+	paths, _ := filepath.Glob(filepath.Join(r.dir, "*", "verdict.lock"))
+	for _, path := range paths {
+		lock, err := vfs.Default.Lock(path)
+		if err != nil {
+			return true
+		}
+		lock.Close()
+	}
+	return false
+}
+
 func TestNodesDoNotOutliveADevThatIsKilled(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux ends the children of a killed process")
@@ -99,9 +114,9 @@ func TestNodesDoNotOutliveADevThatIsKilled(t *testing.T) {
 	for _, launcher := range [][]string{{r.binary}, {"go", "run", "."}} {
 		dev, _ := r.start(launcher...)
 		dev.Process.Kill()
-		for deadline := time.Now().Add(patience); r.listening(); time.Sleep(10 * time.Millisecond) {
+		for deadline := time.Now().Add(patience); r.listening() || r.storesOpen(); time.Sleep(10 * time.Millisecond) {
 			if time.Now().After(deadline) {
-				t.Fatalf("nodes still listen after %s was killed", launcher)
+				t.Fatalf("nodes still run after %s was killed", launcher)
 			}
 		}
 	}

@@ -36,7 +36,7 @@ type flusher struct {
 	began, took atomic.Int64
 	ended       atomic.Int64 // flushes so far, empty ones included
 
-	flushing sync.Mutex // held throughout a flush
+	flushing sync.Mutex // held throughout a flush, except while it waits for room
 
 	mu    sync.Mutex
 	queue []*group
@@ -134,7 +134,7 @@ func (f *flusher) await(ctx context.Context) {
 	}
 }
 
-// between calls change when no flush is in progress, and starts none meanwhile.
+// between calls change when no flush is writing, and starts none meanwhile.
 func (f *flusher) between(change func()) {
 	f.flushing.Lock()
 	defer f.flushing.Unlock()
@@ -152,7 +152,7 @@ func (f *flusher) flush(ctx context.Context) error {
 
 	start := time.Since(f.host.began)
 	f.began.Store(int64(start))
-	if err := f.commit(ctx, updates); err != nil {
+	if err := f.commit(ctx, groups, updates); err != nil {
 		return err
 	}
 	took := time.Since(f.host.began) - start
@@ -201,10 +201,13 @@ func (f *flusher) release(groups []*group) {
 
 // commit waits for room on a full disk, where nothing was written. Any other
 // failure is final: after a failed sync the kernel may call lost pages clean.
-func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
+//
+// Replicas may be stopped while it waits, since discarding their records is one way to get room. Their updates are
+// then dropped, as a crash would drop them.
+func (f *flusher) commit(ctx context.Context, groups []*group, updates []store.Update) error {
 	log := f.host.node.log
-	for {
-		err := f.host.store.Commit(updates)
+	for running := updates; ; running = f.stillRunning(groups, updates) {
+		err := f.host.store.Commit(running)
 		if !errors.Is(err, store.ErrFull) {
 			if err == nil && f.full.Swap(false) {
 				log.Info("the disk has room again; voting resumes")
@@ -214,8 +217,20 @@ func (f *flusher) commit(ctx context.Context, updates []store.Update) error {
 		if !f.full.Swap(true) {
 			log.Error("the disk is full; this node does not vote until there is room", "error", err)
 		}
-		if !sleep(ctx, fullRetry) {
+		f.flushing.Unlock()
+		waited := sleep(ctx, fullRetry)
+		if f.flushing.Lock(); !waited {
 			return ctx.Err()
 		}
 	}
+}
+
+// stillRunning returns the updates of the groups that have not been stopped.
+func (f *flusher) stillRunning(groups []*group, updates []store.Update) (running []store.Update) {
+	for i, g := range groups {
+		if f.host.group(g.id) == g {
+			running = append(running, updates[i])
+		}
+	}
+	return running
 }

@@ -80,32 +80,43 @@ func (rs *Replicas) open() error {
 }
 
 // run keeps the replicas going until ctx ends, and then closes the store. It opens the
-// store again after damage, a failed read or a full disk, and returns any other failure.
-func (rs *Replicas) run(ctx context.Context) error {
+// store again after damage, a failed read or a full disk. Any other failure goes to the node, and ends it.
+func (rs *Replicas) run(ctx context.Context) {
 	<-rs.opened
 	for err := rs.openErr; ; err = rs.open() {
+		h := rs.host.Load()
 		if err == nil {
-			h := rs.host.Load()
 			err = h.run(ctx)
 			rs.host.Store(nil)
+		}
+		// The failure is told first, since closing may take as long as the disk hangs.
+		again := ctx.Err() == nil && rs.report(err)
+		if h != nil {
 			h.close()
 		}
-		switch {
-		case ctx.Err() != nil:
-			return nil
-		case errors.Is(err, store.ErrDamaged):
-			rs.node.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
-		case errors.Is(err, store.ErrFull):
-			rs.node.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
-		case errors.Is(err, store.ErrUnreadable):
-			rs.node.log.Error("a read failed; check the disk. This node only passes requests on until its store has opened again", "error", err)
-		default:
-			return fmt.Errorf("the store failed: %w", err)
+		if again && errors.Is(err, store.ErrFull) {
+			rs.node.removeDamagedFiles(ctx)
 		}
-		if !errors.Is(err, store.ErrDamaged) && !sleep(ctx, 4*fullRetry) {
-			return nil
+		if !again || ctx.Err() != nil || !errors.Is(err, store.ErrDamaged) && !sleep(ctx, 4*fullRetry) {
+			return
 		}
 	}
+}
+
+// report tells of a failure of the store, and returns whether to open it again.
+func (rs *Replicas) report(err error) (again bool) {
+	switch {
+	case errors.Is(err, store.ErrDamaged):
+		rs.node.log.Error("the store is damaged; setting it aside and catching up from the other nodes", "error", err)
+	case errors.Is(err, store.ErrFull):
+		rs.node.log.Error("the disk is full; this node only passes requests on until there is room", "error", err)
+	case errors.Is(err, store.ErrUnreadable):
+		rs.node.log.Error("a read failed; check the disk. This node only passes requests on until its store has opened again", "error", err)
+	default:
+		rs.node.failed <- fmt.Errorf("the store failed: %w", err)
+		return false
+	}
+	return true
 }
 
 // Has reports whether the node runs a replica of the group.
@@ -172,11 +183,15 @@ func openHost(n *Node, m *metrics) (*host, error) {
 	return h, nil
 }
 
-func (n *Node) openStore() (*store.Store, error) {
-	s, err := store.Open(store.Options{
+func (n *Node) storeOptions() store.Options {
+	return store.Options{
 		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
 		FS: n.cfg.FS, CounterDir: n.cfg.CounterDir, SyncCounter: n.cfg.SyncCounter, StateDirs: n.cfg.StateDirs, Logger: n.log,
-	})
+	}
+}
+
+func (n *Node) openStore() (*store.Store, error) {
+	s, err := store.Open(n.storeOptions())
 	if err != nil {
 		return nil, err
 	}
@@ -250,6 +265,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.salvageIfNeeded(ctx) })
 	h.tasks.Go(func() { h.followMap(ctx) })
+	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })
 	select {
 	case <-ctx.Done():
 	case err = <-h.fault:
@@ -263,10 +279,11 @@ func (h *host) run(ctx context.Context) (err error) {
 
 // close follows run. It waits for whatever is using the disk, which may take long.
 func (h *host) close() {
-	h.tasks.Wait()
+	// The store is closed first, because that ends a commit's wait for compactions or for room.
 	if err := h.store.Close(); err != nil {
 		h.node.log.Warn("closing the store", "error", err)
 	}
+	h.tasks.Wait()
 }
 
 // scrub fills the filter, and then reads the whole store over and over, slowly, to find rot

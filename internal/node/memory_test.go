@@ -99,7 +99,7 @@ func (s *shuffle) beginFlush() {
 	s.flushing = true
 	s.pending = append(s.pending, []func(){
 		func() {
-			if err := f.commit(s.t.Context(), updates); err != nil {
+			if err := f.commit(s.t.Context(), groups, updates); err != nil {
 				s.t.Fatal(err)
 			}
 		},

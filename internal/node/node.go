@@ -124,11 +124,7 @@ func Start(cfg Config) (*Node, error) {
 	n.connect()
 	n.tasks.Go(func() { n.keepMap(n.ctx) })
 	n.tasks.Go(func() { n.announceAbstention(n.ctx) })
-	n.tasks.Go(func() {
-		if err := n.replicas.run(n.ctx); err != nil {
-			n.failed <- err
-		}
-	})
+	n.tasks.Go(func() { n.replicas.run(n.ctx) })
 	n.replicas.awaitFilter()
 	return n, nil
 }
@@ -186,12 +182,25 @@ func (n *Node) connect() {
 	n.peers.Keep(n.neighbours())
 }
 
-// Close stops the node. Requests in flight end as Unavailable.
+// closePatience is how long Close waits for the disk.
+const closePatience = 10 * time.Second
+
+// Close stops the node. Requests in flight end as Unavailable. It fails if the store has not closed within
+// closePatience, as on a disk that hangs. The process should then exit, which to the protocol is a crash.
 func (n *Node) Close() error {
 	n.stop()
-	n.tasks.Wait()
-	n.peers.Close()
-	return nil
+	n.peers.Close() // first, so that no other node waits for this one while it waits for its disk
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		n.tasks.Wait()
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-time.After(closePatience):
+		return fmt.Errorf("the store has not closed within %v: check the disk. Nothing that was confirmed is lost", closePatience)
+	}
 }
 
 // Failed delivers the error that stopped the node's replicas, such as a failed

@@ -1,13 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 const (
@@ -193,8 +198,12 @@ func (r *catchUpReporter) update(now time.Time) {
 	r.waiting = len(waiting) > 0
 }
 
-// salvageCheck is how often a node asks itself whether it needs its damaged files.
-const salvageCheck = time.Second
+const (
+	// salvageCheck is how often a node asks itself whether it needs its damaged files.
+	salvageCheck = time.Second
+	// salvageRetry is how soon it goes back to those that it could not read.
+	salvageRetry = 2 * time.Second
+)
 
 // salvageIfNeeded reads what is left in the damaged files that were set aside, if a group has lost so many disks
 // that those files may hold the last copy of a vote, or if an accepted loss waits for them. Otherwise they are not
@@ -209,22 +218,39 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		}
 	}
 	records := 0
-	err := h.store.Salvage(func(id uint32, entries []replica.Entry) error {
-		for !h.repair.mayFetch(true) && sleep(ctx, busyTick) {
-		}
-		if g := h.group(id); g != nil && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
-			h.flusher.backlog.Add(int64(len(entries)) * writeOverhead)
-			records += len(entries)
+	take := func(id uint32, entries []replica.Entry) error {
+		for ctx.Err() == nil {
+			g := h.group(id)
+			if g == nil {
+				break
+			}
+			// A replica that is being replaced takes nothing, and the next one must.
+			if h.repair.mayFetch(true) && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
+				for _, e := range entries {
+					h.flusher.backlog.Add(int64(writeOverhead + len(e.Record.Proposal.Value) + len(e.Record.Dispute)))
+				}
+				records += len(entries)
+				break
+			}
+			sleep(ctx, busyTick)
 		}
 		return ctx.Err()
-	})
-	if records > 0 || err != nil {
-		h.flusher.await(ctx) // an operator may remove the files on seeing this line
-		h.node.log.Warn("salvaged records from damaged files", "records", records, "error", err)
 	}
-	if err != nil {
-		h.fail(err) // a loss must not be accepted while there are files that have not been read
-		return
+	// A loss must not be accepted while there are files that have not been read.
+	for err := h.store.Salvage(take); err != nil; err = h.store.Salvage(take) {
+		if ctx.Err() == nil {
+			h.node.log.Error("could not read all of the damaged files, and will try again; an accepted loss waits for that. "+
+				"Check the disk, or remove the file to give up what cannot be read of it", "error", err)
+		}
+		if !sleep(ctx, salvageRetry) {
+			return
+		}
+	}
+	if records > 0 {
+		if h.flusher.await(ctx); ctx.Err() != nil {
+			return
+		}
+		h.node.log.Warn("salvaged records from damaged files", "records", records) // an operator may now remove them
 	}
 	h.salvaged.Store(true)
 }
@@ -239,4 +265,46 @@ func (g *group) needsSalvage() bool {
 	}
 	header, reach := g.replica.Header(), g.census()
 	return len(reach[accepting]) > 0 || g.state() == Behind && len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
+}
+
+// makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them.
+func (h *host) makeRoomIfFull(ctx context.Context) {
+	for damaged := h.store.HasDamagedFiles(); damaged && sleep(ctx, salvageCheck); {
+		if h.flusher.full.Load() {
+			h.node.removeDamagedFiles(ctx)
+		}
+	}
+}
+
+// removeDamagedFiles removes the files that were set aside, if they hold the last copy of nothing: in every group,
+// the other nodes that vote and have a full copy are a majority. That includes the groups in which this node has no
+// seat, since it may have had one.
+func (n *Node) removeDamagedFiles(ctx context.Context) {
+	paths, err := store.DamagedFiles(n.storeOptions())
+	if err != nil || len(paths) == 0 {
+		return
+	}
+	layout := n.Map()
+	var others []uint32
+	for _, other := range layout.Nodes {
+		if other.ID != n.id {
+			others = append(others, other.ID)
+		}
+	}
+	full := n.fullCopies(ctx, layout, others)
+	for id, seats := range layout.Groups {
+		copies := 0
+		for _, seat := range seats {
+			if slices.Contains(full[seat.Node], uint32(id)) {
+				copies++
+			}
+		}
+		if copies < paxos.Majority(len(seats)) {
+			return
+		}
+	}
+	for _, path := range paths {
+		err = errors.Join(err, cmp.Or(n.cfg.FS, vfs.Default).Remove(path))
+	}
+	n.log.Warn("removed the damaged files to make room, since a majority of each group has a full copy", "files", len(paths), "error", err)
 }

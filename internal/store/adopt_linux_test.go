@@ -57,6 +57,7 @@ func TestAStartFlushesOnlyTheTablesThatSomeoneElseWrote(t *testing.T) {
 	dir := t.TempDir()
 	n := realNode(t, dir)
 	tables := tablesIn(t, dir)
+	tables = tables[:len(tables)-1] // Close wrote the last, and no commit has followed to list it
 	if flushed := n.restart(tables); len(flushed) > 0 {
 		t.Errorf("flushed its own %v", flushed)
 	}

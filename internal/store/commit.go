@@ -24,7 +24,8 @@ type Update struct {
 func (s *Store) Commit(updates []Update) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(sizeOf(updates)); err != nil {
+	s.awaitCompactions()
+	if err := s.checkRoom(reserveBytes, sizeOf(updates)); err != nil {
 		return err
 	}
 	checkpoint := s.journal.written >= s.limits.journalEntries || s.pending.size() >= pendingBytes
@@ -160,15 +161,16 @@ const (
 	openReserveBytes = 32 << 20  // the table that the logs become
 )
 
-// checkRoom refuses a write of about size bytes before the disk would.
-func (s *Store) checkRoom(size int) error {
+// checkRoom refuses a write of about size bytes before the disk would. The few writes by which a node comes to free
+// space, those of its map and of Discard, leave only the smaller reserve.
+func (s *Store) checkRoom(reserve uint64, size int) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
 	if s.fuse.isWaiting() {
 		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
 	}
-	return s.dir.checkRoom(reserveBytes, 2*uint64(size)) // a write goes to the log, and later to a table
+	return s.dir.checkRoom(reserve, 2*uint64(size)) // a write goes to the log, and later to a table
 }
 
 func (d *directory) checkRoom(reserve, size uint64) error {

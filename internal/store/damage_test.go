@@ -71,7 +71,12 @@ func (n *node) expectKeptAside(contents []byte) {
 // salvage stores what can be read from the files that were set aside.
 func (n *node) salvage() *node {
 	n.t.Helper()
-	must(n.t, n.Salvage(func(group uint32, entries []replica.Entry) error {
+	must(n.t, n.trySalvage())
+	return n
+}
+
+func (n *node) trySalvage() error {
+	return n.Salvage(func(group uint32, entries []replica.Entry) error {
 		records := map[string]paxos.Record{}
 		for _, e := range entries {
 			records[e.Slot] = records[e.Slot].Merge(e.Record)
@@ -82,8 +87,7 @@ func (n *node) salvage() *node {
 		}
 		n.merge(group, entries...)
 		return nil
-	}))
-	return n
+	})
 }
 
 // audit reads every slot, and returns how many are missing.

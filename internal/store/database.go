@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -42,7 +43,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(),
 	}
-	s.fuse = newFuse(zeroedLogs{FS: pacedTables{FS: s.deletes, committed: &s.committed}}, path, s.noteFailure)
+	s.fuse = newFuse(pacedTables{FS: s.deletes, committed: &s.committed}, path, s.noteFailure)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
@@ -79,7 +80,7 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		L0CompactionThreshold: 16,
 		// Commits stall only when background work is far behind.
 		MemTableStopWritesThreshold: max(2, int(unflushedBytes/memTableBytes)),
-		L0StopWritesThreshold:       max(64, int(16*unflushedBytes/memTableBytes)),
+		L0StopWritesThreshold:       math.MaxInt32, // see awaitCompactions
 		CompactionConcurrencyRange:  func() (int, int) { return 1, min(3, runtime.GOMAXPROCS(0)) },
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
@@ -104,6 +105,22 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 	opts.Experimental.ReadSamplingMultiplier = -1
 	opts.EnsureDefaults()
 	return opts
+}
+
+// awaitCompactions holds a commit back while level 0 is too deep. Pebble could do that itself, but only a compaction
+// ends its wait, and none succeeds once the store has failed.
+func (s *Store) awaitCompactions() {
+	level0, tooDeep := &s.compactions.level0, max(64, int32(16*unflushedBytes/memTableBytes))
+	for counted := level0.Load(); counted >= tooDeep && !s.fuse.isWaiting(); counted = level0.Load() {
+		err := s.use(func() error {
+			level0.Add(s.db.Metrics().Levels[0].Sublevels - counted)
+			return nil
+		})
+		if err != nil || level0.Load() < tooDeep {
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // pebbleLogger keeps Pebble from ending the process.
@@ -198,7 +215,7 @@ const (
 // It is a [pebble.CompactionScheduler], and the handle of each compaction that it allows.
 type compactions struct {
 	db      pebble.DBForCompaction
-	level0  atomic.Int32 // its depth, for as long as the pause lasts
+	level0  atomic.Int32 // its depth while the pause lasts, and later an upper bound
 	resumed atomic.Bool
 	running atomic.Int32
 

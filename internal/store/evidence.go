@@ -116,10 +116,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if err := s.removeOtherSeals(sealNumber); err != nil {
 		return err
 	}
-	if err := s.use(s.beginLog); err != nil {
-		return err
-	}
-	if err := s.recordSeal(sealNumber); err != nil { // again, since a new store has only now got its logs
+	if err := s.recordSeal(sealNumber); err != nil { // again, without the seals that were removed
 		return err
 	}
 	if err := counter.begin(p.stamp); err != nil {

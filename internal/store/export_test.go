@@ -77,3 +77,13 @@ const CompactionPause, DeepLevel0 = compactionPause, deepLevel0
 
 // MakeDir creates a directory so that it survives a loss of power.
 var MakeDir = makeDir
+
+// OutwaitBadSectors lets the time pass for which a salvage waits for the sectors that it could not read.
+func (s *Store) OutwaitBadSectors() {
+	for path, bad := range s.salvager.failing {
+		s.salvager.failing[path] = badSectors{bad.offsets, bad.since.Add(-badSectorPatience)}
+	}
+}
+
+// ScanTable visits what a salvage reads of a table.
+var ScanTable = scanTable

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -342,4 +343,69 @@ func TestADiskThatLacksAConfirmedWriteIsNeverCurrent(t *testing.T) {
 			"reboot": func(*rapid.T) { reboot(); blameless = false },
 		})
 	})
+}
+
+// stuckCompactions is a disk on which compactions hang, and then fail.
+type stuckCompactions struct {
+	vfs.FS
+	fail chan struct{}
+}
+
+func (fs stuckCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		<-fs.fail
+		return nil, syscall.EIO
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestACommitThatWaitsForCompactionsEndsWhenTheStoreFails(t *testing.T) {
+	n, fail := newNodeIn(t, t.TempDir()), make(chan struct{})
+	n.wrap = func(fs vfs.FS) vfs.FS { return stuckCompactions{fs, fail} }
+	n.open()
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		for i := 0; err == nil; i++ {
+			err = errors.Join(n.tryDecide(i, i+1), n.FlushTables())
+		}
+		ended <- err
+	}()
+	for n.Level0() < 64 {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(100 * time.Millisecond) // enough for many more tables
+	if depth := n.Level0(); depth > 65 {
+		t.Errorf("commits went on until level 0 was %d deep", depth)
+	}
+	close(fail)
+	select {
+	case err := <-ended:
+		if !errors.Is(err, syscall.EIO) {
+			t.Errorf("Commit: %v", err)
+		}
+	case <-time.After(30 * time.Second):
+		n.Store = nil // Close would hang too
+		t.Fatal("the commit still waits")
+	}
+}
+
+// What was just written is read back from a cache, of the kernel or of the device.
+func TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore(t *testing.T) {
+	n := agedNode(t)
+	stored := n.files(dataDir)
+	n.inject(func(op errorfs.Op) error {
+		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && slices.Contains(stored, op.Path) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	for range 5 {
+		if err := n.tryOpen(); !errors.Is(err, store.ErrUnreadable) {
+			t.Fatalf("Open: %v", err)
+		}
+	}
+	n.wrap = nil
+	n.open().expectEvidence(0, replica.Current)
+	n.expectDecided(0, agedSlots)
 }

@@ -18,7 +18,6 @@ import (
 // knows nothing of what Pebble's files contain:
 //
 //	fuse              stops all writing at the first failure (fail-stop); its reads are in recheck.go
-//	zeroedLogs        fills logs with zeros ahead of their end, which makes their syncs cheap
 //	pacedTables       keeps compactions from hogging a core
 //	deferredDeletes   deletes nothing until the database is known to be whole
 
@@ -239,6 +238,14 @@ func (f *fusedFile) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+func (f *fusedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.fuse.do(func() error {
+		_, err := f.File.WriteAt(p, offset)
+		return err
+	})
+	return len(p), nil
+}
+
 func (f *fusedFile) Sync() error {
 	f.fuse.do(f.File.Sync)
 	return nil
@@ -261,73 +268,6 @@ func (f *fusedFile) Close() error {
 	err := f.File.Close()
 	f.fuse.do(func() error { return err })
 	return nil
-}
-
-// zeroedLogs writes zeros ahead of the end of each log.
-//
-// A sync that makes a file longer, or first fills a block that was merely
-// allocated, must also write the file system's own records, and wait for its
-// journal. A log is overwritten in the end, but its first pass takes
-// minutes at a modest load.
-type zeroedLogs struct{ vfs.FS }
-
-func (fs zeroedLogs) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
-	file, err := fs.FS.OpenReadWrite(name, category, opts...)
-	if err != nil || !isLog(name) {
-		return file, err
-	}
-	info, err := file.Stat()
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &zeroedLog{File: file, size: info.Size()}, nil
-}
-
-func (fs zeroedLogs) Unwrap() vfs.FS { return fs.FS }
-
-type zeroedLog struct {
-	vfs.File
-	written, size int64
-	syncTook      time.Duration
-}
-
-const (
-	// slowSync is the duration of a sync that suggests a disk at its limit of operations a second.
-	slowSync = 50 * time.Millisecond
-	// The most that a log grows by at once, on a quick disk and on a slow one.
-	quickStep = 512 << 10
-	slowStep  = 4 << 20
-)
-
-func (f *zeroedLog) Write(p []byte) (int, error) {
-	n, err := f.File.Write(p)
-	f.written += int64(n)
-	f.size = max(f.size, f.written)
-	if step := f.growth(); err == nil && step > 0 {
-		_, err = f.WriteAt(make([]byte, step), f.size)
-		f.size += step
-	}
-	return n, err
-}
-
-// growth returns how many zeros to append. While syncs are quick, the log is kept half as long again as what was
-// written, so that it seldom needs to grow if the disk turns slow. While they are slow, it grows only when it
-// must, and in large steps.
-func (f *zeroedLog) growth() int64 {
-	switch spare, slow := f.size-f.written, f.syncTook > slowSync; {
-	case slow && spare == 0:
-		return min(16*f.written, slowStep)
-	case !slow && spare < f.written/2:
-		return min(4*f.written, quickStep)
-	}
-	return 0
-}
-
-func (f *zeroedLog) SyncData() error {
-	began := time.Now()
-	err := f.File.SyncData()
-	f.syncTook = time.Since(began)
-	return err
 }
 
 const (

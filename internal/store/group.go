@@ -194,7 +194,7 @@ func (g *Group) Discard() error {
 	s := g.store
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(0); err != nil {
+	if err := s.checkRoom(openReserveBytes, 0); err != nil {
 		return err
 	}
 	empty := iblt.New(iblt.Full)

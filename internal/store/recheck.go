@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
 	"strings"
 	"syscall"
 
@@ -77,7 +79,7 @@ func (d *directory) readNotes() error {
 	return explainUnreadable(err)
 }
 
-// rereads is how often a suspect file must fail again, each time right after the disk has been seen to work.
+// rereads is how often a suspect file must fail again, each time between two probes that show the disk to work.
 const rereads = 2
 
 // recheck reads the file that a note names, and writes the same bytes back. The writing is for a file whose sync
@@ -87,10 +89,7 @@ func (d *directory) recheck(note string) (err error) {
 	path := d.fs.PathJoin(d.live(), strings.TrimSuffix(strings.TrimPrefix(note, suspectPrefix), suspectSuffix))
 	var content []byte
 	for range rereads {
-		if err := d.overwrite(notePath, []byte("\n")); err != nil {
-			return err
-		}
-		if _, err := readFile(d.fs, notePath); err != nil {
+		if err := d.probe(path); err != nil {
 			return err
 		}
 		if content, err = readFile(d.fs, path); !errors.Is(explainUnreadable(err), ErrUnreadable) {
@@ -98,7 +97,7 @@ func (d *directory) recheck(note string) (err error) {
 		}
 	}
 	if errors.Is(explainUnreadable(err), ErrUnreadable) {
-		return fmt.Errorf("%w: one file stays unreadable on a disk that works: %w", ErrDamaged, err)
+		return cmp.Or(d.probe(path), fmt.Errorf("%w: one file stays unreadable on a disk that works: %w", ErrDamaged, err))
 	}
 	if err == nil && len(content) > 0 {
 		err = d.overwrite(path, content)
@@ -107,6 +106,89 @@ func (d *directory) recheck(note string) (err error) {
 		return err
 	}
 	return d.fs.Remove(notePath)
+}
+
+const (
+	// sectorBytes is the least that a disk loses at once.
+	sectorBytes = 512
+	// probeBytes is more than a file system keeps with a file's inode, which stays in memory.
+	probeBytes = 16 << 10
+	// probeName is a file in the live database that holds nothing of use.
+	probeName = "PROBE"
+)
+
+// probe fails unless the disk works, apart from a suspect file. The page cache proves nothing, so it reads from the
+// device: a file that it has just written, and then an older one, since a device may cache what was written too.
+func (d *directory) probe(suspect string) error {
+	fresh := d.fs.PathJoin(d.live(), probeName)
+	noise := make([]byte, probeBytes) // zeros may be stored as a hole
+	for i := range noise {
+		noise[i] = byte(rand.Uint32())
+	}
+	if err := d.overwrite(fresh, noise); err != nil {
+		return err
+	}
+	_, err := d.readUncached(fresh)
+	if err = errors.Join(err, d.fs.Remove(fresh)); err != nil {
+		return err
+	}
+	names, err := d.fs.List(d.live())
+	for _, name := range names {
+		if path := d.fs.PathJoin(d.live(), name); path != suspect && (isTable(name) || isLog(name)) {
+			n, failure := d.readUncached(path)
+			if n > 0 && failure == nil {
+				return nil
+			}
+			err = cmp.Or(err, failure)
+		}
+	}
+	return err
+}
+
+// readUncached reads the start of a file from the device, and returns how many bytes that was.
+func (d *directory) readUncached(path string) (int, error) {
+	file, err := d.fs.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	dropCached(file)
+	n, err := file.ReadAt(make([]byte, probeBytes), 0)
+	if errors.Is(err, io.EOF) {
+		err = nil
+	}
+	return n, err
+}
+
+// readSectors reads a file around its bad sectors. It returns their offsets, and zeros in their place.
+func readSectors(disk vfs.FS, path string) (content []byte, bad []int64, err error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	content = make([]byte, info.Size())
+	var read func(from, to int64)
+	read = func(from, to int64) {
+		switch n, failure := file.ReadAt(content[from:to], from); {
+		case int64(n) == to-from:
+		case !errors.Is(explainUnreadable(failure), ErrUnreadable):
+			err = cmp.Or(err, failure)
+		case to-from <= sectorBytes:
+			clear(content[from:to])
+			bad = append(bad, from)
+		default:
+			middle := from + max(1, (to-from)/sectorBytes/2)*sectorBytes
+			read(from, middle)
+			read(middle, to)
+		}
+	}
+	read(0, info.Size())
+	return content, bad, err
 }
 
 // overwrite durably replaces the start of a file, in place.

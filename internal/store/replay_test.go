@@ -1,9 +1,11 @@
 package store_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -155,4 +157,83 @@ func (n *node) awaitRest() {
 	for n.Busy() {
 		time.Sleep(time.Millisecond)
 	}
+}
+
+// rebooted returns a node with a copy of n's disk, and no rollback counter.
+func (n *node) rebooted(t *testing.T) *node { return newNodeIn(t, t.TempDir()).swap(n.disk) }
+
+func TestALogThatIsMissingOrCutShortIsDamageWithoutACounter(t *testing.T) {
+	n := newNode(t)
+	n.join(0)
+	n.decide(0, 10)
+	n.decide(10, 2000) // more than the log has room for
+	n.decide(2000, 2010)
+	n.crash()
+	for _, name := range []string{"a.log", "b.log"} {
+		log := n.largest(name)
+		whole := n.readFile(log)
+		// All of these cut a commit, or leave a log that could have held one.
+		cuts := []int{0, 1, 4096, len(whole) / 2}
+		if end := bytes.LastIndex(whole, []byte(decision(2009).Slot)); end >= 0 {
+			cuts = []int{0, 1, 100, 4096, 32<<10 + 32, 40 << 10, end / 2, end - 1000, end}
+		}
+		for _, cut := range append(cuts, -1) {
+			spoilt := n.rebooted(t)
+			if cut < 0 {
+				must(t, spoilt.disk.Remove(log))
+			} else {
+				spoilt.writeFile(log, whole[:cut])
+			}
+			if got := spoilt.open().evidence(0); got != replica.Behind {
+				t.Errorf("with %s cut to %d of %d bytes, the store is %v", name, cut, len(whole), got)
+			}
+			spoilt.stop()
+		}
+	}
+}
+
+func TestACleanStopLeavesNoDecisionOnlyInALog(t *testing.T) {
+	n := workingNode(t)
+	n.stop()
+	for _, log := range n.logs() {
+		must(t, n.disk.Remove(log))
+	}
+	n.open().expectEvidence(0, replica.Behind)
+	n.salvage().expectDecided(0, 10)
+}
+
+// Any of these commits outgrows its log, and the power fails before each sync.
+func TestALogThatWasGrowingWhenThePowerFailedIsNotDamaged(t *testing.T) {
+	var mu sync.Mutex
+	var disks []*vfs.MemFS
+	n := newNodeIn(t, t.TempDir())
+	n.inject(func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; isSync(op) && strings.HasSuffix(op.Path, ".log") && i < 3; i++ {
+			chance := rand.New(rand.NewPCG(uint64(len(disks)), 0))
+			disks = append(disks, n.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: chance}))
+		}
+		return nil
+	}).open().join(0)
+	n.decide(0, 1000)
+	n.decide(1000, 10_000)
+	n.stop()
+	for i, disk := range disks {
+		after := newNodeIn(t, t.TempDir()).swap(disk).open()
+		if after.HasDamagedFiles() {
+			t.Errorf("loss of power %d counts as damage", i)
+		}
+		after.stop()
+	}
+}
+
+func TestALogThatIsRemovedWhileItIsNotInUseIsMadeAgain(t *testing.T) {
+	n := workingNode(t)
+	must(t, n.disk.Remove(n.largest("b.log")))
+	must(t, n.FlushTables())
+	n.decide(10, 20)
+	must(t, n.FlushTables())
+	n.crash().open().expectEvidence(0, replica.Current)
+	n.expectDecided(0, 20)
 }

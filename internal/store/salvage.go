@@ -2,13 +2,15 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"syscall"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
@@ -16,23 +18,37 @@ import (
 // salvageBatchBytes is how much Salvage hands over at once.
 const salvageBatchBytes = 256 << 10
 
+// badSectorPatience is how long a part of a file must stay unreadable, on a disk that works, before a salvage does
+// without it.
+const badSectorPatience = 20 * time.Second
+
 // Salvage hands over the records that can still be read from the files that were
 // set aside. It is for when other replicas have been damaged too: it takes longer
 // than a copy from sound ones. A slot may come more than once. It stops at take's
-// first error.
+// first error, and must not be called concurrently.
+//
+// If a read failed, it hands over all the rest and returns ErrUnreadable. The salvage has then not ended: call it
+// again, and it goes on with the files that are left.
 //
 // It needs no manifest: Record.Merge gives the same result in any order, so it
 // reads every table and log there is. Each record that passes its checksum was
 // once held here, and may be merged like any copy. Headers are left, since their
 // cursors vouch for records that may be lost.
 func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) error {
-	found, err := s.dir.survey()
-	for n := found.lastDamaged; n > 0 && err == nil; n-- {
-		if err = s.salvage(s.dir.damaged(n), take); errors.Is(err, fs.ErrNotExist) {
-			err = nil // an operator has removed it
-		}
+	if s.salvager == nil {
+		s.salvager = &salvager{store: s, done: map[string]bool{}, failing: map[string]badSectors{}}
 	}
-	return err
+	sv := s.salvager
+	sv.take, sv.pending, sv.bytes, sv.err = take, map[uint32][]replica.Entry{}, 0, nil
+	found, unread := s.dir.survey()
+	for n := found.lastDamaged; n > 0 && sv.err == nil; n-- {
+		unread = cmp.Or(unread, sv.readDirectory(s.dir.damaged(n)))
+	}
+	if sv.err == nil && unread != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, unread)
+	}
+	s.salvager = nil
+	return sv.err
 }
 
 // HasDamagedFiles reports whether Salvage may find anything.
@@ -41,49 +57,111 @@ func (s *Store) HasDamagedFiles() bool {
 	return err != nil || found.lastDamaged > 0
 }
 
-type salvager struct {
-	take    func(uint32, []replica.Entry) error
-	unsound map[uint32]bool // groups whose records were wrong despite their checksums
-	// lineages are those that the tables name. A log whose first bytes are spoilt does not tell its own.
-	lineages []uint64
-	pending  map[uint32][]replica.Entry
-	bytes    int
-	err      error // of take; errors of the damaged files only end that file
-}
-
-func (s *Store) salvage(from string, take func(uint32, []replica.Entry) error) error {
-	names, err := s.dir.fs.List(from)
-	if err != nil {
-		return err
-	}
-	disk := s.dir.fs
-	sv := salvager{take: take, unsound: unsoundGroups(names), pending: map[uint32][]replica.Entry{}}
-	atOnce := func(int) bool { return true }
-	for _, name := range names {
-		if isTable(name) && sv.err == nil {
-			if err := readAgainOnError(func() error { return s.readTable(disk, disk.PathJoin(from, name), atOnce, sv.readTable) }); err != nil {
-				s.dir.log.Warn("could not salvage all of a table", "file", name, "cause", err)
+// DamagedFiles returns the paths of the tables and logs that were set aside in a node's directory, whether or not
+// its store is open. They may be removed, but their directories must stay until the node has caught up: without a
+// live database, only those show that an empty one is not new.
+func DamagedFiles(opts Options) (paths []string, err error) {
+	opts.FS = cmp.Or(opts.FS, vfs.Default)
+	dir := newDirectory(opts)
+	found, err := dir.survey()
+	for n := found.lastDamaged; n > 0; n-- {
+		names, failure := dir.fs.List(dir.damaged(n))
+		if !errors.Is(failure, fs.ErrNotExist) {
+			err = cmp.Or(err, failure)
+		}
+		for _, name := range names {
+			if isTable(name) || isLog(name) {
+				paths = append(paths, dir.fs.PathJoin(dir.damaged(n), name))
 			}
 		}
 	}
-	var commits []walEntry
-	if err := readAgainOnError(func() (err error) { commits, err = readWAL(disk, from, sv.lineages...); return err }); err != nil {
-		s.dir.log.Warn("could not salvage all of the logs", "cause", err)
+	return paths, err
+}
+
+// salvager is a salvage that has not ended.
+type salvager struct {
+	store   *Store
+	done    map[string]bool       // the tables and directories that have given all that they can
+	failing map[string]badSectors // by file
+	// lineages are those that the tables name. A log whose first bytes are spoilt does not tell its own.
+	lineages []uint64
+
+	take    func(uint32, []replica.Entry) error
+	unsound map[uint32]bool // groups whose records were wrong despite their checksums
+	pending map[uint32][]replica.Entry
+	bytes   int
+	err     error // of take
+}
+
+// badSectors are the offsets at which the reads of a file have failed since some time, while the disk worked.
+type badSectors struct {
+	offsets []int64
+	since   time.Time
+}
+
+// readDirectory reads all that it can, and returns the first failure that another call may not meet.
+func (sv *salvager) readDirectory(from string) (unread error) {
+	if sv.done[from] {
+		return nil
 	}
-	for _, commit := range commits {
+	disk := sv.store.dir.fs
+	names, err := disk.List(from)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // an operator has removed it
+	} else if err != nil {
+		return err
+	}
+	sv.unsound = unsoundGroups(names)
+	for _, name := range names {
+		if path := disk.PathJoin(from, name); isTable(name) && !sv.done[path] && sv.err == nil {
+			table, err := sv.readFile(path)
+			scanTable(table, func(key, value []byte) {
+				sv.add(key, value)
+				sv.noteLineage(key, value)
+			})
+			sv.done[path], unread = err == nil, cmp.Or(unread, err)
+		}
+	}
+	var logs [2][]byte
+	for i, name := range walNames {
+		logs[i], err = sv.readFile(disk.PathJoin(from, name))
+		unread = cmp.Or(unread, err)
+	}
+	for _, commit := range commitsIn(logs, sv.lineages...) {
 		sv.readCommit(commit.batch)
 	}
 	sv.handOver()
-	return sv.err
+	sv.done[from] = unread == nil
+	return unread
 }
 
-// readAgainOnError keeps one failed call from costing what may be the last copy of a vote.
-func readAgainOnError(read func() error) error {
-	err := read()
-	for i := 0; i < rereads && errors.As(err, new(syscall.Errno)); i++ {
-		err = read()
+// readFile returns what can be read of a file, with zeros for the rest. It fails unless the rest is lost for good:
+// the same sectors have failed for badSectorPatience, while the file's others and the disk could be read.
+func (sv *salvager) readFile(path string) (content []byte, err error) {
+	dir, was := sv.store.dir, sv.failing[path]
+	delete(sv.failing, path)
+	for range 1 + rereads {
+		if content, err = readFile(dir.fs, path); err == nil {
+			return content, nil
+		}
 	}
-	return err
+	if err = fmt.Errorf("%s: %w", path, err); !errors.Is(explainUnreadable(err), ErrUnreadable) || dir.probe(path) != nil {
+		return content, err
+	}
+	content, bad, failure := readSectors(dir.fs, path)
+	switch {
+	case failure == nil && len(bad) == 0:
+		return content, nil
+	case failure != nil || len(bad)*sectorBytes >= len(content) || dir.probe(path) != nil:
+		return content, err
+	case !slices.Equal(bad, was.offsets):
+		was = badSectors{bad, time.Now()}
+	}
+	if sv.failing[path] = was; time.Since(was.since) < badSectorPatience {
+		return content, err
+	}
+	dir.log.Warn("salvaging a file without the sectors that stay unreadable", "file", path, "sectors", len(bad))
+	return content, nil
 }
 
 // unsoundNote names the file that keeps a group from being salvaged.
@@ -98,33 +176,6 @@ func unsoundGroups(names []string) map[uint32]bool {
 		}
 	}
 	return groups
-}
-
-// readTable reads up to a bad block from the front, and then from the back.
-func (sv *salvager) readTable(table *sstable.Reader) error {
-	if err := sv.readTableFromOneEnd(table, false); err != nil {
-		_ = sv.readTableFromOneEnd(table, true) // ends at a bad block too
-		return err
-	}
-	return nil
-}
-
-func (sv *salvager) readTableFromOneEnd(table *sstable.Reader, backwards bool) error {
-	it, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return err
-	}
-	first, next := it.First, it.Next
-	if backwards {
-		first, next = it.Last, it.Prev
-	}
-	for kv := first(); kv != nil; kv = next() {
-		if value, _, err := kv.Value(nil); err == nil {
-			sv.add(kv.K.UserKey, value)
-			sv.noteLineage(kv.K.UserKey, value)
-		}
-	}
-	return it.Close()
 }
 
 func (sv *salvager) noteLineage(key, value []byte) {

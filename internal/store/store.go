@@ -74,6 +74,8 @@ type Store struct {
 	compactions *compactions
 	inventory   inventory
 
+	salvager *salvager // nil unless a salvage has begun and not ended
+
 	// doubts is fixed once Open has returned.
 	doubts doubts
 
@@ -85,14 +87,17 @@ type Store struct {
 // the background. From then on every call returns it.
 func (s *Store) Failed() <-chan error { return s.fuse.failed() }
 
-// Close waits for calls in progress and releases the directory. It reports no
-// failure that Failed has, and may be called more than once.
+// Close waits for calls in progress, moves what is only in the log to the tables, and releases the directory.
+// It reports no failure that Failed has, and may be called more than once.
 func (s *Store) Close() error { return s.close() }
 
 func (s *Store) shutDown() error {
 	close(s.closing)
 	s.inUse.Lock()
 	defer s.inUse.Unlock()
+	if s.lock != nil {
+		s.flushLog()
+	}
 	err := s.db.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
@@ -137,6 +142,7 @@ const FormatVersion = 4
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
 	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
+	markedSpace   = 'e' //              -> the last lineage whose logs have end markers
 	flushedSpace  = 'f' //              -> the identities of files that are flushed
 	headerSpace   = 'h' // group        -> flush that wrote it, replica.Header
 	journalSpace  = 'j' // place        -> for each group, its id and changes
@@ -153,6 +159,7 @@ const groupKeyLen = 1 + 4
 
 var (
 	inventoryKey = []byte{flushedSpace}
+	markedKey    = []byte{markedSpace}
 	positionKey  = []byte{positionSpace}
 	tallyKey     = []byte{tallySpace}
 )
@@ -215,7 +222,7 @@ func (s *Store) Meta(key string) (value []byte, err error) {
 func (s *Store) SetMeta(key string, value []byte) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
-	if err := s.checkRoom(len(value)); err != nil {
+	if err := s.checkRoom(openReserveBytes, len(value)); err != nil {
 		return err
 	}
 	return s.write(func(st *stager) { set(st.batch, metaKey(key), value) })

@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
@@ -20,7 +21,13 @@ import (
 // Overwriting a file and syncing its data is the cheapest durable write. Creating, renaming or extending a file
 // costs three times as much, since the file system must also commit its own journal. Pebble's log does that
 // whenever a memtable fills, and starts small after every restart. These two files are never renamed or truncated.
-// journal/the-cheapest-flush.md has the measurements.
+// journal/the-cheapest-flush.md has the measurements. For the same reason each is filled with zeros ahead of its
+// last commit.
+//
+// A log that has been cut short must not read as one with fewer commits, even when no rollback counter is left to
+// say so. So each file ends in an end marker, and a commit is written only in front of a marker that is durable.
+// Earlier markers are overwritten as the commits reach them. Hence a crash leaves a marker in each file, and a cut
+// that takes a byte of any commit leaves none.
 
 var walNames = [2]string{"a.log", "b.log"}
 
@@ -34,64 +41,121 @@ type wal struct {
 	dir     string
 	lineage uint64
 
-	file    vfs.File
-	current int       // which of names that is
-	last    [2]uint64 // the number of the last commit in each file
-	buffer  []byte
+	file     vfs.File
+	current  int       // which of names that is
+	written  int64     // where its next commit goes
+	last     [2]uint64 // the number of the last commit in each file
+	size     [2]int64  // of each file, up to the end of its last marker
+	syncTook time.Duration
+	buffer   []byte
 }
 
-// beginWAL starts the log of a new lineage in dir. It overwrites the commits that are
-// there, so they must all be in the tables, and dir must have been synced.
+// beginWAL starts the log of a new lineage in dir, and gives both files its end marker. The commits that are there
+// must reach the tables, and dir must be synced, before the first append.
+//
+// That syncs both files. If they were restored in place, a loss of power could otherwise bring back later commits
+// of another lineage, which read as damage.
 func beginWAL(disk vfs.FS, dir string, lineage uint64) (*wal, error) {
-	l := &wal{fs: disk, dir: dir, lineage: lineage, current: 1}
-	created := slices.ContainsFunc(walNames[:], func(name string) bool {
-		_, err := disk.Stat(disk.PathJoin(dir, name))
-		return err != nil
-	})
+	l := &wal{fs: disk, dir: dir, lineage: lineage, current: 1, size: [2]int64{-1, -1}}
 	if err := l.rewind(); err != nil {
 		return nil, err
 	}
-	// Both files are synced. If they were restored in place, a loss of power could
-	// otherwise bring back later commits of another lineage, which read as damage.
-	err := errors.Join(l.file.SyncData(), l.switchFile())
-	if err != nil {
-		return nil, err
-	}
-	if err = l.file.SyncData(); err == nil && created {
-		err = syncDir(disk, dir) // so that a later turn need not
-	}
-	if err != nil {
-		return nil, errors.Join(err, l.Close())
-	}
-	return l, nil
+	return l, l.switchFile()
 }
 
-// rewind opens the current file at its start, and leaves it its length.
+// rewind opens the current file at its start, and leaves it its length. It adds an end marker unless the file ends
+// in the last one that it was given, as it does not if it was removed or cut meanwhile.
 func (l *wal) rewind() (err error) {
-	l.file, err = l.fs.OpenReadWrite(l.fs.PathJoin(l.dir, walNames[l.current]), vfs.WriteCategoryUnspecified)
+	path := l.fs.PathJoin(l.dir, walNames[l.current])
+	if l.file, err = l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	l.written = 0
+	info, err := l.fs.Stat(path)
+	if err == nil && info.Size() != l.size[l.current] {
+		err = l.extendDurably(info.Size(), max(0, firstStep-info.Size()))
+	}
+	if err != nil {
+		err = errors.Join(err, l.Close())
+	}
 	return err
 }
 
 // switchFile goes on in the other file.
 func (l *wal) switchFile() error {
-	if err := l.file.Close(); err != nil {
+	if err := l.Close(); err != nil {
 		return err
 	}
 	l.current = 1 - l.current
 	return l.rewind()
 }
 
-// append makes a commit durable, with one write and one sync. Numbers must rise.
+// append makes a commit durable, with one write and one sync unless the file must grow. Numbers must rise.
 func (l *wal) append(number uint64, batch []byte) error {
 	frame := walEntry{l.lineage, number, batch}.append(l.buffer[:0])
 	if cap(frame) <= keptLogBytes {
 		l.buffer = frame
 	}
 	l.last[l.current] = number
+	l.written += int64(len(frame))
+	var err error
+	switch size, step := l.size[l.current], l.growth(int64(len(frame))); {
+	case l.written > size-markerBytes:
+		err = l.extendDurably(max(size, l.written), step)
+	case step > 0:
+		err = l.extend(size, step)
+	}
+	if err != nil {
+		return err
+	}
 	if _, err := l.file.Write(frame); err != nil {
 		return err
 	}
+	return l.sync()
+}
+
+func (l *wal) sync() error {
+	defer func(began time.Time) { l.syncTook = time.Since(began) }(time.Now())
 	return l.file.SyncData()
+}
+
+const (
+	// slowSync is the duration of a sync that suggests a disk at its limit of operations a second.
+	slowSync = 50 * time.Millisecond
+	// firstStep is the length of a new log.
+	firstStep = 32 << 10
+	// The most that a log grows by at once, on a quick disk and on a slow one.
+	quickStep = 512 << 10
+	slowStep  = 4 << 20
+)
+
+// growth returns how many zeros to append with a commit of some size. While syncs are quick, the log is kept half
+// as long again as what was written, so that it seldom needs to grow if the disk turns slow. While they are slow,
+// it grows only when the next commits may not fit, and in large steps.
+func (l *wal) growth(commit int64) int64 {
+	spare, wanted := l.size[l.current]-markerBytes-l.written, max(4*commit, firstStep/2)
+	switch slow := l.syncTook > slowSync; {
+	case slow && spare < min(wanted, slowStep):
+		return min(16*l.written, slowStep)
+	case !slow && spare < max(l.written/2, wanted):
+		return min(4*l.written, max(quickStep, wanted), slowStep)
+	}
+	return 0
+}
+
+// extend writes zeros and an end marker at an offset of the current file, which is at its end or beyond.
+func (l *wal) extend(at, zeros int64) error {
+	tail := endMarker(l.lineage).append(make([]byte, zeros, zeros+markerBytes))
+	l.size[l.current] = at + int64(len(tail))
+	_, err := l.file.WriteAt(tail, at)
+	return err
+}
+
+func (l *wal) extendDurably(at, zeros int64) error {
+	if err := l.extend(at, zeros); err != nil {
+		return err
+	}
+	return l.sync()
 }
 
 // release says that the commits up to a number are in the tables. If the other file
@@ -104,7 +168,13 @@ func (l *wal) release(upTo uint64) error {
 }
 
 // Close writes nothing: a log ends where its last whole commit does.
-func (l *wal) Close() error { return l.file.Close() }
+func (l *wal) Close() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
 
 // walEntry is one entry of a log. It is framed as four words around the batch:
 //
@@ -121,7 +191,11 @@ type walEntry struct {
 const (
 	wordBytes   = 8
 	headerBytes = 3 * wordBytes
+	markerBytes = headerBytes + wordBytes
 )
+
+// endMarker is an entry with no number and no batch, which release 0.1.0 passes over.
+func endMarker(lineage uint64) walEntry { return walEntry{lineage: lineage} }
 
 var walOrder = binary.LittleEndian
 
@@ -150,14 +224,11 @@ func decodeWALEntry(b []byte) (c walEntry, size int) {
 	return walEntry{walOrder.Uint64(b), walOrder.Uint64(b[wordBytes:]), b[headerBytes:end]}, end + wordBytes
 }
 
-// readWAL returns the whole commits in dir, by number. They are those of the given lineages
-// and of any that a file begins with. After an error it returns what it could read.
-func readWAL(disk vfs.FS, dir string, lineages ...uint64) (commits []walEntry, err error) {
-	var contents [][]byte
+// commitsIn returns the whole commits in the contents of the logs, by number. They are those of the given
+// lineages and of any that a file begins with.
+func commitsIn(contents [2][]byte, lineages ...uint64) (commits []walEntry) {
 	lineages = slices.Compact(slices.Sorted(slices.Values(lineages)))
-	for _, name := range walNames {
-		b, failure := readFile(disk, disk.PathJoin(dir, name))
-		contents, err = append(contents, b), cmp.Or(err, failure)
+	for _, b := range contents {
 		if len(b) >= wordBytes && !slices.Contains(lineages, walOrder.Uint64(b)) {
 			lineages = append(lineages, walOrder.Uint64(b))
 		}
@@ -168,7 +239,7 @@ func readWAL(disk vfs.FS, dir string, lineages ...uint64) (commits []walEntry, e
 		}
 	}
 	slices.SortFunc(commits, func(a, b walEntry) int { return cmp.Compare(a.number, b.number) })
-	return commits, err
+	return commits
 }
 
 // appendCommits adds those of one lineage that b holds. No log has lineage 0.
@@ -176,7 +247,7 @@ func appendCommits(commits []walEntry, b []byte, lineage uint64) []walEntry {
 	start := walOrder.AppendUint64(nil, lineage)
 	for i := bytes.Index(b, start); i >= 0 && lineage != 0; i = bytes.Index(b, start) {
 		commit, size := decodeWALEntry(b[i:])
-		if size > 0 {
+		if size > 0 && commit.number > 0 {
 			commits = append(commits, commit)
 		}
 		b = b[i+max(size, 1):]
@@ -184,7 +255,7 @@ func appendCommits(commits []walEntry, b []byte, lineage uint64) []walEntry {
 	return commits
 }
 
-// readFile reads with one call, so that a disk is asked for large pieces. A missing file is empty.
+// readFile reads with one call, so that a disk is asked for large pieces. It returns nil for a missing file.
 func readFile(disk vfs.FS, path string) ([]byte, error) {
 	file, err := disk.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -210,12 +281,7 @@ func readFile(disk vfs.FS, path string) ([]byte, error) {
 // persist makes the commit at s.position durable, and visible to reads.
 func (s *Store) persist(batch *pebble.Batch) error {
 	if s.log == nil {
-		// The first commit of a lineage goes to the tables, and all that was replayed
-		// with it. The log can then start afresh, with no torn commit of its lineage in it.
-		if err := batch.Commit(pebble.NoSync); err != nil {
-			return err
-		}
-		return s.db.Flush()
+		return s.persistFirst(batch)
 	}
 	if err := s.appendToLog(batch); err != nil {
 		return err
@@ -233,14 +299,27 @@ func (s *Store) appendToLog(batch *pebble.Batch) error {
 	return s.log.append(s.position.flushes, batch.Repr())
 }
 
-// beginLog follows the first commit of a lineage.
-func (s *Store) beginLog() error {
-	log, err := beginWAL(s.fuse, s.path, s.position.lineage)
-	if err == nil {
-		s.log = log
-		s.tablesGrew.Store(false)
+// persistFirst moves the first commit of a lineage to the tables, and all that was replayed with it. The log can
+// then start afresh, with no torn commit of its lineage in it. Pebble syncs the directory for its table.
+func (s *Store) persistFirst(batch *pebble.Batch) (err error) {
+	if s.log, err = beginWAL(s.fuse, s.path, s.position.lineage); err != nil {
+		return err
 	}
-	return err
+	set(batch, markedKey, walOrder.AppendUint64(nil, s.position.lineage))
+	if err := batch.Commit(pebble.NoSync); err != nil {
+		return err
+	}
+	defer s.tablesGrew.Store(false)
+	return s.db.Flush()
+}
+
+// flushLog moves the commits that are only in the log to the tables. Like any failure, one here is left in the fuse.
+func (s *Store) flushLog() {
+	if s.fuse.Err() == nil {
+		if err := errors.Join(s.applyPending(), s.db.Flush()); err != nil {
+			s.fuse.blow(classify(err))
+		}
+	}
 }
 
 // releaseLog tells the log how far the tables go.
@@ -258,6 +337,31 @@ func (s *Store) releaseLog() error {
 	return s.log.release(stored.flushes)
 }
 
+// readLogs returns the contents of the logs, and fails if one is missing or cut short.
+func (s *Store) readLogs() (contents [2][]byte, err error) {
+	// Release 0.1.0 writes no end markers, and makes its logs only after its first lineage has begun.
+	lineage, marked := s.position.lineage, false
+	err = s.get(markedKey, func(b []byte) error {
+		marked = bytes.Equal(b, walOrder.AppendUint64(nil, lineage))
+		return nil
+	})
+	if err != nil {
+		return contents, err
+	}
+	for i, name := range walNames {
+		b, err := readFile(s.fuse, s.fuse.PathJoin(s.path, name))
+		switch contents[i] = b; {
+		case err != nil:
+			return contents, err
+		case b == nil && (marked || lineage != 0):
+			return contents, fmt.Errorf("%w: its log %s is missing", ErrDamaged, name)
+		case marked && !bytes.Contains(b, endMarker(lineage).append(nil)), lineage != 0 && i == 0 && len(b) == 0:
+			return contents, fmt.Errorf("%w: its log %s has lost its end", ErrDamaged, name)
+		}
+	}
+	return contents, nil
+}
+
 // replay applies the commits that follow the tables' last, and loads the position after them.
 // Each was synced before the next was written, so only the last can be torn, and a gap is
 // damage. Whether that last one had been confirmed is for the rollback counter to say.
@@ -265,10 +369,11 @@ func (s *Store) replay() error {
 	if err := s.loadPosition(); err != nil {
 		return err
 	}
-	commits, err := readWAL(s.fuse, s.path, s.position.lineage)
+	contents, err := s.readLogs()
 	if err != nil {
 		return err
 	}
+	commits := commitsIn(contents, s.position.lineage)
 	commits = slices.DeleteFunc(commits, func(c walEntry) bool { return c.number <= s.position.flushes })
 	for i, c := range commits {
 		if next := s.position.flushes + 1 + uint64(i); c.number != next || c.lineage != s.position.lineage {

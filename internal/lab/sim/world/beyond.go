@@ -70,7 +70,12 @@ func (a action) loseMajority() {
 		for _, path := range m.data.root.files("") {
 			if n := m.data.find(path); strings.Contains(path, "MANIFEST") {
 				n.write(bytes.Repeat([]byte{0xff}, len(n.data)), 0)
+			} else if strings.HasSuffix(path, ".sst") && a.random.IntN(2) == 0 {
+				n.write([]byte{0}, len(n.data)-1) // its footer
 			}
+		}
+		if a.random.IntN(2) == 0 {
+			m.data.failReads(10*time.Second, func(f *file) bool { return strings.Contains(f.name, "damaged-") })
 		}
 	}
 	a.strike("wipe", lost...)

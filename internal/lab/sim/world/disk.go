@@ -36,6 +36,8 @@ type device struct {
 	trap      func() error
 	trapAfter int
 	trapped   func(call) bool
+	// unreadable, unless nil, says which files' contents cannot be read at present.
+	unreadable func(*file) bool
 	// saved holds the latest writes that have become durable, after savedBefore others.
 	saved       [][]byte
 	savedBefore int
@@ -58,6 +60,12 @@ func newDevice(w *world) *device {
 func (d *device) setCondition(c local.DiskCondition) {
 	close(d.mended)
 	d.condition, d.mended = c, make(chan struct{})
+}
+
+// failReads makes some files unreadable for a while.
+func (d *device) failReads(lasting time.Duration, of func(*file) bool) {
+	end := time.Now().Add(lasting)
+	d.unreadable = func(f *file) bool { return time.Now().Before(end) && of(f) }
 }
 
 // enter makes a call take its time, and returns the error that it is to fail with.
@@ -307,6 +315,9 @@ func (f *file) Read(b []byte) (int, error) {
 func (f *file) ReadAt(b []byte, at int64) (int, error) {
 	if err := f.enter(reading, "read"); err != nil {
 		return 0, err
+	}
+	if d := f.device; d.unreadable != nil && !d.world.inspecting() && d.unreadable(f) {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}
 	}
 	if bad := f.inode.badSector; int(at) < min(bad.to, len(f.inode.data)) && int(at)+len(b) > bad.from {
 		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EIO}

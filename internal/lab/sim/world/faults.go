@@ -500,6 +500,11 @@ func (a action) failCall() {
 		if onCounter {
 			d = m.counter
 		}
+		if before := inodeClock; times == 20 && !onCounter && err == syscall.EIO {
+			// The medium is out of reach, and only new files are read back, from a cache.
+			d.failReads(5*time.Second, func(f *file) bool { return f.inode.number <= before })
+			continue
+		}
 		var fail func() error
 		fail = func() error {
 			a.kernel(func() { a.log.Warn("the call fails now", "node", m.name) })

@@ -53,7 +53,7 @@ func (w *world) await(every time.Duration, holds func() bool) bool {
 func (w *world) mend() bool {
 	w.log.Warn("MENDING")
 	for _, m := range w.machines {
-		m.data.trap, m.counter.trap = nil, nil
+		m.data.trap, m.counter.trap, m.data.unreadable = nil, nil, nil
 	}
 	if c := w.change; c != nil && c.leaving != nil && !running(c.leaving) && w.random.IntN(2) == 0 {
 		c.leaving.file = nil // it is gone for good

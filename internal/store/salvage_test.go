@@ -1,0 +1,184 @@
+package store_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store"
+)
+
+// tableOf returns a table with a decision of each of the values, in order of their slots.
+func tableOf(t *testing.T, prefix string, values []string) []byte {
+	n := newNode(t)
+	var entries []replica.Entry
+	for i, value := range values {
+		entries = append(entries, replica.Entry{Slot: fmt.Sprintf("%s/%06d", prefix, i), Record: paxos.Decision(paxos.Proposal{Key: "k", Value: value})})
+	}
+	n.merge(0, entries...)
+	must(t, n.FlushTables())
+	return n.readFile(n.largest(".sst"))
+}
+
+// slotsIn returns the slots that a salvage finds in a table.
+func slotsIn(table []byte) (slots []string) {
+	store.ScanTable(table, func(key, _ []byte) {
+		if key[0] == 'r' {
+			slots = append(slots, string(key[5:]))
+		}
+	})
+	return slots
+}
+
+func noise(size int) string {
+	b := make([]byte, size)
+	rand.Read(b)
+	return string(b)
+}
+
+func TestDamageCostsASalvageOnlyTheBlocksThatItTouches(t *testing.T) {
+	for name, c := range map[string]struct {
+		count, perBlock int
+		value           func(i int) string
+	}{
+		"compressed":     {20_000, 200, func(i int) string { return fmt.Sprint("a value of some length ", i) }},
+		"not compressed": {5000, 20, func(int) string { return noise(300) }},
+		"large":          {40, 1, func(int) string { return noise(64 << 10) }},
+		"mixed":          {400, 4, func(i int) string { return noise(i%3*2000) + strings.Repeat("v", i%2*70_000/2) + noise(1000) }},
+	} {
+		values := make([]string, c.count)
+		for i := range values {
+			values[i] = c.value(i)
+		}
+		whole := tableOf(t, "slot", values)
+		size := len(whole)
+		for how, spoil := range map[string]struct {
+			blocks int
+			do     func(b []byte) []byte
+		}{
+			"nothing":                   {0, func(b []byte) []byte { return b }},
+			"the footer":                {0, func(b []byte) []byte { b[size-30] ^= 1; return b }},
+			"a cut":                     {0, func(b []byte) []byte { return b[:size-700] }},
+			"two bits":                  {2, func(b []byte) []byte { b[size/2] ^= 1; b[size*3/4] ^= 1; return b }},
+			"two bits and the footer":   {2, func(b []byte) []byte { b[size/2] ^= 1; b[size/2+size/50] ^= 1; b[size-30] ^= 1; return b }},
+			"the first and last sector": {1, func(b []byte) []byte { clear(b[:512]); clear(b[size-512:]); return b }},
+			"a sector and the footer":   {2, func(b []byte) []byte { clear(b[size*2/3:][:512]); b[size-30] ^= 1; return b }},
+		} {
+			if lost := c.count - len(slotsIn(spoil.do(bytes.Clone(whole)))); lost < 0 || lost > spoil.blocks*c.perBlock {
+				t.Errorf("%s values: %s cost %d of %d records", name, how, lost, c.count)
+			}
+		}
+	}
+}
+
+func TestBlocksInsideAClientsValueAreNotSalvaged(t *testing.T) {
+	values := make([]string, 1000)
+	for i := range values {
+		values[i] = noise(300)
+	}
+	forged := tableOf(t, "victim", values[:20])
+	values[500] = noise(20_000) + string(forged) + noise(20_000)
+	table := tableOf(t, "slot", values)
+	at := bytes.Index(table, forged)
+	if at < 0 {
+		t.Fatal("the value was compressed")
+	}
+	for _, spoilt := range []int{at - 100, len(table) - 30} { // its block, and then the footer too
+		table[spoilt] ^= 1
+		slots := slotsIn(table)
+		if len(slots) < 980 || slices.ContainsFunc(slots, func(slot string) bool { return strings.HasPrefix(slot, "victim") }) {
+			t.Errorf("found %d slots, up to %q", len(slots), slices.Max(slots))
+		}
+	}
+}
+
+func TestASalvageThatMetErrorsHasNotEnded(t *testing.T) {
+	for _, failing := range []errorfs.OpKind{errorfs.OpOpen, errorfs.OpFileRead, errorfs.OpList} {
+		for _, kind := range []string{".sst", ".log", "-a"} {
+			n := agedNode(t)
+			n.writeFile(n.largest("MANIFEST-0"), nil)
+			var out, met atomic.Bool
+			n.inject(func(op errorfs.Op) error {
+				if op.Kind == errorfs.OpFileReadAt {
+					op.Kind = errorfs.OpFileRead
+				}
+				if out.Load() && op.Kind == failing && strings.Contains(op.Path, "damaged-") && strings.HasSuffix(op.Path, kind) {
+					met.Store(true)
+					return &fs.PathError{Op: "read", Path: op.Path, Err: syscall.EIO}
+				}
+				return nil
+			}).open()
+			out.Store(true)
+			for range 3 {
+				if err := n.trySalvage(); !met.Load() {
+					break
+				} else if !errors.Is(err, store.ErrUnreadable) {
+					t.Fatalf("with failing calls of kind %d on *%s: %v", failing, kind, err)
+				}
+				n.OutwaitBadSectors()
+			}
+			out.Store(false)
+			n.salvage().expectDecided(0, agedSlots)
+			n.stop()
+		}
+	}
+}
+
+func TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest(t *testing.T) {
+	n := agedNode(t)
+	table := n.largest(".sst")
+	bad := int64(len(n.readFile(table))*3/4) &^ 511
+	n.writeFile(n.largest("MANIFEST-0"), nil)
+	n.wrap = func(disk vfs.FS) vfs.FS { return badSector{disk, n.disk.PathBase(table), bad} }
+	n.open()
+	for range 2 {
+		if err := n.trySalvage(); !errors.Is(err, store.ErrUnreadable) {
+			t.Fatalf("Salvage: %v", err)
+		}
+	}
+	n.OutwaitBadSectors()
+	if missing, err := n.salvage().audit(); err != nil || missing > agedSlots/5 {
+		t.Errorf("one bad sector cost %d records (%v)", missing, err)
+	}
+}
+
+// badSector is a disk on which a file that was set aside cannot be read at an offset.
+type badSector struct {
+	vfs.FS
+	name string
+	at   int64
+}
+
+func (d badSector) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := d.FS.Open(path, opts...)
+	if err == nil && strings.Contains(path, "damaged-") && strings.HasSuffix(path, d.name) {
+		file = badFile{file, d.at}
+	}
+	return file, err
+}
+
+type badFile struct {
+	vfs.File
+	at int64
+}
+
+func (f badFile) Read([]byte) (int, error) { return 0, syscall.EIO }
+
+func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
+	if offset <= f.at && f.at < offset+int64(len(b)) {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(b, offset)
+}

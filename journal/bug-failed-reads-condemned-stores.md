@@ -1,0 +1,21 @@
+# Ten seconds of failed reads condemned five sound stores
+
+**How it showed.** Every read of the shared disk failed for ten seconds. All five nodes set their stores aside and said
+that they had salvaged them. The `accept-loss` that they advised lost 16,868 of 20,000 decisions.
+
+**Cause.** The proof that "the disk otherwise works" read back a note from the page cache. The salvage then logged each
+table that it could not read, and reported success.
+
+**Fix.** The probe reads from the device, before and after each failure: a new file, and also an older one, since a
+device may cache what was just written (`store/recheck.go`). A salvage that met an error hands over what it has, and goes
+back to those files every 2 s. An accepted loss waits for it. It does without a sector only if the same sectors have
+failed for 20 s while the rest of the file and the probe could be read. A file that cannot be read at all is waited for
+until an operator removes it.
+
+**What is left.** The page cache is bypassed on Linux only, and not on a file system that ignores `posix_fadvise`.
+There an outage can still set a store aside. The salvage then waits for each file of which it can read nothing.
+
+**Tests.** `TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore`, `TestASalvageThatMetErrorsHasNotEnded`,
+`TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest`, `TestAnAcceptedLossWaitsUntilDamagedFilesCanBeRead`.
+
+**Cost.** With a bad sector in a damaged file, `accept-loss` takes effect 20 s later.

@@ -1,0 +1,17 @@
+# A full disk stayed full of what the node no longer needed
+
+**How it showed.** One flipped bit on a half-full disk: the node set its store aside, filled the disk with the new copy,
+and never came back. And a full node that had handed seats over to new nodes never deleted their records.
+
+**Cause.** Only an operator removed damaged files. Storing a map and discarding a group both needed the whole reserve of
+256 MiB, and no replica could be stopped while a flush waited for room.
+
+**Fix.** A node whose disk is full removes its damaged files once, in every group, the other nodes that vote and have a
+full copy are a majority; the files then hold the last copy of nothing (`node/repair.go`). The map and a discard need only
+32 MiB, and a flush that waits for room lets replicas stop.
+
+**Tests.** `TestDamagedFilesThatFillTheDiskAreRemovedOnlyOnceAMajorityHasFullCopies`,
+`TestANodeWhoseDiskIsFullDiscardsTheSeatsThatItHasHandedOver`.
+
+**Cost.** On a full disk the damaged files are gone before the node has caught up. Without such a majority, or with under
+32 MiB free for a discard, an operator must still make room.
