@@ -18,6 +18,7 @@ const (
 	settle      = "settle for the copies made"
 	loseTouch   = "take the others for unreachable"
 	noticeCut   = "notice who is unreachable"
+	greet       = "probe the seats whose links are back"
 	vouch       = "vouch for the disk"
 	acceptLoss  = "accept the loss"
 	proposeLate = "propose, now that all is calm"
@@ -178,7 +179,12 @@ func (n *node) endFlush(env *check.Env) {
 // A replica that heard of its own next incarnation would claim a greater one, and so on for ever.
 func (n *node) land(env *check.Env) {
 	before := n.disk.durable
-	if n.disk.endFlush(true); n.disk.durable.header == before.header {
+	n.disk.endFlush(true)
+	if n.group.LastCopy && n.id == n.group.Replicas && n.disk.durable.records[0].Proposal != before.records[0].Proposal {
+		env.Send(0, copyMade)
+		env.Send(1, copyMade)
+	}
+	if n.disk.durable.header == before.header {
 		return
 	}
 	if header := n.disk.durable.savedHeader(); header.Epoch[header.Seat] != before.savedHeader().Epoch[header.Seat] {
@@ -198,6 +204,7 @@ func (n *node) offerCopying(offer offer) {
 	pullAll := func(*check.Env) { ask(false) }
 	if n.calm {
 		offer(noticeCut, "", func(*check.Env) { n.replica.SetUnreachable(n.disconnected()) })
+		offer(greet, "", func(*check.Env) { ask(true) })
 	}
 	if n.group.InReach && !n.cutOff {
 		offer(loseTouch, cutOff, func(*check.Env) {
@@ -250,10 +257,14 @@ func (n *node) offerCrashes(offer offer) {
 			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
 		}
 		if g.Move && n.id == 0 && !n.returned {
-			offer("restart with a map that gives the seat back", crashes, func(*check.Env) {
-				n.returned = true
-				n.restart(replica.Current)
-			})
+			giveBack := func(name string, settled bool) {
+				offer(name, crashes, func(*check.Env) {
+					n.returned, n.settled = true, settled
+					n.restart(replica.Current)
+				})
+			}
+			giveBack("restart with a map that gives the seat back", true)
+			giveBack("restart with a map that calls the change off", false)
 		}
 	}
 	if g.Reboots > 0 {

@@ -39,7 +39,7 @@ var fairness = []string{
 		"within %v every request there has its answer, every member votes, and a proposal is told the decision", patience),
 	fmt.Sprintf("fairness: messages and flushes then take at most %v, under one random and one equal series of delays; "+
 		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v; "+
-		"a link that is down is noticed after %v",
+		"a new holder that votes probes once; a link that is down is noticed after %v",
 		slowest, firstBackOff, 2*maxBackOff, pullInterval, unreachableAfter),
 }
 
@@ -77,7 +77,7 @@ type calm struct {
 	now      time.Duration
 	agenda   []appointment // by time
 	steps    int
-	timeouts [paxos.MaxSeats + 1]int
+	timeouts [paxos.MaxSeats + 2]int
 	// decided is set once a proposer has been told the decision.
 	decided bool
 }
@@ -97,8 +97,13 @@ func (c *calm) play(g *group) *check.Violation {
 	for _, n := range c.nodes {
 		n.calm, n.connected = true, c.connected
 		n.replica.SetUnreachable(0)
+		n.replica.SetHeirs(g.heirs(c.connected))
 		c.want(n, noticeCut, func() time.Duration { return unreachableAfter })
 		c.plan(n)
+		if n.replica.Voting() && n.replica.Header().Term > 0 {
+			// Every node probes a seat until it has answered. Only this needs it: the others may not have heard of a new holder.
+			c.want(n, greet, func() time.Duration { return pullInterval })
+		}
 		if g.Vouches {
 			c.want(n, vouch, c.delay)
 		}
@@ -133,6 +138,9 @@ func (n *node) disconnected() (seats paxos.Seats) {
 // waiting returns a connected node that has yet to answer a request, or to vote.
 func (c *calm) waiting() *node {
 	for _, n := range c.nodes {
+		if n.isLeftBehind(c.nodes) {
+			continue
+		}
 		if len(n.requests) > 0 || !n.replica.Voting() && !n.replica.Retired() {
 			return n
 		}

@@ -116,11 +116,27 @@ func (g *group) config(id int, settled bool) replica.Config {
 	if id == g.Replicas {
 		cfg.Seat, cfg.Term = 0, 1
 	}
+	if id > g.Replicas {
+		cfg.Seat, cfg.Term = paxos.Seat(once(g.Crossing)), 2
+	}
 	if settled {
 		cfg.Holders[0] = replica.Incarnation{Term: 1, Holder: nodeID(g.Replicas)}
 	}
 	return cfg
 }
+
+// heirs returns the term of each seat's last new holder among the given nodes.
+func (g *group) heirs(among nodeSet) (terms [paxos.MaxSeats]uint32) {
+	for id := g.Replicas; id < g.nodes(); id++ {
+		if cfg := g.config(id, false); among.has(id) {
+			terms[cfg.Seat] = cfg.Term
+		}
+	}
+	return terms
+}
+
+// returnTerm is the version of the map that gives the first seat back to its old holder.
+const returnTerm = 3
 
 // firstHome is the home before a change of homes. It is a higher seat than the one that follows it,
 // so that only the ids of the two assignments can put their ballots in order.

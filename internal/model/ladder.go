@@ -62,8 +62,8 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 		p.Searched(report, len(ladder)-i-1)
 		if report.Outcome == check.Violated {
 			return Result{report, reports}, nil
-		} else if ctx.Err() != nil && report.Outcome != check.Safe {
-			break
+		} else if ctx.Err() != nil && report.Outcome == check.Incomplete {
+			break // only with such a report, or the rungs that are left would pass for searched
 		}
 		if more := rung.pursuit(); report.Outcome == check.Doubtful && more != nil && pursuits[rung.Replicas] < mostPursuits && p.Goal == nil {
 			ladder = slices.Insert(ladder, i+1, more...)

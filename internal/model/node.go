@@ -25,7 +25,7 @@ type node struct {
 	settled bool
 	// returned is set at the old holder once a later map has given it its seat back.
 	returned bool
-	// restored is set once the disk has gone back to its snapshot.
+	// restored is set once the disk has gone back to its snapshot, or has been emptied after copyMade.
 	restored bool
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
@@ -68,9 +68,9 @@ type request struct {
 }
 
 func (n *node) start(evidence replica.Standing) {
-	cfg := n.group.config(n.id, n.settled || n.returned)
+	cfg := n.group.config(n.id, n.settled)
 	if n.returned {
-		cfg.Term = 2
+		cfg.Term = returnTerm
 	}
 	cfg.Boot, cfg.Unsalvaged = bootID(n.boots), n.damaged
 	saved := &n.disk.durable
@@ -80,6 +80,8 @@ func (n *node) start(evidence replica.Standing) {
 		// The worst that a failure detector can say. To name fewer seats only makes
 		// a catch-up wait, as it does here until it is told to settle.
 		n.replica.SetUnreachable(paxos.AllSeats)
+	} else {
+		n.replica.SetHeirs(n.group.heirs(^nodeSet(0)))
 	}
 	n.noteClaim()
 }
@@ -125,12 +127,23 @@ func (n *node) Receive(env *check.Env, from int, message any) {
 		n.handle(env, func() { n.replica.AcceptLoss(paxos.AllSeats) })
 		return
 	}
+	if message == copyMade {
+		n.handle(env, n.emptyOnce)
+		return
+	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}
 	m := n.group.decode(message)
 	m.From, m.To = nodeID(from), nodeID(n.id)
 	n.handle(env, func() { n.replica.Receive(&m) })
+}
+
+func (n *node) emptyOnce() {
+	if !n.restored {
+		n.disk.durable, n.restored = image{}, true
+		n.restart(replica.Behind)
+	}
 }
 
 // savingHeader reports whether a new epoch or standing waits for a flush.

@@ -13,10 +13,13 @@ func (g *group) owesProgress(connected []*node) bool {
 	if g.Forming && g.DiskLosses == 0 && len(connected) == g.Replicas {
 		return true
 	}
+	if g.Move && !g.Forming && g.DiskLosses == 0 && len(connected) == g.nodes() && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
+		return true // with every machine up and every disk whole, a change of members must end
+	}
 	voters, intact, seats := 0, 0, paxos.Seats(0)
 	for _, n := range connected {
 		header := n.replica.Header()
-		if !n.replica.Retired() && header.Epoch[header.Seat].Holder == nodeID(n.id) {
+		if !n.replica.Retired() && !n.replica.Inheriting() && !slices.ContainsFunc(connected, n.isSucceededIn) {
 			seats = seats.With(header.Seat)
 		}
 		if !header.Joined || header.Standing == replica.Behind || n.replica.Retired() || slices.ContainsFunc(connected, n.givesWayTo) {
@@ -37,4 +40,28 @@ func (g *group) owesProgress(connected []*node) bool {
 func (n *node) givesWayTo(other *node) bool {
 	own, theirs := n.replica.Header(), other.replica.Header()
 	return own.Seat == theirs.Seat && own.Term < theirs.Term || isBelow(own.Epoch[own.Seat], theirs.Epoch[own.Seat])
+}
+
+// isSucceededIn reports whether other knows that n's seat has passed on.
+func (n *node) isSucceededIn(other *node) bool {
+	own := n.replica.Header()
+	return own.Term < other.replica.Header().Epoch[own.Seat].Term
+}
+
+// isOrphan reports whether n's seat may have no disk to inherit, although none was lost. Either a map has dropped the
+// old holder before the new one voted, which a cluster does not do. Or the seat has been sent on from a new holder
+// that had claimed it, and nothing can show that this one never voted.
+func (n *node) isOrphan(all []*node) bool {
+	own := n.replica.Header()
+	sentOn := func(other *node) bool {
+		return other.replica.Header().Seat == own.Seat && other.replica.Header().Term > own.Term
+	}
+	claimed := own.Epoch[own.Seat].Term >= own.Term
+	return n.settled || !own.Joined && claimed && slices.ContainsFunc(all, sentOn)
+}
+
+// isLeftBehind reports whether n's seat has passed on, and too few of the holders that it knows are connected to make
+// a majority. It may never hear of its successor, and its node refuses every request for lack of links.
+func (n *node) isLeftBehind(connected []*node) bool {
+	return n.disconnected().Len() > n.group.Replicas/2 && slices.ContainsFunc(connected, n.isSucceededIn)
 }

@@ -12,6 +12,8 @@ import (
 //   - by long sampling with three proposers, if both are faultless;
 //   - by short sampling with three proposers and rivals that join them, whatever the two are.
 //
+// Each feature meets progress too, by short sampling.
+//
 // A feature that is added to one of these lists meets all the others.
 
 // feature adds one thing that can happen to a scenario.
@@ -64,6 +66,19 @@ func pairs(setting Scenario, lists ...[]feature) (scenarios []Scenario) {
 			second(&s)
 			scenarios = append(scenarios, s)
 		}
+	}
+	return scenarios
+}
+
+// calmFeatures asks for progress with each feature. Each heavy one is given one of the others, by turns.
+func calmFeatures() (scenarios []Scenario) {
+	light := slices.Concat(faultless, mild)
+	for i, feature := range heavy {
+		s := threeRivals
+		s.Progress = true
+		feature(&s)
+		light[i%len(light)](&s)
+		scenarios = append(scenarios, s)
 	}
 	return scenarios
 }

@@ -19,6 +19,7 @@ type rung struct {
 // The runs of a sampled rung.
 const (
 	calmSamples  = 5000 // each is slow
+	pairCalms    = 1000
 	pairSamples  = 10_000
 	swarmSamples = 40_000
 	longSamples  = 400_000
@@ -30,7 +31,7 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		rungs(pairCalms, calmFeatures()), rungs(swarmSamples, handOvers), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
@@ -100,6 +101,7 @@ var (
 		{Replicas: 3, Proposers: 1, DiskLosses: 1, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, ReadErrors: 1, Prompt: true, Progress: true},
 	}
 	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
 	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
@@ -153,6 +155,16 @@ var wideCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Forming: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Crossing: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
+})
+
+// handOvers test what an heir inherits.
+var handOvers = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Redirect: true, Prompt: true},                                              // another heir has voted
+	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, DiskLosses: 1, Prompt: true},                                               // either holder has forgotten
+	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, LastCopy: true, Prompt: true},             // only the heir survives
+	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, DiskLosses: 1, Wipes: true, Prompt: true}, // or only the old holder
 })
 
 var costlyCalms = withoutJoins([]Scenario{
@@ -165,6 +177,7 @@ var costlyCalms = withoutJoins([]Scenario{
 // though all the others take it for unreachable.
 var twoRollbacks = []Scenario{
 	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Prompt: true},
+	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Move: true, Prompt: true, NoJoins: true},
 }
 
 // troubles and costlyTroubles are all that the model can do to a group, a kind at a time.

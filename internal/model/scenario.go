@@ -40,6 +40,10 @@ type Scenario struct {
 	Each bool
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
+	// Redirect adds a further node, to which a later map gives that seat, while the first new holder lives on.
+	Redirect bool
+	// Crossing adds a further node, which takes over the second seat at the same time.
+	Crossing bool
 	// Rehome starts with the second seat as the slots' home. Each process may learn, at any time,
 	// of a map under which they are at their usual homes.
 	Rehome bool
@@ -57,6 +61,8 @@ type Scenario struct {
 	// WrongData lets the second node start on an empty directory, and get its real disk back before it votes.
 	// A loss is accepted only after that, at the first node.
 	WrongData bool
+	// LastCopy lets the first two nodes' disks be emptied once a seat's new holder has copied a vote.
+	LastCopy bool
 	// InReach keeps every seat in reach of some replica, so that none is ever gone.
 	// An accepted loss of a minority must then be harmless.
 	InReach bool
@@ -118,6 +124,8 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
+		{Name: "redirect", Flag: &s.Redirect, Help: "with move: a later map sends the seat to yet another node"},
+		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
@@ -125,6 +133,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
 		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
 		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
+		{Name: "last-copy", Flag: &s.LastCopy, Help: "with move: two disks are emptied once the new holder has copied a vote"},
 		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so an accepted loss leaves none out"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
@@ -190,6 +199,10 @@ func (s Scenario) Validate() error {
 		return errors.New("replicas must be 3 or 5, the sizes that a group can have")
 	case s.Proposers < 1 || s.Proposers > s.Replicas:
 		return errors.New("proposers must be from 1 to the number of replicas")
+	case (s.Redirect || s.Crossing) && (!s.Move || s.Redirect == s.Crossing):
+		return errors.New("redirect and crossing need move, and cannot go with each other")
+	case s.LastCopy && (!s.Move || !s.InReach || !s.NoJoins || s.Proposers > 1 || s.Retries+s.DiskLosses > 0):
+		return errors.New("last-copy needs move, in-reach, no-joins and one proposer, and cannot go with retries or disk losses")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
@@ -213,12 +226,7 @@ var slotNames = [...]string{"y", "x"}
 
 func (s *Scenario) slots() []string { return slotNames[:max(s.Slots, 1)] }
 
-func (s *Scenario) nodes() int {
-	if s.Move {
-		return s.Replicas + 1
-	}
-	return s.Replicas
-}
+func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redirect || s.Crossing) }
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
@@ -231,7 +239,7 @@ func (s *Scenario) mostUnnoticed() int { return s.Replicas / 2 }
 // mostCutOff returns how many replicas can be wrong about who is unreachable, and still no seat is left out:
 // one fewer than the replicas that an accepted loss must count.
 func (s *Scenario) mostCutOff() int {
-	if !s.InReach || s.setsAside() {
+	if !s.InReach || s.setsAside() || s.Move { // only a new holder watches its link to the old one
 		return 0
 	}
 	return s.Replicas / 2
@@ -245,7 +253,7 @@ func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }
 
 // isHome reports whether a node holds, or will hold, the home seat of a slot.
 func (s *Scenario) isHome(id int) bool {
-	return id < len(s.slots()) || id == s.Replicas || s.Rehome && id == firstHome
+	return id < len(s.slots()) || id >= s.Replicas || s.Rehome && id == firstHome
 }
 
 // mayPropose reports whether clients propose at a node. A new holder is the

@@ -164,10 +164,13 @@ func (s *Scenario) bounds() []string {
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
 	add(s.InReach, fmt.Sprintf("any %d of the replicas may take all others for unreachable, from any moment; the rest reach every seat", s.mostCutOff()))
 	add(s.setsAside(), "only the first node's disk is lost, and only the second's set aside, each once it holds a record")
+	add(s.LastCopy, "the first two disks may each be emptied, once the new holder has a vote on its disk")
 	add(s.Salvage, "all the records of a damaged disk are salvaged, at any time")
 	add(s.WrongData, "a loss is accepted only at the first node, and only after the second has got its real disk back")
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
+	add(s.Redirect, "a second new node is given the same seat by a later map, which the first never learns")
+	add(s.Crossing, "a second new node takes over the second seat")
 	return bounds
 }
 

@@ -12,13 +12,14 @@ import (
 
 // glossary explains, on a trace's page, the notation that this file prints.
 var glossary = []check.Term{
-	{Pattern: `home-([a-f])#([0-9a-f]+)\.([0-9a-f]+)`, Meaning: "The ballot with which seat $1, as the slot's home, skips asking for promises. " +
+	{Pattern: `home-([a-g])#([0-9a-f]+)\.([0-9a-f]+)`, Meaning: "The ballot with which seat $1, as the slot's home, skips asking for promises. " +
 		"It is below every numbered ballot. $2 counts that seat's incarnations, and $3 is the id of the process."},
-	{Pattern: `\b([0-9]+)([a-f])\.([0-9a-f]+)`, Meaning: "A ballot of round $1, made by seat $2 in the process whose id is $3. A higher round wins, and then a later seat."},
-	{Pattern: `\b([a-f])'?#([0-9]+)\.([0-9a-f]+)`, Meaning: "Incarnation $2 of node $1 in its seat, begun by the process whose id is $3. Replies of earlier incarnations no longer count."},
+	{Pattern: `\b([0-9]+)([a-g])\.([0-9a-f]+)`, Meaning: "A ballot of round $1, made by seat $2 in the process whose id is $3. A higher round wins, and then a later seat."},
+	{Pattern: `\b([a-g])'?#([0-9]+)\.([0-9a-f]+)`, Meaning: "Incarnation $2 of node $1 in its seat, begun by the process whose id is $3. Replies of earlier incarnations no longer count."},
+	{Pattern: `(formerly|inherited) ([a-g])#([0-9]+)/([0-9]+)/([0-9a-f]+)`, Meaning: "Node $2 held its seat before the present holder: in term $3, as incarnation $4, begun by the process whose id is $5."},
 	{Pattern: `boot:? ([0-9a-f]+)`, Meaning: "$1 is the id of a process. A real node draws a random one at each start; here the first is 50, and then they go down and up."},
-	{Pattern: `\b([xy])-([a-f])([0-9]+)`, Meaning: "The value that client $3 of node $2 proposed for the slot $1."},
-	{Pattern: `\b([xy])-([a-f])r\b`, Meaning: "The value of a rival, which joined the round that node $2 had open for the slot $1."},
+	{Pattern: `\b([xy])-([a-g])([0-9]+)`, Meaning: "The value that client $3 of node $2 proposed for the slot $1."},
+	{Pattern: `\b([xy])-([a-g])r\b`, Meaning: "The value of a rival, which joined the round that node $2 had open for the slot $1."},
 	{Pattern: `\bepoch\b`, Meaning: "The newest incarnation known in each seat. Those in which the group formed are not shown."},
 	{Pattern: `under map ([0-9]+)`, Meaning: "The homes are those that version $1 of the cluster map assigns."},
 }
@@ -30,11 +31,16 @@ type packet string
 // then goes to another to accept the loss. That one may hear it before anything else from the real disk.
 const operatorsWord packet = ""
 
+// copyMade is none either. It empties a node's disk, which may happen only once a new holder has a vote on its own.
+const copyMade packet = "\x00"
+
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
 	if p == operatorsWord {
 		return "the operator comes over, to " + acceptLoss
+	} else if p == copyMade {
+		return "the new holder has a copy, and this disk is emptied"
 	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
 	if err != nil {
@@ -114,6 +120,7 @@ func pageText(p *replica.PullReply) string {
 	if p.Heir {
 		text += ", taking the seat over"
 	}
+	text += successionText(", ", p.Succession)
 	if p.Unsalvaged {
 		text += ", with damaged files to read"
 	}
@@ -121,6 +128,29 @@ func pageText(p *replica.PullReply) string {
 		text += ", founded" + epochText(" by ", p.Founders)
 	}
 	return text
+}
+
+// successionText prints, after the prefix, what is known of the seats that have changed hands.
+func successionText(prefix string, s replica.Succession) string {
+	name := func(l replica.Incarnation) string {
+		return fmt.Sprintf("%s#%d/%d/%x", nodeName(int(l.Holder)-1), l.Term, l.Count, l.Boot)
+	}
+	var parts []string
+	for _, former := range s.Former {
+		if former.Holder != 0 {
+			parts = append(parts, "formerly "+name(former))
+		}
+	}
+	if s.Inherited.Holder != 0 {
+		parts = append(parts, "has inherited "+name(s.Inherited))
+	}
+	if s.Standing != replica.Current {
+		parts = append(parts, "an heir's disk that is "+s.Standing.String())
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return prefix + strings.Join(parts, ", ")
 }
 
 func reachText(unreachable paxos.Seats) string {
@@ -142,7 +172,7 @@ func epochText(prefix string, epoch replica.Epoch) string {
 	var incarnations []string
 	for seat, incarnation := range epoch[:epoch.Size()] {
 		holder := nodeName(int(incarnation.Holder) - 1)
-		if incarnation.Term > 1 {
+		if incarnation.Term == returnTerm {
 			holder += "'" // it has been given its seat back
 		}
 		switch {
@@ -232,6 +262,7 @@ func (n *node) String() string {
 		line("not voting", standingText(header.Standing, header.Joined))
 	}
 	line("epoch", epochText("", header.Epoch))
+	line("succession", successionText("", header.Succession))
 	if header.Homes != 0 {
 		line("homes", strings.TrimSpace(homesText(header.Homes)))
 	}

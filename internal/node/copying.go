@@ -80,14 +80,16 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	next = idleTick
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if seat == header.Seat {
+		s := &c.seats[seat]
+		if !g.replica.Copies(seat) {
+			g.giveUp(s)
+			*s = source{}
 			continue
 		}
-		s := &c.seats[seat]
 		if !s.heard.IsZero() && !g.heardFrom(seat) {
 			s.heard, s.joined, s.due = time.Time{}, false, time.Time{}
 		}
-		if g.node.up(header.Epoch[seat].Holder) {
+		if g.node.up(g.replica.Holder(seat)) {
 			next = min(next, g.tickSource(seat, now))
 		} else {
 			g.giveUp(s)
@@ -97,6 +99,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
+	g.replica.SetHeirs(g.heirs(now))
 	if g.host.salvaged.Load() {
 		g.replica.EndSalvage()
 	}
@@ -107,7 +110,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 // heardFrom reports whether there is a page from a seat that still describes it. Its holder may have restarted if
 // the link has broken since, and its replica has if it has closed its store.
 func (g *group) heardFrom(seat paxos.Seat) bool {
-	heard, holder := g.copying.seats[seat].heard, g.replica.Header().Epoch[seat].Holder
+	heard, holder := g.copying.seats[seat].heard, g.replica.Holder(seat)
 	return !heard.IsZero() && !g.node.links.BrokeWithin(holder, time.Since(heard)) && !g.node.abstentions.of(holder).closed.After(heard)
 }
 
@@ -118,12 +121,22 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 		return 0
 	}
 	epoch := g.replica.Header().Epoch
-	for seat, incarnation := range epoch[:epoch.Size()] {
-		if g.node.links.Down(incarnation.Holder) && now.Sub(g.node.links.LastUp(incarnation.Holder)) >= unreachableAfter {
-			seats = seats.With(paxos.Seat(seat))
+	for seat := range paxos.Seat(epoch.Size()) {
+		if holder := g.replica.Holder(seat); g.node.links.Down(holder) && now.Sub(g.node.links.LastUp(holder)) >= unreachableAfter {
+			seats = seats.With(seat)
 		}
 	}
 	return seats
+}
+
+// heirs returns, for each seat that is being handed over, its new term, unless the new holder's link has stayed down.
+func (g *group) heirs(now time.Time) (terms [paxos.MaxSeats]uint32) {
+	for i, seat := range g.node.Map().Groups[g.id] {
+		if seat.Moving() && (now.Sub(g.host.began) < unreachableAfter || !g.node.links.Down(seat.Node) || now.Sub(g.node.links.LastUp(seat.Node)) < unreachableAfter) {
+			terms[i] = seat.Term
+		}
+	}
+	return terms
 }
 
 // needs reports whether catching up has yet to copy the seat to its end.
@@ -226,9 +239,9 @@ func (g *group) stopFetching() {
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(out *OutputBatch, m *replica.Message) {
-	if m.Seat == g.replica.Header().Seat {
+	if !g.replica.Copies(m.Seat) {
 		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
-		// not start a fetch, which would never end: no pull goes to one's own seat.
+		// not start a fetch, which would never end: no pull goes there now.
 		g.replica.Receive(m)
 		return
 	}
@@ -319,7 +332,7 @@ func (g *group) syncedWith(seat paxos.Seat) time.Time {
 func (g *group) isFullCopy(now time.Time) bool {
 	header, count := g.replica.Header(), 1
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if g.copying.seats[seat].voting() && now.Sub(g.syncedWith(seat)) < syncLasts {
+		if seat != header.Seat && g.copying.seats[seat].voting() && now.Sub(g.syncedWith(seat)) < syncLasts {
 			count++
 		}
 	}

@@ -409,8 +409,8 @@ func (c *cluster) voters(want, at int) {
 	})
 }
 
-// The newcomer has copied n0 and n1, whose disks are then lost. The node that it replaces is dead.
-func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
+// onlyTheNewcomerHolds has the newcomer n5 copy n0 and n1, whose disks are then lost. The node that it replaces is dead.
+func onlyTheNewcomerHolds(t *testing.T) *cluster {
 	c := startCluster(t, 5, 4)
 	c.stop(3, 4)
 	c.decide(0, "s", 50)
@@ -423,43 +423,55 @@ func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(0, 1, 3, 4)
 	c.voters(2, 5)
+	return c
+}
 
+func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
+	c := onlyTheNewcomerHolds(t)
 	c.members[5].Replicas().AcceptLoss([]string{"n2"})
 	c.follow(2, 0, 1, 3, 4, 5)
 	c.challenge(0, "s", 50)
 }
 
-// The advice must not send an operator to an empty disk, which would go on without what only the newcomer holds.
-func TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst(t *testing.T) {
-	c := startCluster(t, 3, 1)
+func TestALossAcceptedOnAnEmptyDiskKeepsWhatOnlyANewcomerHolds(t *testing.T) {
+	c := onlyTheNewcomerHolds(t)
+	c.eventually(func() error {
+		if c.members[0].Map().Version == 0 {
+			return errors.New("the empty disk has not heard of the newcomer")
+		}
+		return nil
+	})
+	c.members[0].Replicas().AcceptLoss([]string{"n2"})
+	c.challenge(0, "s", 50)
+	c.follow(2, 0, 1, 3, 4, 5)
+}
+
+// n0 and n1 cannot flush the newcomer's claim, so the seat is still between its holders when n1 and the newcomer reboot.
+func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	stallOld, stallOther := c.stallable(0), c.stallable(1)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.layout = c.members[0].Map()
-	c.holds(21, 0) // with the map's own slot
-	c.stop(1, 2)
-	c.setDisk(1, vfs.NewCrashableMem())
-	c.setDisk(2, vfs.NewCrashableMem())
-	c.start(1, 2)
-	c.holds(21, 1, 2)
-	c.stop(0)
-	c.start(3)
-
-	advises := func(at int, node string) {
-		t.Helper()
-		target, _ := c.layout.NodeNamed(node)
-		c.eventually(func() error {
-			if advice := c.members[at].Replicas().WhyUnavailable(0); !strings.HasSuffix(advice, "accept-loss --endpoints "+target.Address) {
-				return fmt.Errorf("node %d should name %s, and says: %s", at, node, advice)
-			}
-			return nil
-		})
-	}
-	for _, at := range []int{1, 2, 3} {
-		advises(at, "n3")
-	}
-	c.members[3].Replicas().AcceptLoss([]string{"n0"})
-	advises(2, "n1")
-	c.members[1].Replicas().AcceptLoss(nil)
-	c.ready(1, 2, 3)
-	c.challenge(2, "s", 20)
+	c.follow(1, 0, 1, 2)
+	c.holds(21, 0, 1, 2) // with the map's own slot
+	mendOld, mendOther := stallOld(), stallOther()
+	defer mendOld()
+	defer mendOther()
+	c.join(3, 0)
+	c.eventually(func() error {
+		if s, ok := c.members[3].Replicas().StatusOf(0); !ok || s.Heir {
+			return errors.New("the newcomer has not claimed the seat")
+		}
+		return nil
+	})
+	c.stop(3)
+	mendOld()
+	mendOther()
+	c.stop(1)
+	c.reboot(1, 3)
+	c.start(1, 3)
+	c.follow(2, 1, 2, 3)
+	c.challenge(3, "s", 20)
 }

@@ -117,6 +117,9 @@ func (g *group) status() (ReplicaStatus, bool) {
 			s.outOfReach = append(s.outOfReach, g.holderName(paxos.Seat(seat)))
 		}
 	}
+	if s.State != Voting && s.State != Retired {
+		s.outOfReach = append(s.outOfReach, g.formersAway()...)
+	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		missing := g.missing()
 		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -97,7 +98,7 @@ func (g *group) census() census {
 	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
-		state, heir := stateOf(s.joined, s.standing), s.heir
+		state, heir, former := stateOf(s.joined, s.standing), s.heir, g.formerHolder(paxos.Seat(seat))
 		if own {
 			state, heir = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.id
 		}
@@ -108,7 +109,7 @@ func (g *group) census() census {
 			continue
 		case !own && s.accepting:
 			state = accepting
-		case heir && handOver.Moving() && g.node.reaches(handOver.From):
+		case heir && former != 0 && g.node.reaches(former):
 			state = arriving
 		case heir:
 			state = orphaned
@@ -119,6 +120,26 @@ func (g *group) census() census {
 		reach[state] = append(reach[state], holder.Address)
 	}
 	return reach
+}
+
+// formerHolder returns the node whose disk the heir of a seat has to copy, or 0.
+func (g *group) formerHolder(seat paxos.Seat) uint32 {
+	return cmp.Or(g.replica.Header().Succession.Former[seat].Holder, g.node.Map().Groups[g.id][seat].From)
+}
+
+// formersAway names the former holders that are out of reach, of the seats that an heir has claimed and does not vote in yet.
+func (g *group) formersAway() (names []string) {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		heir := g.copying.seats[seat].heir && g.heardFrom(seat)
+		if seat == header.Seat {
+			heir = g.replica.Inheriting() && !g.heir()
+		}
+		if former := g.formerHolder(seat); heir && former != 0 && !g.node.reaches(former) {
+			names = append(names, g.node.nameOf(former))
+		}
+	}
+	return names
 }
 
 func (n *Node) reaches(id uint32) bool { return id == n.id || n.up(id) }
@@ -154,6 +175,7 @@ func (g *group) missing() (m missing) {
 			m.stuck = append(m.stuck, g.holderName(seat))
 		}
 	}
+	m.away = append(m.away, g.formersAway()...)
 	if g.replica.Voting() || g.replica.Retired() {
 		return m
 	}
@@ -161,9 +183,9 @@ func (g *group) missing() (m missing) {
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		switch {
 		case !seats.Has(seat), gone.Has(seat):
-		case !g.node.up(header.Epoch[seat].Holder):
+		case !g.node.up(g.replica.Holder(seat)):
 			m.cutOff = append(m.cutOff, g.holderName(seat))
-		case seat != header.Seat:
+		case g.replica.Copies(seat):
 			m.inReach = append(m.inReach, g.holderName(seat))
 		}
 	}
@@ -231,6 +253,9 @@ func (g *group) explain(c census, m missing) string {
 			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
 	case len(m.cutOff) > 0 && g.replica.Accepting():
 		return text + "; this replica cannot reach " + commas(m.cutOff) + ", and waits for as long as any other can"
+	case g.replica.Accepting() && g.replica.Unclaimed() != 0:
+		return text + "; a loss has been accepted here, and waits for the new holder of the seat of " + commas(g.holderNames(g.replica.Unclaimed())) +
+			", which may hold the last copy of a decision. If this lasts, see /readyz there"
 	case g.replica.Accepting():
 		return text + "; a loss has been accepted here, and the catch-up is ending"
 	case len(c[accepting]) > 0 && len(lost) < majority:
@@ -238,7 +263,7 @@ func (g *group) explain(c census, m missing) string {
 	case len(lost) >= majority:
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
 			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
-			"If no current disk can be brought back, %s", len(lost), g.lossAdvice(lost))
+			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
 	case voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
@@ -252,25 +277,6 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; the others are catching up"
 	}
 	return text + "; start or reconnect the others"
-}
-
-// lossAdvice says where to accept a loss next. A seat's new holder comes first if the old one's disk is not to be
-// had. It may hold the last copy of what the lost disks did, and nobody copies from it until it has claimed the seat.
-func (g *group) lossAdvice(lost []string) string {
-	const command = "run: verdict node accept-loss --endpoints "
-	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	for i, seat := range layout.Groups[g.id] {
-		if !seat.Moving() || epoch[i].Term >= seat.Term || !g.node.reaches(seat.Node) {
-			continue
-		}
-		old, _ := layout.Node(epoch[i].Holder)
-		heir, _ := layout.Node(seat.Node)
-		if !g.node.reaches(epoch[i].Holder) || slices.Contains(lost, old.Address) {
-			return fmt.Sprintf("begin with %s, which is taking over from %s and may hold the last copy. With %[2]s stopped, ", heir.Name, g.holderName(paxos.Seat(i))) +
-				command + heir.Address
-		}
-	}
-	return command + lost[0]
 }
 
 // Overruled is what an operator is told after Vouch or AcceptLoss.
@@ -315,10 +321,11 @@ func (g *group) oldHolderUp() bool {
 	return holder != g.node.id && g.node.up(holder)
 }
 
-// holderName returns the name of a seat's holder, or its id if this node's map is too old to name it.
-func (g *group) holderName(seat paxos.Seat) string {
-	id := g.replica.Header().Epoch[seat].Holder
-	if holder, known := g.node.Map().Node(id); known {
+func (g *group) holderName(seat paxos.Seat) string { return g.node.nameOf(g.replica.Holder(seat)) }
+
+// nameOf returns a node's name, or its id if this node's map does not name it.
+func (n *Node) nameOf(id uint32) string {
+	if holder, known := n.Map().Node(id); known {
 		return holder.Name
 	}
 	return "#" + strconv.Itoa(int(id))

@@ -13,7 +13,10 @@ func (h *Header) Append(b []byte) []byte {
 	b = wire.AppendUint(b, uint64(h.Standing))
 	b = wire.AppendBool(b, h.Joined)
 	b = h.Founders.append(b)
-	for _, cursor := range h.Cursors {
+	for seat, cursor := range h.Cursors {
+		if paxos.Seat(seat) == h.Seat && h.Succession != (Succession{}) {
+			cursor = h.wrap(cursor)
+		}
 		b = wire.AppendString(b, string(cursor))
 	}
 	return appendHomes(b, h.Homes)
@@ -34,8 +37,60 @@ func DecodeHeader(b []byte) (Header, error) {
 		h.Cursors[seat] = Cursor(r.Text())
 	}
 	h.Homes = readHomes(&r)
-	return h, r.Finish()
+	if err := r.Finish(); err != nil {
+		return h, err
+	}
+	return h, h.unwrap()
 }
+
+// A Succession is encoded where release 0.1.0 does not look, so that the two still read each other's disks and
+// pages. In a page it takes the place of the pull's summary, which is never sent back. In a header it is wrapped
+// around the cursor of the replica's own seat. That release keeps the cursor as it is while it changes the rest,
+// so a Succession is stored with the term and the epoch that it belongs to, and is dropped if those have changed.
+
+// wrapped begins no cursor that a Disk can read.
+const wrapped = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
+
+func (h *Header) wrap(cursor Cursor) Cursor {
+	b := h.Epoch.append(wire.AppendUint([]byte(wrapped), uint64(h.Term)))
+	return Cursor(wire.AppendString(h.Succession.append(b), string(cursor)))
+}
+
+func (h *Header) unwrap() error {
+	for seat, cursor := range h.Cursors {
+		if len(cursor) < len(wrapped) || cursor[:len(wrapped)] != wrapped {
+			continue
+		}
+		r := wire.NewReader([]byte(cursor[len(wrapped):]))
+		term, epoch, succession := r.Uint32(), readEpoch(&r), readSuccession(&r)
+		if h.Cursors[seat] = Cursor(r.Text()); paxos.Seat(seat) == h.Seat && term == h.Term && epoch == h.Epoch {
+			h.Succession = succession
+		}
+		if err := r.Finish(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Succession) append(b []byte) []byte {
+	for _, former := range s.Former {
+		b = former.appendIfAny(b)
+	}
+	return wire.AppendUint(s.Inherited.appendIfAny(b), uint64(s.Standing))
+}
+
+func readSuccession(r *wire.Reader) (s Succession) {
+	for seat := range s.Former {
+		s.Former[seat] = readIncarnationIfAny(r)
+	}
+	s.Inherited, s.Standing = readIncarnationIfAny(r), Standing(r.UpTo(uint64(Behind)))
+	return s
+}
+
+func (l Incarnation) appendIfAny(b []byte) []byte { return (&Epoch{l}).append(b) }
+
+func readIncarnationIfAny(r *wire.Reader) Incarnation { return readEpoch(r)[0] }
 
 // appendHomes ends a header, a pull or a page. A cluster with no home rules spends nothing on it.
 func appendHomes(b []byte, id paxos.HomesID) []byte {
@@ -82,7 +137,11 @@ func (m *Message) Append(b []byte) []byte {
 	case Pull:
 		return appendHomes(m.Pull.append(b), m.Homes)
 	case Page:
-		return appendHomes(m.Page.append(m.Pull.append(b)), m.Homes)
+		pull := m.Pull
+		if pull.Have = ""; m.Page.Succession != (Succession{}) {
+			pull.Have = Summary(m.Page.Succession.append(nil))
+		}
+		return appendHomes(m.Page.append(pull.append(b)), m.Homes)
 	}
 	b = wire.AppendString(b, m.Slot)
 	switch m.Kind {
@@ -131,6 +190,11 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 		m.Pull, m.Homes = readPull(&r), readHomes(&r)
 	case Page:
 		m.Pull, m.Page, m.Homes = readPull(&r), readPage(&r), readHomes(&r)
+		if inner := wire.NewReader([]byte(m.Pull.Have)); inner.Len() > 0 {
+			if m.Page.Succession, m.Pull.Have = readSuccession(&inner), ""; inner.Finish() != nil {
+				r.Fail()
+			}
+		}
 	default:
 		r.Fail()
 	}

@@ -1,11 +1,13 @@
 package replica_test
 
 import (
+	"bytes"
 	"reflect"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 var (
@@ -14,6 +16,10 @@ var (
 	otherBallot  = paxos.Ballot{Round: 4, Seat: 1, Boot: 5}
 	someProposal = paxos.Proposal{Key: "key", Value: "\x00\xff", At: 1 << 40}
 	somePull     = replica.PullRequest{Boot: 8, After: "cursor", Have: "summary", Probe: true, Blank: true}
+
+	someSuccession = replica.Succession{
+		Former: [paxos.MaxSeats]replica.Incarnation{1: {Term: 1, Holder: 2, Count: 4, Boot: 6}}, Inherited: replica.Incarnation{Holder: 2, Count: 1}, Standing: replica.Unknown,
+	}
 )
 
 func messageOfEachKind() []replica.Message {
@@ -29,8 +35,9 @@ func messageOfEachKind() []replica.Message {
 		{Kind: replica.NoVote, Slot: "s", Query: query},
 		{Kind: replica.HasVote, Slot: "s", Query: query},
 		{Kind: replica.Pull, Pull: somePull},
-		{Kind: replica.Page, Pull: somePull, Page: &replica.PullReply{
-			Standing: replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true, Hesitant: true,
+		{Kind: replica.Page, Pull: replica.PullRequest{Boot: 8, After: "cursor", Probe: true, Blank: true}, Page: &replica.PullReply{
+			Succession: someSuccession,
+			Standing:   replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true, Hesitant: true,
 			Changes: replica.Changes{Next: "next", End: true, Entries: []replica.Entry{
 				{Slot: "s", Record: paxos.Decision(someProposal)},
 				{Slot: "t", Record: paxos.Record{Promised: someBallot, Voted: otherBallot, Proposal: someProposal}},
@@ -82,8 +89,8 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzHeader(f *testing.F) {
-	seed := replica.Header{Seat: 2, Term: 3, Epoch: someEpoch, Standing: replica.Behind, Joined: true, Founders: someEpoch}
-	seed.Cursors[1] = "cursor"
+	seed := replica.Header{Seat: 2, Term: 3, Epoch: someEpoch, Standing: replica.Behind, Joined: true, Founders: someEpoch, Succession: someSuccession}
+	seed.Cursors[1], seed.Cursors[2] = "cursor", "own"
 	if got, err := replica.DecodeHeader(seed.Append(nil)); err != nil || got != seed {
 		f.Fatalf("%+v came back as %+v, %v", seed, got, err)
 	}
@@ -97,4 +104,16 @@ func FuzzHeader(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", h, again, err)
 		}
 	})
+}
+
+// Release 0.1.0 keeps the bytes of a succession, and does not bring them up to date.
+func TestASuccessionIsDroppedIfAnEarlierReleaseHasChangedTheEpochSince(t *testing.T) {
+	saved := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Succession: someSuccession}
+	saved.Cursors[1] = "own"
+	want := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Cursors: saved.Cursors}
+	want.Epoch[1].Boot++
+	changed := bytes.Replace(saved.Append(nil), wire.AppendWord(nil, saved.Epoch[1].Boot), wire.AppendWord(nil, want.Epoch[1].Boot), 1)
+	if got, err := replica.DecodeHeader(changed); err != nil || got != want {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }

@@ -15,7 +15,7 @@ func (r *Replica) announceDispute(slot string, record paxos.Record) {
 	}
 	m := r.message(Decided, slot)
 	m.Proposal, m.Dispute = record.Proposal, record.Dispute
-	r.broadcast(m, paxos.Seats(0).With(r.header.Seat))
+	r.sendToOthers(m)
 }
 
 // Learn merges a record that an operator has settled (paxos.Record.Settle).

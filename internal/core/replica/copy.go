@@ -9,11 +9,11 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 // Pull asks another seat for its next page. A probe brings no records, and only
 // finds out whether any are needed.
 func (r *Replica) Pull(seat paxos.Seat, probe bool) {
-	if seat == r.header.Seat || r.Retired() {
+	if !r.Copies(seat) || r.Retired() {
 		return
 	}
 	m := r.message(Pull, "")
-	m.To = r.header.Epoch[seat].Holder
+	m.To = r.Holder(seat)
 	m.Pull = PullRequest{
 		Boot:  r.boot,
 		After: r.header.Cursors[seat],
@@ -40,8 +40,8 @@ func (r *Replica) servePull(m *Message) {
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and the sender does not need it back
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
-	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting()
-	page.Page.Heir = r.heir && !r.header.Joined
+	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting() || r.lacksFormer()
+	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Hesitant = r.hesitates()
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
@@ -52,7 +52,7 @@ func (r *Replica) servePull(m *Message) {
 // takePage merges a page, if this boot asked for it and it goes on from the present cursor.
 func (r *Replica) takePage(m *Message) {
 	cursor := &r.header.Cursors[m.Seat]
-	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || m.Seat == r.header.Seat {
+	if m.Pull.Boot != r.boot || m.Pull.After != *cursor || !r.Copies(m.Seat) {
 		return
 	}
 	for _, entry := range m.Page.Entries {

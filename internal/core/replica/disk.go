@@ -93,6 +93,8 @@ type Header struct {
 	Joined bool
 	// Founders is the epoch in which the group formed, if this disk took part.
 	Founders Epoch
+	// Succession is about the seats that have changed hands.
+	Succession Succession
 	// Cursors says how much has been copied from each seat.
 	Cursors [paxos.MaxSeats]Cursor
 }

@@ -41,6 +41,8 @@ func (r *Replica) claim() {
 	incarnation := Incarnation{Term: r.header.Term, Holder: r.self, Count: 1, Boot: r.boot}
 	if r.holdsSeat() {
 		incarnation.Count = r.incarnation().Count + 1
+	} else {
+		r.header.Succession.Former[r.header.Seat] = r.incarnation()
 	}
 	r.header.Epoch[r.header.Seat] = incarnation
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
@@ -57,7 +59,7 @@ func (r *Replica) renew() {
 
 // adopt takes in the incarnations that another replica knows of.
 func (r *Replica) adopt(other *Epoch) {
-	changed := r.header.Epoch.merge(other)
+	changed := r.learn(other)
 	if changed == 0 {
 		return
 	}

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/verdict-project/verdict/internal/core/paxos"
+import (
+	"slices"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
 
 // Going on after a majority of the disks is lost. An operator's word lets a replica vote once it has copied
 // whatever is left. Slots that only the lost disks knew may then be decided again, but nothing may be lost that a
@@ -8,6 +12,8 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 //
 //   - no copy counts that ended before the word, since its source may have been given its real disk since;
 //   - no copy counts until its source has read its own damaged files;
+//   - an heir in reach must claim its seat first, since nobody copies from it before that;
+//   - an heir's copy does not count until it has copied the former holder, unless that is out of its reach;
 //   - a seat is left out only if the operator named its holder, and it is gone (catchup.go).
 
 // acceptedLoss is an operator's word, from when it is given until the replica votes.
@@ -23,7 +29,7 @@ func (r *Replica) AcceptLoss(named paxos.Seats) {
 	loss := acceptedLoss{given: true}
 	for seat := range paxos.Seat(r.size()) {
 		if named.Has(seat) {
-			loss.without[seat] = r.header.Epoch[seat].Holder
+			loss.without[seat] = r.Holder(seat)
 		}
 	}
 	if r.Voting() || r.Retired() || r.loss == loss { // a repeated word must not hold the copy back
@@ -43,9 +49,12 @@ func (r *Replica) Accepting() bool {
 	}
 	_, gone := r.Missing()
 	for seat := range paxos.Seat(r.size()) {
-		if gone.Has(seat) && r.loss.without[seat] != r.header.Epoch[seat].Holder {
+		if gone.Has(seat) && r.loss.without[seat] != r.Holder(seat) {
 			return false
 		}
+	}
+	if r.holdsSeat() {
+		gone &^= paxos.Seats(0).With(r.header.Seat) // this replica stands in for the former holder
 	}
 	return r.size()-gone.Len() >= paxos.Majority(r.size())
 }
@@ -53,7 +62,37 @@ func (r *Replica) Accepting() bool {
 // mayGoOnAfterLoss reports whether an accepted loss can take effect now.
 func (r *Replica) mayGoOnAfterLoss() bool {
 	missing, gone := r.Missing()
-	return r.Accepting() && missing == gone && !r.unsalvaged && r.tally().copied >= paxos.Majority(r.size())
+	return r.Accepting() && missing == gone && r.Unclaimed() == 0 && !r.unsalvaged && r.tally().copied >= paxos.Majority(r.size())
+}
+
+// SetHeirs tells the replica, for each seat whose new holder is in its node's reach, the term that the map gives that holder.
+func (r *Replica) SetHeirs(terms [paxos.MaxSeats]uint32) { r.heirs = terms }
+
+// Unclaimed returns the seats whose heirs an accepted loss waits for. Those that have yet to claim do not wait for each other.
+func (r *Replica) Unclaimed() (seats paxos.Seats) {
+	for seat, term := range r.heirs {
+		if r.holdsSeat() && term > r.header.Epoch[seat].Term {
+			seats = seats.With(paxos.Seat(seat))
+		}
+	}
+	return seats
+}
+
+// isCalledToClaim reports whether another replica's accepted loss waits for this heir's claim. As before
+// any first claim, the others are copied first: one may know that this node has held the seat already.
+func (r *Replica) isCalledToClaim() bool {
+	missing, gone := r.Missing()
+	called := slices.ContainsFunc(r.sources[:], func(s source) bool { return s.accepting })
+	if !r.unreachable.Has(r.header.Seat) {
+		gone = gone.With(r.header.Seat) // the present holder is in reach, and will be copied after the claim
+	}
+	return called && !r.holdsSeat() && !r.Retired() && missing&^gone == 0
+}
+
+// lacksFormer reports whether an heir has yet to copy a former holder that is in reach.
+func (r *Replica) lacksFormer() bool {
+	missing, gone := r.Missing()
+	return r.holdsSeat() && (missing &^ gone).Has(r.header.Seat)
 }
 
 // Salvage merges records that were read from damaged files. Like a page from a

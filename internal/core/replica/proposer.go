@@ -58,14 +58,14 @@ func (r *Replica) begin(slot string, q *question, record paxos.Record, round pax
 	r.solicit(slot, q)
 }
 
-// solicit asks the seats that have not yet agreed to the round's phase.
+// solicit asks every seat to agree to the round's phase.
 func (r *Replica) solicit(slot string, q *question) {
 	m := r.message(Prepare, slot)
 	m.Ballot = q.round.Ballot
 	if q.round.Phase == paxos.Accepting {
 		m.Kind, m.Proposal = Accept, q.round.Proposal
 	}
-	r.broadcast(m, q.round.Acks)
+	r.broadcast(m)
 }
 
 // promised counts a promise, and with a majority goes on to ask for votes.
@@ -95,5 +95,5 @@ func (r *Replica) accepted(q *question, m *Message) {
 	}
 	decided := r.message(Decided, m.Slot)
 	decided.Proposal = q.round.Proposal
-	r.broadcast(decided, 0)
+	r.broadcast(decided)
 }

@@ -80,8 +80,8 @@ func (r *Replica) NeedsBallot(slot string) bool {
 	return q != nil && (q.round.Phase == paxos.Idle || q.round.Preempted()) && (len(q.proposers) > 0 || q.voteSeen)
 }
 
-// Timeout tells the replica that a slot has stayed open for too long. It asks
-// again those who have not replied, or else tries a higher ballot.
+// Timeout tells the replica that a slot has stayed open for too long. It asks again, or else tries a higher ballot.
+// It also asks those who have replied, since only they may know of a seat's new holder or of the decision.
 func (r *Replica) Timeout(slot string) {
 	q := r.questions[slot]
 	if q == nil {

@@ -35,19 +35,19 @@ func (r *Replica) Read(id RequestID, slot string) {
 		q.voteSeen = true // most others will have it too, so asking is no use yet
 		return
 	}
-	r.query(slot, reader{id: id})
+	r.query(slot, id)
 }
 
-func (r *Replica) query(slot string, rd reader) {
+func (r *Replica) query(slot string, id RequestID) {
 	m := r.message(Query, slot)
-	m.Query = QueryID{Boot: r.boot, Request: rd.id}
-	r.broadcast(m, rd.noVotes)
+	m.Query = QueryID{Boot: r.boot, Request: id}
+	r.broadcast(m)
 }
 
 func (r *Replica) queryAgain(slot string, q *question) {
 	// This replica's own reply may end a read, and so change q.readers.
 	for _, rd := range slices.Clone(q.readers) {
-		r.query(slot, rd)
+		r.query(slot, rd.id)
 	}
 }
 

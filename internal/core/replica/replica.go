@@ -8,6 +8,7 @@
 //   - flush.go: no reply leaves before the write it rests on is durable
 //   - epoch.go, fence.go: whose replies count
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
+//   - succession.go: whose disk counts while a seat changes hands
 //   - past.go: when empty disks may be taken for new ones
 //   - loss.go: how a group goes on when too many disks have forgotten
 //   - conflict.go: what happens if a slot is decided twice all the same
@@ -19,6 +20,7 @@
 //     seat over, claims a greater incarnation, and that fences the earlier ones: their replies stop counting.
 //   - epoch: the greatest incarnation known in each seat.
 //   - standing: whether a disk is current, behind, or not known to be either.
+//   - heir: a replica that is taking a seat over, and has yet to vote.
 //   - blank: a disk that has never been part of the group. The blanks that form it are its founders.
 //   - home: the seat that ranks first for a slot.
 //
@@ -61,6 +63,8 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
+	// heirs holds the terms of the new holders in reach: see SetHeirs.
+	heirs [paxos.MaxSeats]uint32
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
 	// header.Homes last changed. Only then may the replica use its home ballot.
 	fresh bool
@@ -114,12 +118,16 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
+		h.Succession = Succession{Former: h.Succession.Former}
 		if cfg.Term > 0 {
 			h.Standing = Behind // earlier holders of the seat cast votes that this disk never saw
 		}
 	}
 	h.Standing = max(h.Standing, evidence)
-	h.Epoch.merge(&cfg.Holders)
+	r.learn(&cfg.Holders)
+	if r.holdsSeat() {
+		r.doubtInheritance(evidence)
+	}
 	r.Rehome(cfg.Homes)
 	if *h != saved {
 		r.saveHeader()
@@ -129,6 +137,8 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
 	if r.holdsSeat() && (doubted || r.incarnation().Count == 0) {
 		r.claim()
+	} else if r.incarnation().Term < h.Term && r.incarnation().Holder == r.self {
+		r.takeBack(&saved, evidence)
 	}
 	return r
 }
@@ -178,17 +188,19 @@ func (r *Replica) message(kind Kind, slot string) Message {
 	return Message{Kind: kind, From: r.self, Seat: r.header.Seat, Epoch: r.header.Epoch, Homes: r.header.Homes, Slot: slot}
 }
 
-// broadcast sends m to every seat not in except. This replica comes last,
+// broadcast sends m to every seat. This replica comes last,
 // because it handles m at once and may thereby finish what m belongs to.
-func (r *Replica) broadcast(m Message, except paxos.Seats) {
+func (r *Replica) broadcast(m Message) {
+	r.sendToOthers(m)
+	m.To = r.self
+	r.send(&m)
+}
+
+func (r *Replica) sendToOthers(m Message) {
 	for seat := range paxos.Seat(r.size()) {
-		if seat != r.header.Seat && !except.Has(seat) {
+		if seat != r.header.Seat {
 			m.To = r.header.Epoch[seat].Holder
 			r.send(&m)
 		}
-	}
-	if !except.Has(r.header.Seat) {
-		m.To = r.self
-		r.send(&m)
 	}
 }

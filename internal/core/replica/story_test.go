@@ -29,6 +29,7 @@ import (
 //	drop              all that is in flight
 //	restart a [empty|restored] [unknown|behind] [damaged]
 //	restart f empty   a sixth node starts, to take the seat of c over
+//	restart g empty   so does a seventh, to which a later map gives that seat
 //	link-down f a     f's link to a is down just now
 func TestStories(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -47,7 +48,7 @@ func TestStories(t *testing.T) {
 
 const (
 	names = "abcde"
-	heir  = "f"
+	heir  = "fg"
 	slot  = "batch/3" // its home is a
 )
 
@@ -163,8 +164,8 @@ func (g *group) event(verb string, i int, args []string) {
 		for seat := range names {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
 		}
-		if i == index(heir) {
-			cfg.Seat, cfg.Term = paxos.Seat(index("c")), 1
+		if i >= len(names) {
+			cfg.Seat, cfg.Term = paxos.Seat(index("c")), uint32(1+i-len(names))
 		}
 		m.Replica = replica.Start(cfg, m.disk, m.disk.header, evidence)
 	default:
