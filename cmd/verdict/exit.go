@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -62,6 +63,19 @@ func withExitCode(err error) error {
 		return exit(exitUnknown, err)
 	}
 	return exit(exitError, err)
+}
+
+// zeroIsAnAnswer lists the commands whose exit code 0 says "won", "decided", "complete" or "safe".
+var zeroIsAnAnswer = []string{"propose", "read", "list", "check", "verify", "replay"}
+
+// refuseHelpAsAnswer returns an error if such a command has shown its help in place of running, as it does when a
+// script passes it a value of -h. Only "verdict COMMAND --help", with nothing else, still exits 0.
+func refuseHelpAsAnswer(cmd *cobra.Command, args []string) error {
+	helped, _ := cmd.Flags().GetBool("help") // false if there is no such flag
+	if !helped || !slices.Contains(zeroIsAnAnswer, cmd.Name()) || slices.Equal(args, []string{cmd.Name(), "--help"}) {
+		return nil
+	}
+	return usagef("only the help was shown; put -- before arguments that may start with -")
 }
 
 // explain gives the exit code for how cmd ended, and what to print about it.

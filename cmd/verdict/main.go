@@ -72,6 +72,9 @@ func main() {
 	root.InitDefaultCompletionCmd()
 	assignExitCodes(root)
 	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		err = refuseHelpAsAnswer(cmd, os.Args[1:])
+	}
 	code, message := explain(cmd, err)
 	if message != "" { // even an empty write would block if a write of the log is blocked
 		fmt.Fprint(os.Stderr, message)

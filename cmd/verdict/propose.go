@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/signal"
+	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -27,14 +30,15 @@ func newProposeCommand() *cobra.Command {
 		Long: `Propose a value for a slot, and print the slot's decided value. Exactly one
 proposal wins a slot, even when several carry the same value.
 
-A VALUE of - is read from standard input. Put -- before one that starts with -.
+A VALUE of - is read from standard input. Put -- before SLOT if it or the VALUE
+may start with -. Give a --key of your own if this process may be killed.
 
 Exit codes:
   0  this proposal won
   3  another one did
-  4  the outcome is unknown, and this proposal may still win: run the command
-     again with the key that it printed on standard error`,
-		Example: `  verdict propose batch/42/owner "$HOSTNAME" && settle-batch 42
+  4  the outcome is unknown or could not be printed, and this proposal may win:
+     run the command again with the key that it printed on standard error`,
+		Example: `  verdict propose -- batch/42/owner "$HOSTNAME" && settle-batch 42
   verdict propose --key "$(uuidgen)" --json payment/9/outcome void
   verdict propose release/3/manifest - < manifest.json`,
 		Args:              cobra.ExactArgs(2),
@@ -73,20 +77,48 @@ func (o *proposeOptions) propose(cmd *cobra.Command, slot string, value []byte) 
 	if o.key == "" {
 		o.key = rand.Text()
 	}
-	ctx, cancel := context.WithTimeout(cmd.Context(), o.timeout)
+	// Neither a reader that has gone nor a lost terminal may end the process before it has told its key.
+	signal.Ignore(syscall.SIGPIPE)
+	running := cmd.Context()
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		running, stop = signal.NotifyContext(running, syscall.SIGHUP)
+		defer stop()
+	}
+	ctx, cancel := context.WithTimeout(running, o.timeout)
 	defer cancel()
 	decision, err := c.Propose(ctx, slot, value, client.WithKey(o.key))
 
 	out := cmd.OutOrStdout()
 	switch _, sent := errors.AsType[*client.UnknownOutcomeError](err); {
-	case errors.Is(err, client.ErrInvalid), errors.Is(err, client.ErrConflict), errors.Is(err, client.ErrDenied) && !sent:
+	case errors.Is(err, client.ErrConflict):
+		return fmt.Errorf("%w\nThis proposal may be the one that is kept. Then ask again with --key %s", err, o.key)
+	case !sent && (errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrDenied)):
 		return err
 	case err != nil:
 		err = fmt.Errorf("%w%s\nThe proposal may still win. Ask again with --key %s", err, o.hint(), o.key)
-		return exit(exitUnknown, errors.Join(err, answer{Slot: slot, Outcome: "unknown", Key: o.key}.print(out, o.json)))
+		printing := unlessStopped(running, func() error { return answer{Slot: slot, Outcome: "unknown", Key: o.key}.print(out, o.json) })
+		return exit(exitUnknown, errors.Join(err, printing))
 	case decision.Won:
-		return answer{Slot: slot, Outcome: "won", Key: o.key}.printDecided(out, o.json, decision.Value)
+		err := unlessStopped(running, func() error {
+			return answer{Slot: slot, Outcome: "won", Key: o.key}.printDecided(out, o.json, decision.Value)
+		})
+		if err != nil {
+			return exit(exitUnknown, fmt.Errorf("the answer could not be printed: %w\nAsk again with --key %s", err, o.key))
+		}
+		return nil
 	default:
 		return exit(exitNo, answer{Slot: slot, Outcome: "lost", Key: o.key}.printDecided(out, o.json, decision.Value))
 	}
+}
+
+// unlessStopped returns what write does, unless that is still blocked a moment after ctx has ended.
+func unlessStopped(ctx context.Context, write func() error) error {
+	done := make(chan error, 2)
+	go func() { done <- write() }()
+	defer context.AfterFunc(ctx, func() {
+		time.Sleep(time.Second)
+		done <- errors.New("standard output is blocked")
+	})()
+	return <-done
 }
