@@ -92,6 +92,10 @@ func (call *call) advance() {
 	if call.ended || call.backedOff || call.inFlight() == maxAttempts {
 		return
 	}
+	if err := call.client.checkEndpoints(); err != nil {
+		call.deny(err)
+		return
+	}
 	l, direct := call.choose(nil)
 	if l == nil || !l.connected() {
 		if denial := call.denial(); denial != nil {
@@ -141,6 +145,11 @@ func (call *call) fail(a *attempt, cause error) {
 // answer ends the call with the reply to one of its attempts.
 func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 	a.call = nil
+	if err := call.client.binding.err; err != nil { // the answer may be the wrong cluster's
+		call.sent = true
+		call.deny(err)
+		return
+	}
 	switch reply.Outcome {
 	case stream.Invalid:
 		call.end(stream.Reply{}, because(ErrInvalid, errors.New(reply.Value)))
@@ -169,8 +178,8 @@ func (call *call) giveUp(reason error) {
 	call.end(stream.Reply{}, call.unlessSent(because(ErrUnavailable, reason), reason))
 }
 
-// deny ends a call whose credential was refused. A proposal's outcome may still be unknown, since an earlier
-// attempt may have been accepted.
+// deny ends a call whose credential or endpoints were refused. A proposal's outcome may still be unknown, since an
+// earlier attempt may have been accepted.
 func (call *call) deny(denial error) {
 	call.withdraw()
 	call.end(stream.Reply{}, call.unlessSent(denial, denial))

@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,8 @@ import (
 
 // For those who change this package: a call (call.go) makes attempts on links (link.go), which the map
 // puts in order for its slot (route.go). A link keeps a stream open (connection.go) and judges its
-// node (health.go). docs/flow-control.md explains the rules.
+// node (health.go). No stream is used unless it leads to the chosen cluster (binding.go).
+// docs/flow-control.md explains the rules.
 //
 // All of that state is under the client's one lock. Whichever goroutine has an event, be it a new
 // call, a reply or a timer, takes the lock and moves the calls on. Nothing blocks meanwhile.
@@ -38,8 +41,8 @@ type Client struct {
 	links       map[string]*link // by address
 	endpoints   []*link          // shuffled, so that clients with one list spread over it
 	connections int              // links that are open or opening
-	cluster     string           // that of the first node reached
-	layout      *layout          // nil until fetched
+	binding     binding
+	layout      *layout // nil until fetched
 	mapAskedAt  time.Time
 	latency     latency // of all nodes
 	backoffs    map[int]*backoff
@@ -52,12 +55,26 @@ type Option func(*options)
 type options struct {
 	dialer         stream.Dialer
 	maxConnections int
+	cluster        string
+}
+
+// WithCluster pins the client to the cluster with the given id, which is in the cluster file. It then passes over
+// every endpoint of another cluster, even if no other is in reach. An empty id pins nothing.
+func WithCluster(id string) Option {
+	return func(o *options) { o.cluster = id }
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
 // A certificate in config says who the client is; GetClientCertificate can rotate it.
 func WithTLS(config *tls.Config) Option {
-	return func(o *options) { o.dialer.TLS = config }
+	return func(o *options) { o.dialer.TLS, o.dialer.Authorities = config, nil }
+}
+
+// WithAuthorities makes the client trust those that the function returns, in place of the RootCAs given to
+// [WithTLS], which must come before it. It is called for each new connection, so an authority can be replaced
+// while the client runs.
+func WithAuthorities(authorities func() *x509.CertPool) Option {
+	return func(o *options) { o.dialer.Authorities = authorities }
 }
 
 // WithToken makes the client say who it is with a bearer token, and needs
@@ -81,6 +98,8 @@ func WithMaxConnections(n int) Option {
 // New returns a client of the cluster behind the endpoints, each of which is the
 // HOST:PORT of a node or of a load balancer. One that works is enough. New
 // connects to nothing, so it succeeds while the cluster is down.
+//
+// The first call asks every endpoint for its cluster. If they disagree, calls fail with [ErrWrongCluster].
 func New(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, because(ErrInvalid, errors.New("no endpoints; give the HOST:PORT of at least one node"))
@@ -97,6 +116,11 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	if c.dialer.Token != nil && c.dialer.TLS == nil {
 		return nil, because(ErrInvalid, errors.New("a token must not be sent in plain text; add WithTLS"))
 	}
+	if err := access.CheckClusterID(c.cluster); err != nil {
+		return nil, because(ErrInvalid, err)
+	}
+	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
+	c.binding = binding{Binding: access.NewBinding(len(endpoints), c.cluster), confirmed: c.cluster != "", changed: make(chan struct{})}
 	c.dial, c.lister = c.dialer.Dial, newLister(c.dialer, endpoints)
 	for _, i := range rand.Perm(len(endpoints)) {
 		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))
@@ -105,7 +129,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 	return c, nil
 }
 
-// FromEnvironment is [New] with the settings of the command line: VERDICT_ENDPOINTS, and for
+// FromEnvironment is [New] with the settings of the command line: VERDICT_ENDPOINTS, VERDICT_CLUSTER, and for
 // TLS the files named by VERDICT_CA and VERDICT_CREDENTIAL. With none it reaches "verdict dev".
 func FromEnvironment(opts ...Option) (*Client, error) {
 	settings := access.Settings{}.OrEnvironment()
@@ -114,7 +138,8 @@ func FromEnvironment(opts ...Option) (*Client, error) {
 	if err := errors.Join(err1, err2); err != nil {
 		return nil, because(ErrInvalid, err)
 	}
-	return New(endpoints, append([]Option{WithTLS(credentials.TLS), WithToken(credentials.Token)}, opts...)...)
+	given := []Option{WithTLS(credentials.TLS), WithAuthorities(credentials.Authorities), WithToken(credentials.Token), WithCluster(settings.Cluster)}
+	return New(endpoints, append(given, opts...)...)
 }
 
 // Close ends the calls in progress and closes the connections.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"syscall"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -18,6 +20,9 @@ const (
 	// is then sought, because after a long cut TCP's own backoff would take minutes to mend this one.
 	deadTimeout = 2 * time.Second
 	idleTimeout = time.Minute
+	// refusalTimeout is how long a stream through a load balancer is kept while its node only refuses calls. A node
+	// that is cut off from its peers still answers pings, and another stream may reach another node.
+	refusalTimeout = time.Second
 	// maxRoundTrip is more than any distance on earth explains.
 	maxRoundTrip = 400 * time.Millisecond
 
@@ -26,7 +31,10 @@ const (
 	spareConnections = 2
 )
 
-var errSilent = errors.New("the node has fallen silent")
+var (
+	errSilent  = errors.New("the node has fallen silent")
+	errSurplus = errors.New("it was dialled only to learn its cluster")
+)
 
 // connection is the state of a link's stream.
 type connection struct {
@@ -38,6 +46,8 @@ type connection struct {
 	dialling bool
 	fault    error // why the last dial or stream failed, until another works
 	failedAt time.Time
+
+	refusingSince time.Time // zero if the node has reached a majority for a call since it last refused one
 
 	wanted    bool // by some call, since the last ping was due
 	wantedAt  time.Time
@@ -102,20 +112,17 @@ func (l *link) run() {
 		defer conn.Close()
 		defer context.AfterFunc(c.open, conn.Close)()
 	}
-	for going := l.dialled(conn, cluster, err); going; {
+	for going := l.dialled(conn, c.admit(l.address, cluster, err)); going; {
 		replies, err := conn.Receive()
 		going = l.received(conn, replies, err)
 	}
 }
 
 // dialled takes the result of a dial, and reports whether its stream is now in use.
-func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
+func (l *link) dialled(conn stream.Caller, err error) bool {
 	c := l.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if err == nil {
-		err = c.joinCluster(cluster)
-	}
 	if l.setState(l.conn, false); l.connected() {
 		return false // the silent stream has spoken meanwhile
 	}
@@ -127,21 +134,16 @@ func (l *link) dialled(conn stream.Caller, cluster string, err error) bool {
 		}
 		return false
 	}
+	if l.conn == nil && c.connections >= c.maxConnections+spareConnections {
+		l.fault = nil
+		l.abandon(errSurplus)
+		return false
+	}
 	l.replace(conn)
 	l.fault, l.probedAt, l.wantedAt = nil, time.Time{}, time.Now()
 	l.keepAlive(conn)
 	l.drain(time.Now())
 	return true
-}
-
-// joinCluster binds the client to the first cluster that answers, and refuses any other. An address may lead to
-// another cluster from where the client stands, and that one's decisions are no answer.
-func (c *Client) joinCluster(cluster string) error {
-	if c.cluster != "" && c.cluster != cluster {
-		return fmt.Errorf("it belongs to cluster %q, and this client to %q; check the endpoints", cluster, c.cluster)
-	}
-	c.cluster = cluster
-	return nil
 }
 
 // received takes what a stream has brought, and reports whether the stream is still in use.
@@ -174,7 +176,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.silent, l.pinging, l.probing = false, false, false
+	l.silent, l.pinging, l.probing, l.refusingSince = false, false, false, time.Time{}
 }
 
 // noteFault records why a dial or a stream failed. It keeps only the error's text, so that errors.Is cannot
@@ -185,6 +187,12 @@ func (l *link) noteFault(cause error) error {
 	}
 	l.fault, l.failedAt = fmt.Errorf("%s: %w", l.address, cause), time.Now()
 	return cause
+}
+
+// mayBeBalancer reports whether the link's address is no node's own.
+func (l *link) mayBeBalancer() bool {
+	m := l.client.layout
+	return m == nil || !slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Address == l.address })
 }
 
 // keepAlive runs in every pingInterval for as long as conn is the link's stream.
@@ -200,6 +208,11 @@ func (l *link) keepAlive(conn stream.Caller) {
 	case l.pinging && !l.silent && now.Sub(l.heardAt) >= deadTimeout:
 		l.silent = true
 		l.markSuspect(l.noteFault(errSilent))
+	case !l.refusingSince.IsZero() && now.Sub(l.refusingSince) >= refusalTimeout && l.mayBeBalancer():
+		l.silent = true // so that no call is sent again on this stream
+		l.markSuspect(errRefused)
+		l.replace(nil)
+		return
 	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
 		l.replace(nil)
 		return

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
@@ -11,6 +12,10 @@ import (
 var (
 	// ErrInvalid rejects a slot's name, a key or a value. Nothing has changed.
 	ErrInvalid = errors.New("invalid input")
+
+	// ErrWrongCluster comes with ErrInvalid when the endpoints lead to different clusters, or all to
+	// another than the client's. Nothing has changed, unless this comes inside an UnknownOutcomeError.
+	ErrWrongCluster = access.ErrWrongCluster
 
 	// ErrDenied says that the nodes do not accept the client's credential, or that
 	// it has no right to the slot. Nothing has changed, unless this comes inside

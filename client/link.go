@@ -186,6 +186,9 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	if reply.Outcome == stream.Won {
 		l.noteWin(a, now)
 	}
+	if a.handle == nil {
+		l.noteReach(reply.Outcome, now)
+	}
 	switch call := a.call; {
 	case a.handle != nil:
 		a.handle(reply, now.Sub(a.since))
@@ -204,6 +207,15 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 	default:
 		a.refused = true
 		call.fail(a, ErrOverloaded)
+	}
+}
+
+// noteReach records what a call's outcome says about the node's reach. Only Won and Undecided take a majority.
+func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
+	if outcome == stream.Won || outcome == stream.Undecided {
+		l.refusingSince = time.Time{}
+	} else if outcome == stream.Unavailable && l.refusingSince.IsZero() {
+		l.refusingSince = now
 	}
 }
 

@@ -76,17 +76,16 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 	defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
 	var cause error
 	for l := c.lister; c.open.Err() == nil; {
+		if err := c.awaitCluster(ctx); err != nil {
+			return ListPage{}, err
+		}
 		turn := l.current.Load()
 		address := l.endpoints[turn%uint32(len(l.endpoints))]
 		attempt, cancel := context.WithTimeout(ctx, pageTimeout)
 		page, cluster, err := l.Fetch(attempt, address, q)
 		cancel()
-		if err == nil || cluster != "" { // a load balancer's refusal names no cluster
-			c.mu.Lock()
-			if foreign := c.joinCluster(cluster); foreign != nil {
-				page, err = ListPage{}, foreign
-			}
-			c.mu.Unlock()
+		if err = c.admit(address, cluster, err); err != nil {
+			page = ListPage{}
 		}
 		refusal, refused := errors.AsType[*stream.ListError](err)
 		switch {

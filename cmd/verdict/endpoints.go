@@ -18,6 +18,7 @@ type endpoints struct {
 	flag           string
 	timeout        time.Duration
 	ca, credential string
+	cluster        string
 }
 
 func (e *endpoints) addFlags(cmd *cobra.Command) {
@@ -29,6 +30,7 @@ func (e *endpoints) addFlags(cmd *cobra.Command) {
 func (e *endpoints) addClusterFlags(cmd *cobra.Command) {
 	e.timeout = cmp.Or(e.timeout, defaultTimeout)
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
+	cmd.Flags().StringVar(&e.cluster, "cluster-id", "", "take answers only from the cluster with this `ID`, which is in its cluster file (default $VERDICT_CLUSTER)")
 	e.addCredentialFlags(cmd)
 }
 
@@ -50,7 +52,11 @@ func (e *endpoints) admin() (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &admin.Client{Addresses: addresses, Access: credentials, Timeout: e.timeout, Hint: e.hint()}, nil
+	pin := e.settings().Cluster
+	if err := access.CheckClusterID(pin); err != nil {
+		return nil, usagef("%v", err)
+	}
+	return &admin.Client{Addresses: addresses, Cluster: pin, Access: credentials, Timeout: e.timeout, Hint: e.hint()}, nil
 }
 
 // client returns a client for proposals and reads.
@@ -59,11 +65,12 @@ func (e *endpoints) client() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(a.Addresses, client.WithTLS(a.Access.TLS), client.WithToken(a.Access.Token))
+	return client.New(a.Addresses, client.WithTLS(a.Access.TLS), client.WithAuthorities(a.Access.Authorities),
+		client.WithToken(a.Access.Token), client.WithCluster(a.Cluster))
 }
 
 func (e *endpoints) settings() access.Settings {
-	return access.Settings{Endpoints: e.flag, CA: e.ca, Credential: e.credential}.OrEnvironment()
+	return access.Settings{Endpoints: e.flag, CA: e.ca, Credential: e.credential, Cluster: e.cluster}.OrEnvironment()
 }
 
 func (e *endpoints) credentials() (access.Client, error) { return e.settings().Client() }

@@ -23,7 +23,7 @@ get past a failing node.
 The proxy keeps no state, and may be killed at any time: callers then retry with
 the same Idempotency-Key. Whoever reaches it acts with its credential, so it
 listens only on loopback or a Unix socket, and refuses requests from web pages.
-The credential's file is read again for each new connection to a node.`,
+The credential's and the authority's files are read again for each new connection.`,
 		Example: `  verdict proxy --endpoints a:7400,b:7400,c:7400 --ca ca.pem --credential client-billing.pem
   curl -X PUT -H 'Idempotency-Key: run-7' -d void 127.0.0.1:7399/v1/slots/payment/9`,
 		Args:              cobra.NoArgs,

@@ -13,6 +13,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -24,6 +25,8 @@ import (
 type Client struct {
 	Addresses []string
 	Access    access.Client
+	// Cluster, unless empty, pins the client to the cluster with that id.
+	Cluster string
 	// Timeout bounds one try, and the time in which further tries may begin.
 	Timeout time.Duration
 	// Hint is added to the error when no node can be reached at all.
@@ -122,11 +125,16 @@ type UnavailableError struct{ error }
 func (c *Client) call(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
-	resp, err := c.Access.Do(ctx, method, address, path, bytes.NewReader(body))
+	as := c.Access
+	as.Cluster = c.Cluster
+	resp, err := as.Do(ctx, method, address, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
 	defer resp.Body.Close()
+	if named := resp.Header.Get(access.ClusterHeader); named != "" && c.Cluster != "" && named != c.Cluster {
+		return nil, fmt.Errorf("%w: %s belongs to cluster %s, and not to %s", access.ErrWrongCluster, address, named, c.Cluster)
+	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		json.NewDecoder(resp.Body).Decode(&problem)
@@ -153,6 +161,9 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	tries, began := map[string]int{}, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
 		if c.chosen == "" {
+			if err := c.bind(ctx); err != nil {
+				return nil, err
+			}
 			address, unreachable := c.readiest(ctx, tries)
 			if err = cmp.Or(unreachable, err); (unreachable != nil || tries[address] > 0) && time.Since(began) > c.Timeout {
 				break
@@ -162,6 +173,9 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			c.chosen = address
 		}
 		answer, err = c.call(ctx, method, c.chosen, path, body)
+		if errors.Is(err, access.ErrWrongCluster) && len(c.Addresses) == 1 {
+			return nil, err
+		}
 		if r, refused := errors.AsType[*refusal](err); err == nil || refused && r.status < http.StatusInternalServerError {
 			return answer, err
 		} else if refused {
@@ -172,6 +186,41 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	}
 	return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", cmp.Or(err, ctx.Err()), c.Hint))}
 }
+
+// bind chooses the cluster by the rule of [access.Binding], unless that has been done. It asks for a listing that
+// will be refused, since that is where a node of 0.1.0 names its cluster too.
+func (c *Client) bind(ctx context.Context) error {
+	addresses := slices.Compact(slices.Sorted(slices.Values(c.Addresses)))
+	if c.Cluster != "" || len(addresses) == 1 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, bindPatience))
+	defer cancel()
+	type reply struct{ address, cluster string }
+	replies := make(chan reply, len(addresses))
+	for _, address := range addresses {
+		go func(as access.Client) {
+			r := reply{address: address}
+			if resp, err := as.Do(ctx, http.MethodGet, address, "/v1/decisions?limit=0", nil); err == nil {
+				r.cluster = resp.Header.Get(access.ClusterHeader)
+				resp.Body.Close()
+			}
+			replies <- r
+		}(c.Access)
+	}
+	binding := access.NewBinding(len(addresses), "")
+	for range addresses {
+		r := <-replies
+		if binding.Note(r.address, r.cluster); binding.Quorate() {
+			defer time.AfterFunc(access.BindingGrace, cancel).Stop()
+		}
+	}
+	c.Cluster = binding.Cluster()
+	return binding.Err()
+}
+
+// bindPatience is how long an endpoint may be silent before it counts as out of reach.
+const bindPatience = 2 * time.Second
 
 // ChooseAgain has the next call look for the readiest node. A command that watches the cluster needs that, since a
 // node that has been cut off still answers, and takes all the others for down.

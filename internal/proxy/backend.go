@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -28,6 +29,19 @@ func (b backend) ping(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	return b.client.Ping(ctx)
+}
+
+// checkCluster refuses a request that names a cluster, unless that is known to be the client's.
+func (b backend) checkCluster(r *http.Request) *server.Problem {
+	if r.Header[access.ClusterHeader] == nil {
+		return nil
+	}
+	if b.client.Cluster() == "" {
+		if err := b.ping(r.Context()); b.client.Cluster() == "" {
+			return problemOf(err, node.Request{})
+		}
+	}
+	return server.CheckCluster(r, b.client.Cluster())
 }
 
 // Do implements [server.Backend].
@@ -123,6 +137,8 @@ func problemOf(err error, req node.Request) *server.Problem {
 	switch {
 	case errors.Is(err, client.ErrConflict):
 		return server.Conflict.Because("%v", err)
+	case errors.Is(err, client.ErrWrongCluster): // the fault is not the caller's, and an earlier attempt may still win
+		return server.Unavailable.Because("at the proxy, %v; %s", err, advice)
 	case errors.Is(err, client.ErrInvalid):
 		return server.BadRequest.Because("%v", err)
 	case errors.Is(err, client.ErrDenied) && !sent: // a 403 says that nothing has changed

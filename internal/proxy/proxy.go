@@ -24,6 +24,7 @@ import (
 	"golang.org/x/net/netutil"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/socket"
@@ -103,6 +104,11 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	b := p.backend
+	w = namingWriter{w, b.client}
+	if problem := b.checkCluster(r); problem != nil {
+		problem.ServeHTTP(w, r)
+		return
+	}
 	b.memory = &reservation{held: &p.held}
 	defer b.memory.release()
 	if !b.memory.grow(callBytes + bodyCopies*bodyBytes(r)) {
@@ -125,6 +131,23 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	server.SlotHandler{Backend: b, Next: http.HandlerFunc(p.serveReady)}.ServeHTTP(w, r)
+}
+
+// namingWriter names the cluster when an answer's other headers are set, since the client may have chosen it only
+// during the call.
+type namingWriter struct {
+	http.ResponseWriter
+	client *client.Client
+}
+
+func (w namingWriter) Header() http.Header {
+	header := w.ResponseWriter.Header()
+	if header[access.ClusterHeader] == nil {
+		if cluster := w.client.Cluster(); cluster != "" {
+			header.Set(access.ClusterHeader, cluster)
+		}
+	}
+	return header
 }
 
 // checkCaller refuses web pages. A browser names the page's site in Origin or Sec-Fetch-Site,

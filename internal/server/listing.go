@@ -27,7 +27,6 @@ const (
 )
 
 func (a *api) serveListing(w http.ResponseWriter, r *http.Request) {
-	stream.NameCluster(w, a.node.Map().Cluster.String())
 	page, p := a.list(r.Context(), r.URL.RawQuery)
 	if p != nil {
 		p.ServeHTTP(w, r)

@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -130,7 +131,9 @@ func (h SlotHandler) reject(req node.Request, p *Problem) *Problem {
 
 func writeValue(w http.ResponseWriter, status int, value string) {
 	w.Header().Set("Content-Type", "application/octet-stream") // any bytes, which a browser must not take for a page
-	w.Header().Set("Content-Length", strconv.Itoa(len(value)))
+	// A proxy may drop Content-Length, and then end an answer that was cut short as if it were whole.
+	length := []string{strconv.Itoa(len(value))}
+	w.Header()["Content-Length"], w.Header()["Verdict-Length"] = length, length
 	w.WriteHeader(status)
 	io.WriteString(w, value)
 }
@@ -277,6 +280,14 @@ func checkLimits(req node.Request) *Problem {
 		return errValueTooLarge
 	case req.Wait < 0 || req.Wait > maxWait:
 		return BadWait.Because("cannot wait for %v; wait for 0s to %v, and then ask again", req.Wait, maxWait)
+	}
+	return nil
+}
+
+// CheckCluster returns the problem of a request that is meant for another cluster than the given one, or nil.
+func CheckCluster(r *http.Request, own string) *Problem {
+	if meant := strings.Join(r.Header[access.ClusterHeader], ","); meant != "" && meant != own {
+		return Misdirected.Because("this is cluster %s, not %.64q; check the endpoints and any load balancer. Nothing was proposed", own, meant)
 	}
 	return nil
 }

@@ -74,8 +74,7 @@ func (a *api) serveStream(w http.ResponseWriter, r *http.Request) {
 
 // servePosted answers one call that came as a request of its own.
 func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
-	cluster := a.node.Map().Cluster.String()
-	call, err := stream.ReadPosted(r, cluster)
+	call, err := stream.ReadPosted(r)
 	if errors.Is(err, errOverloaded) {
 		errOverloaded.ServeHTTP(w, r)
 		return
@@ -95,7 +94,7 @@ func (a *api) servePosted(w http.ResponseWriter, r *http.Request) {
 	burst.End()
 	select {
 	case out := <-replies:
-		stream.WritePosted(w, cluster, out)
+		stream.WritePosted(w, out)
 	case <-r.Context().Done():
 	}
 }

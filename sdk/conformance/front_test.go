@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ type front struct {
 	environment []string
 	attempts    []atomic.Int64 // by node
 	meddler     atomic.Pointer[meddler]
+	unready     atomic.Bool // makes the first node fail its probes
 	servers     []*httptest.Server
 }
 
@@ -51,6 +53,10 @@ func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
 			if i < len(roundTrips) {
 				time.Sleep(roundTrips[i])
 			}
+			if r.URL.Path == "/readyz" && i == 0 && f.unready.Load() {
+				refuse(503, "not-ready")(i, w, r)
+				return
+			}
 			if r.URL.Path != "/readyz" {
 				f.attempts[i].Add(1)
 				if meddle := *f.meddler.Load(); meddle != nil && meddle(i, w, r) {
@@ -70,9 +76,15 @@ func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
 	return f
 }
 
+// answerWith answers as a node of the client's cluster would, as far as the headers go.
 func answerWith(status int, contentType, body string) meddler {
-	return func(_ int, w http.ResponseWriter, _ *http.Request) bool {
+	if strings.HasSuffix(contentType, "json") {
+		body += "\n"
+	}
+	return func(_ int, w http.ResponseWriter, r *http.Request) bool {
 		w.Header().Set("Content-Type", contentType)
+		w.Header().Set("Verdict-Cluster", r.Header.Get("Verdict-Cluster"))
+		w.Header().Set("Verdict-Length", fmt.Sprint(len(body)))
 		w.WriteHeader(status)
 		io.WriteString(w, body)
 		return true

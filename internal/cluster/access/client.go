@@ -4,18 +4,24 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 )
 
 // Client is how Verdict's own tools reach a node. The zero Client speaks plain text.
 type Client struct {
 	TLS   *tls.Config
 	Token func() string // nil without one
+	// Authorities, unless nil, returns those that the authorities' file holds now.
+	Authorities func() *x509.CertPool
+	// Cluster, unless empty, is the id of the cluster that [Client.Do] means its requests for.
+	Cluster string
 }
 
 // LoadClient returns a Client that trusts the authorities in one file, or the
@@ -30,6 +36,15 @@ func LoadClient(caFile, credentialFile string) (c Client, err error) {
 		}
 		if c.TLS.RootCAs, err = parseAuthorities(file); err != nil {
 			return c, fmt.Errorf("%s: %w", caFile, err)
+		}
+		var latest atomic.Pointer[x509.CertPool]
+		latest.Store(c.TLS.RootCAs)
+		c.Authorities = func() *x509.CertPool {
+			file, _ := os.ReadFile(caFile) // while it is missing or half written, the last good one counts
+			if pool, err := parseAuthorities(file); err == nil {
+				latest.Store(pool)
+			}
+			return latest.Load()
 		}
 	}
 	if credentialFile != "" {
@@ -54,7 +69,7 @@ func (c *Client) loadCredential(path string) error {
 	if err != nil {
 		return err
 	}
-	if words := bytes.Fields(file); len(words) == 1 {
+	if words := bytes.Fields(bytes.TrimPrefix(file, []byte("\uFEFF"))); len(words) == 1 {
 		token := string(words[0])
 		c.Token = func() string { return token }
 		return nil
@@ -83,6 +98,9 @@ func (c Client) Do(ctx context.Context, method, address, path string, body io.Re
 	}
 	if req.Close = true; c.Token != nil {
 		req.Header.Set("Authorization", "Bearer "+c.Token())
+	}
+	if c.Cluster != "" {
+		req.Header.Set(ClusterHeader, c.Cluster)
 	}
 	return web.Do(req)
 }

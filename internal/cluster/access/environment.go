@@ -18,6 +18,7 @@ type Settings struct {
 	Endpoints  string // HOST:PORT,...
 	CA         string // the file of the authority to trust
 	Credential string // the file of a certificate with its key, or of a token
+	Cluster    string // the id of the only cluster to take answers from, if any
 }
 
 // OrEnvironment returns s with each empty setting taken from its environment variable.
@@ -26,6 +27,7 @@ func (s Settings) OrEnvironment() Settings {
 		Endpoints:  cmp.Or(s.Endpoints, os.Getenv("VERDICT_ENDPOINTS")),
 		CA:         cmp.Or(s.CA, os.Getenv("VERDICT_CA")),
 		Credential: cmp.Or(s.Credential, os.Getenv("VERDICT_CREDENTIAL")),
+		Cluster:    cmp.Or(s.Cluster, os.Getenv("VERDICT_CLUSTER")),
 	}
 }
 

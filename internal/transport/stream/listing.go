@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -149,15 +150,22 @@ type Lister struct {
 
 // Lister returns a Lister that reaches nodes as d does.
 func (d Dialer) Lister() Lister {
-	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.TLS.Clone(), IdleConnTimeout: MaxWait}
+	if d.Connect == nil {
+		d.Connect = new(net.Dialer).DialContext
+	}
+	transport := &http.Transport{DialContext: d.Connect, IdleConnTimeout: MaxWait}
+	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		tcp, err := d.Connect(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return secure(tcp, address, d.tlsConfig()), nil // the transport shakes hands
+	}
 	return Lister{d, &http.Client{Transport: transport, CheckRedirect: noRedirect}}
 }
 
 // Close closes the connections that are not in use.
 func (l Lister) Close() { l.web.CloseIdleConnections() }
-
-// NameCluster says in an answer's headers which cluster it comes from.
-func NameCluster(w http.ResponseWriter, cluster string) { w.Header().Set(clusterHeader, cluster) }
 
 // Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
 // the page or refused it, which is empty if the answer names none.

@@ -10,7 +10,13 @@ import (
 	"time"
 )
 
-const contentType = "application/vnd.verdict.frame"
+const (
+	contentType = "application/vnd.verdict.frame"
+
+	// postTimeout, plus any wait, is how long a posted call may take. A running node answers within 2 s. Pings do
+	// not expose one that has frozen, since a load balancer takes them to other nodes.
+	postTimeout = 3 * time.Second
+)
 
 // Poster stands in for a stream behind a proxy that does not pass on Upgrade. Each call is
 // the body of one POST, and its reply is the body of the response. A slot's name is never
@@ -28,7 +34,7 @@ type Poster struct {
 
 // dialPoster makes one call, to see that it is answered and by which cluster.
 func (d Dialer) dialPoster(ctx context.Context, address string) (*Poster, error) {
-	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.TLS.Clone(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
+	transport := &http.Transport{DialContext: d.Connect, TLSClientConfig: d.tlsConfig(), ForceAttemptHTTP2: true, MaxIdleConnsPerHost: maxBurst}
 	p := &Poster{url: d.url(address, Path), token: d.token(), replies: make(chan Reply)}
 	p.web = &http.Client{Transport: transport, CheckRedirect: noRedirect}
 	var err error
@@ -55,7 +61,9 @@ func (p *Poster) Send(call Call) {
 		return // the wait ends by its timeout
 	}
 	go func() {
-		reply, _, err := p.post(p.open, call)
+		ctx, cancel := context.WithTimeout(p.open, postTimeout+call.Wait)
+		defer cancel()
+		reply, _, err := p.post(ctx, call)
 		if err != nil {
 			p.fail(err)
 			return
@@ -108,17 +116,18 @@ func (p *Poster) post(ctx context.Context, call Call) (_ Reply, cluster string, 
 	}
 	reply, err := decodeReply(body)
 	cluster = response.Header.Get(clusterHeader)
-	if err == nil && (reply.ID != call.ID || p.cluster != "" && cluster != p.cluster) {
+	switch {
+	case err != nil:
+	case p.cluster != "" && cluster != p.cluster:
+		err = fmt.Errorf("the reply is from cluster %q, and not from %q; check the load balancer", cluster, p.cluster)
+	case reply.ID != call.ID:
 		err = errors.New("the reply is to another call; does a proxy cache POST requests?")
 	}
 	return reply, cluster, err
 }
 
-// ReadPosted returns the call that a [Poster] has sent to a node of the given cluster.
-func ReadPosted(r *http.Request, cluster string) (Call, error) {
-	if meant := r.Header.Get(clusterHeader); meant != "" && meant != cluster {
-		return Call{}, fmt.Errorf("the call is for another cluster than %s; check the load balancer", cluster)
-	}
+// ReadPosted returns the call that a [Poster] has sent.
+func ReadPosted(r *http.Request) (Call, error) {
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxCallBytes))
 	if err != nil {
 		return Call{}, fmt.Errorf("the call cannot be read: %w", err)
@@ -130,8 +139,7 @@ func ReadPosted(r *http.Request, cluster string) (Call, error) {
 }
 
 // WritePosted answers a posted call.
-func WritePosted(w http.ResponseWriter, cluster string, reply Reply) {
+func WritePosted(w http.ResponseWriter, reply Reply) {
 	w.Header().Set("Content-Type", contentType)
-	NameCluster(w, cluster)
 	w.Write(reply.append(nil))
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
@@ -25,7 +27,7 @@ const (
 
 	// revisionHeader says that the node knows timeouts and Cancel. One of the first revision does not send it.
 	revisionHeader  = "Verdict-Revision"
-	clusterHeader   = "Verdict-Cluster"
+	clusterHeader   = access.ClusterHeader
 	maxProblemBytes = 4 << 10
 
 	// redialGap bounds how long it takes to notice that a machine which was without power or network is back. TCP
@@ -52,10 +54,21 @@ type Dialer struct {
 	TLS     *tls.Config
 	Token   func() string // a bearer token
 	Connect func(ctx context.Context, network, address string) (net.Conn, error)
+	// Authorities, unless nil, is asked for each connection, and stands in for the RootCAs of TLS.
+	Authorities func() *x509.CertPool
+}
+
+// tlsConfig returns the configuration of a new connection, or nil for plain text.
+func (d Dialer) tlsConfig() *tls.Config {
+	config := d.TLS.Clone()
+	if config != nil && d.Authorities != nil {
+		config.RootCAs = d.Authorities()
+	}
+	return config
 }
 
 // Dial opens a stream to the node at address. It also returns the id of the node's
-// cluster. The context limits only the opening.
+// cluster, even with a refusal if that names one. The context limits only the opening.
 func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster string, _ error) {
 	if d.Connect == nil {
 		d.Connect = new(net.Dialer).DialContext
@@ -66,7 +79,7 @@ func (d Dialer) Dial(ctx context.Context, address string) (_ Caller, cluster str
 	}
 	poster, postErr := d.dialPoster(ctx, address)
 	if postErr != nil {
-		return nil, "", fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
+		return nil, cluster, fmt.Errorf("%w, and a plain POST failed too: %w", err, postErr)
 	}
 	return poster, poster.cluster, nil
 }
@@ -76,7 +89,7 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 	if err != nil {
 		return nil, "", err
 	}
-	link := secure(socket.Wrap(tcp), address, d.TLS)
+	link := secure(socket.Wrap(tcp), address, d.tlsConfig())
 	keep := context.AfterFunc(ctx, func() { tcp.Close() })
 	reader := bufio.NewReader(link)
 	header, err := d.upgrade(link, reader, address)
@@ -85,7 +98,7 @@ func (d Dialer) dialUpgrade(ctx context.Context, address string) (_ Caller, clus
 	}
 	if err != nil {
 		tcp.Close()
-		return nil, "", err
+		return nil, header.Get(clusterHeader), err
 	}
 	var conn Caller = newConn[Call](link, reader, decodeReply, maxReplyBytes)
 	if header.Get(revisionHeader) == "" {
@@ -140,7 +153,6 @@ func secure(link net.Conn, address string, config *tls.Config) net.Conn {
 	if config == nil {
 		return link
 	}
-	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true // it would cut a batch into several writes
 	config.NextProtos = []string{"http/1.1", ALPN}
 	if config.ServerName == "" {
@@ -167,9 +179,9 @@ func (d Dialer) upgrade(link net.Conn, reader *bufio.Reader, address string) (ht
 	case response.StatusCode == http.StatusSwitchingProtocols && response.Header.Get("Upgrade") == Protocol:
 		return response.Header, nil
 	case response.StatusCode == http.StatusUnauthorized, response.StatusCode == http.StatusTooManyRequests, response.StatusCode >= http.StatusBadGateway:
-		return nil, refusal(response) // which says nothing about Upgrade
+		return response.Header, refusal(response) // which says nothing about Upgrade
 	}
-	return nil, fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
+	return response.Header, fmt.Errorf("%w (%s)", errNoUpgrade, response.Status)
 }
 
 func (d Dialer) token() string {

@@ -175,6 +175,7 @@ export class Client {
       const problem = failure ? undefined : results[i]!.problem;
       call.result = failure ?? (problem ? errorOf(problem) : results[i]!);
       const rejections = problem && !(call.result instanceof UnavailableError) ? 1 : 0;
+      if (problem && !rejections) request.answeredBy?.refused();
       call.inDoubt ||= request.inDoubt > rejections;
     });
   }

@@ -3,8 +3,9 @@
 import {readFileSync} from 'node:fs';
 import {createSecureContext} from 'node:tls';
 
+import {Binding} from './binding.js';
 import {ConflictError, DeniedError, InvalidError, UnavailableError, type VerdictError} from './errors.js';
-import {type Credentials, Node, PROBE_INTERVAL, type Request, type Response} from './node.js';
+import {type Credentials, Node, PROBE_INTERVAL, type Request, type Response, UNNAMED} from './node.js';
 
 // Times are in milliseconds.
 const MIN_HEDGE_DELAY = 25;
@@ -24,6 +25,8 @@ export interface ClientOptions {
   ca?: string;
   /** The file with a certificate and its key, or with a token. By default VERDICT_CREDENTIAL. */
   credential?: string;
+  /** The id of the only cluster to take answers from, which is in its cluster file. By default VERDICT_CLUSTER. */
+  cluster?: string;
 }
 
 /** When a call must end, by `performance.now()` or by a signal. */
@@ -54,6 +57,15 @@ function problemIn({status, contentType, body}: Response): Problem {
   }
 }
 
+function refusesEveryCall({body}: Response): boolean {
+  try {
+    return body.toString('latin1', 0, 32).startsWith('{"results":[{"problem"') &&
+      JSON.parse(body.toString()).results.every(({problem}: {problem?: Problem}) => problem && errorOf(problem) instanceof UnavailableError);
+  } catch {
+    return false;
+  }
+}
+
 /** Returns how long a call should pause before it tries again. That grows with its age. */
 export function pauseAfter(elapsed: number): number {
   return 1 + Math.min(elapsed / 2, PROBE_INTERVAL) * (0.5 + Math.random() / 2);
@@ -77,6 +89,7 @@ class Pace {
 
 export class Cluster {
   closed = false;
+  readonly binding: Binding;
   readonly #nodes: Node[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
@@ -91,7 +104,9 @@ export class Cluster {
     const credential = options.credential || env.VERDICT_CREDENTIAL;
     const secure = ca || credential || endpoints.some(endpoint => endpoint.startsWith('https://'));
     const credentials = secure ? loadCredentials(ca, credential) : {};
-    this.#nodes = addresses.map(address => new Node(address, credentials));
+    const distinct = [...new Set(addresses)];
+    this.binding = new Binding(distinct.length, options.cluster || env.VERDICT_CLUSTER || '');
+    this.#nodes = distinct.map(address => new Node(address, credentials, this.binding));
   }
 
   close(): void {
@@ -107,13 +122,14 @@ export class Cluster {
   }
 
   choose(tried: Map<Node, number>): Node | undefined {
+    this.binding.chooseIfDue();
     for (const node of this.#nodes) node.probeIfDue();
-    const ranked = this.#nodes.filter(node => node.up).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
+    const ranked = this.#nodes.filter(node => node.usable()).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
     return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
   }
 
   trouble(): string {
-    return this.closed ? 'the client is closed' : this.#nodes.find(node => !node.up)?.trouble ?? 'no reply in time';
+    return this.closed ? 'the client is closed' : this.#nodes.find(node => !node.usable())?.trouble ?? 'no reply in time';
   }
 }
 
@@ -167,7 +183,13 @@ class Call {
 
   #attempt(now: number): void {
     const node = this.cluster.choose(this.#tried);
-    if (!node || (now < this.#free && this.pace.budget < 1)) {
+    if (this.cluster.binding.trouble) {
+      this.#rejection = new InvalidError(this.cluster.binding.trouble);
+      this.#due = now;
+      return;
+    }
+    const arriving = this.#open.size && now < (this.request.heardAt ?? -Infinity) + PROBE_INTERVAL; // a hedge would only share the link with it
+    if (!node || arriving || (now < this.#free && this.pace.budget < 1)) {
       this.#due = now + pauseAfter(now - this.#began);
       return;
     }
@@ -186,19 +208,25 @@ class Call {
   #ended(attempt: Attempt, response: Response | undefined): void {
     if (this.#done) return;
     this.#open.delete(attempt);
-    if (!response) {
+    const {binding} = this.cluster;
+    if (!response || binding.trouble || (response.cluster && response.cluster !== binding.cluster)) {
+      if (response?.status === 421) this.request.inDoubt--;
       this.#due = this.#free = 0;
       return this.#step();
     }
-    if (response.status === 200 || response.status === 201) return this.#answered(attempt, response);
-    const problem = problemIn(response);
-    if (problem.type === 'urn:verdict:problem:undecided') return this.#answered(attempt, undefined);
-    const error = errorOf(problem);
+    const problem = response.status === 200 || response.status === 201 ? undefined : problemIn(response);
+    const isAnswer = !problem || problem.type === 'urn:verdict:problem:undecided';
+    if (isAnswer && response.cluster) {
+      // Being quick to refuse a batch's calls must not beat a node that may yet serve them.
+      if (this.#open.size && this.request.method === 'POST' && refusesEveryCall(response)) return attempt.node.refused();
+      return this.#answered(attempt, problem ? undefined : response);
+    }
+    const error = isAnswer ? new UnavailableError(`${attempt.node.address}: ${UNNAMED}`) : errorOf(problem);
     if (error instanceof ConflictError) return this.#finish(error);
     if (error instanceof UnavailableError) {
       const now = performance.now();
       this.#refusal = error;
-      attempt.node.suspect = true;
+      attempt.node.refused();
       this.#due = now + pauseAfter(now - this.#began);
       this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
     } else {
@@ -208,7 +236,8 @@ class Call {
     this.#step();
   }
 
-  #answered({sent}: Attempt, response: Response | undefined): void {
+  #answered({node, sent}: Attempt, response: Response | undefined): void {
+    this.request.answeredBy = node;
     if (!this.request.wait) {
       this.pace.observe(performance.now() - sent);
       for (const other of this.#open) other.node.suspect ||= other.sent < sent; // it was overtaken
@@ -232,6 +261,7 @@ function loadCredentials(caFile: string | undefined, credentialFile: string | un
     const ca = caFile ? readFileSync(caFile) : undefined;
     const secret = credentialFile ? readFileSync(credentialFile, 'utf8').trim() : undefined;
     const token = secret && !/\s/.test(secret) ? secret : undefined;
+    if (token && !/^[!-~]+$/.test(token)) throw new Error('a token is printable ASCII');
     const pair = token ? undefined : secret;
     return {tls: {secureContext: createSecureContext({ca, cert: pair, key: pair, minVersion: 'TLSv1.3'})}, token};
   } catch (cause) {

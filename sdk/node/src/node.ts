@@ -1,12 +1,19 @@
 // One node of the cluster: its HTTP/2 connection, and what the client knows of its health.
 import http2 from 'node:http2';
 
+import type {Binding} from './binding.js';
+
 // Times are in milliseconds.
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
+const SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
 const CONNECT_TIMEOUT = 10_000;
+const FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
+const LONGEST_REDIAL = 16_000;
 export const PROBE_INTERVAL = 250;
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
 const NEARBY = 5; // differences in distance well below this do not matter
+
+export const UNNAMED = 'its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster';
 
 export interface Request {
   method: 'GET' | 'PUT' | 'POST';
@@ -17,11 +24,16 @@ export interface Request {
   wait?: number;
   /** Counts the attempts that were sent and not rejected, and so may take effect. */
   inDoubt: number;
+  /** When part of a reply last arrived. */
+  heardAt?: number;
+  answeredBy?: Node;
 }
 
 export interface Response {
   status: number;
   contentType: string | undefined;
+  /** The one that it names, or ''. */
+  cluster: string;
   body: Buffer;
 }
 
@@ -39,9 +51,20 @@ export class Node {
   #distance = Infinity;
   #probes = 0;
   #nextProbe = 0;
+  #redialAt = Infinity;
+  #redialAfter = FIRST_REDIAL;
   #session?: http2.ClientHttp2Session;
 
-  constructor(private readonly address: string, private readonly credentials: Credentials) {}
+  constructor(readonly address: string, private readonly credentials: Credentials, private readonly binding: Binding) {}
+
+  usable(): boolean {
+    return this.up && this.binding.leadsHome(this.address);
+  }
+
+  refused(): void {
+    this.suspect = true;
+    this.#redialAt = Math.min(this.#redialAt, performance.now() + this.#redialAfter);
+  }
 
   cost(): number {
     return (this.#inFlight + 1 + Math.random()) * (this.#distance + NEARBY);
@@ -50,20 +73,46 @@ export class Node {
   probeIfDue(): void {
     const began = performance.now();
     if (this.#session?.closed || this.#session?.destroyed) this.up = false;
-    if ((this.up && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;
+    if ((this.usable() && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;
     this.#nextProbe = Infinity;
     if (!this.#session || this.#session.closed || this.#session.destroyed) this.#connect();
     this.send({method: 'GET', path: '/readyz', inDoubt: 0}, Infinity, response => {
-      this.#nextProbe = performance.now() + PROBE_INTERVAL;
-      if (!response) return this.close();
-      this.up = true;
-      this.suspect = response.status !== 200;
-      this.#distance = Math.min(this.#distance, performance.now() - began);
-      this.#probes++;
+      if (!response || response.cluster) return this.#probed(began, response, true);
+      // A proxy may keep /readyz to itself, but a node names its cluster on any path.
+      this.send({method: 'GET', path: '/v1/', inDoubt: 0}, Infinity, second => this.#probed(began, second && response, !!second?.cluster));
     });
   }
 
+  #probed(began: number, response: Response | undefined, named: boolean): void {
+    const now = performance.now();
+    this.#nextProbe = now + PROBE_INTERVAL;
+    if (!response) return this.close();
+    if (!named) {
+      this.#fail(`status ${response.status}, and ${UNNAMED}`);
+      return this.close();
+    }
+    if (response.status === 200) {
+      this.#redialAt = Infinity;
+      this.#redialAfter = FIRST_REDIAL;
+    } else if (now >= this.#redialAt) { // behind a load balancer, another connection may reach another node
+      this.#redialAfter = Math.min(2 * this.#redialAfter, LONGEST_REDIAL);
+      this.#fail('the node goes on refusing calls');
+      return this.close();
+    }
+    this.up = true;
+    this.suspect = response.status !== 200;
+    this.#distance = Math.min(this.#distance, now - began);
+    this.#probes++;
+  }
+
+  #fail(why: string): void {
+    this.up = false;
+    this.trouble = `${this.address}: ${why}`;
+    this.binding.note(this.address, '');
+  }
+
   #connect(): void {
+    this.#redialAt = Infinity;
     const {tls} = this.credentials;
     this.#session = http2.connect(`${tls ? 'https' : 'http'}://${this.address}`, {...tls, maxSessionMemory: 1024})
       .on('error', () => {}) // each stream reports it
@@ -73,10 +122,11 @@ export class Node {
 
   /** Sends a request, and later calls `ended`, without a response if none came. Returns a function that cancels it. */
   send(request: Request, timeLeft: number, ended: (response?: Response) => void): () => void {
-    const timeout = this.#session?.connecting ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + (request.wait ?? 0);
+    const timeout = this.#session?.connecting ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + (request.wait ?? 0) + Math.floor((request.body?.length ?? 0) / SLOWEST_UPLOAD);
     const headers: http2.OutgoingHttpHeaders = {':method': request.method, ':path': request.path, ...request.headers};
     if (request.body) headers['content-length'] = request.body.length;
     if (this.credentials.token) headers.authorization = `Bearer ${this.credentials.token}`;
+    if (this.binding.cluster) headers['verdict-cluster'] = this.binding.cluster;
     if (timeLeft < timeout) headers['verdict-timeout'] = `${Math.ceil(timeLeft)}ms`;
 
     const load = request.wait ? 0 : 1;
@@ -92,16 +142,26 @@ export class Node {
     const end = (result: Response | Error): void => {
       if (!open) return;
       cancel();
-      if (!(result instanceof Error)) return ended(result);
-      this.up = false;
-      this.trouble = `${this.address}: ${result.message}`;
-      ended();
+      if (result instanceof Error) {
+        this.#fail(result.message);
+        return ended();
+      }
+      if (result.cluster) {
+        this.binding.note(this.address, result.cluster);
+        const {cluster} = this.binding;
+        if (cluster && cluster !== result.cluster) this.trouble = `${this.address} belongs to cluster ${result.cluster}, and this client to ${cluster}`;
+      }
+      ended(result);
     };
     const timer = setTimeout(() => end(new Error('no reply in time')), timeout).unref();
     this.#inFlight += load;
     try {
       stream = this.#session!.request(headers, {endStream: !request.body});
       collect(stream, end);
+      stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
+        request.heardAt = performance.now();
+        if (open) timer.refresh();
+      });
       if (request.body) stream.end(request.body);
     } catch (error) {
       queueMicrotask(() => end(error as Error));
@@ -121,11 +181,19 @@ function collect(stream: http2.ClientHttp2Stream, end: (result: Response | Error
   stream.on('end', () => {
     // Node also ends a stream whose connection broke, and part of a value must never pass for the decision.
     const body = Buffer.concat(chunks);
-    if (head && !stream.rstCode && !stream.destroyed && body.length === Number(head['content-length'] ?? body.length)) {
-      end({status: head[':status']!, contentType: head['content-type'], body});
+    if (head && !stream.rstCode && !stream.destroyed && isWhole(head, body)) {
+      end({status: head[':status']!, contentType: head['content-type'], cluster: `${head['verdict-cluster'] ?? ''}`, body});
     }
   });
   stream.on('close', () => end(CUT_SHORT));
+}
+
+/** A proxy may drop Content-Length, and then end a reply that was cut short as if it were whole. */
+function isWhole(head: http2.IncomingHttpHeaders, body: Buffer): boolean {
+  if (body.length !== Number(head['content-length'] ?? body.length)) return false;
+  if (!head['verdict-cluster']) return true; // it will not count anyway
+  if (head['content-type'] === 'application/octet-stream') return head['verdict-length'] === `${body.length}`;
+  return !head['content-type']?.endsWith('json') || body.at(-1) === 0x0a;
 }
 
 const CUT_SHORT = new Error('the connection or the stream was closed');

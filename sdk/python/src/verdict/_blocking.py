@@ -24,9 +24,14 @@ class Client:
     """
 
     def __init__(
-        self, endpoints: str | Sequence[str] | None = None, *, ca: str | Path | None = None, credential: str | Path | None = None
+        self,
+        endpoints: str | Sequence[str] | None = None,
+        *,
+        ca: str | Path | None = None,
+        credential: str | Path | None = None,
+        cluster: str | None = None,
     ) -> None:
-        self._make_worker = functools.partial(_Worker, endpoints, ca, credential)
+        self._make_worker = functools.partial(_Worker, endpoints, ca, credential, cluster)
         self._workers = {os.getpid(): self._make_worker()}  # a forked process inherits the sockets, but not the thread
 
     @property
@@ -114,8 +119,8 @@ class Client:
 class _Worker:
     """An AsyncClient and the thread of its event loop, which starts at the first call."""
 
-    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None) -> None:
-        self.client = AsyncClient(endpoints, ca=ca, credential=credential)
+    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None, cluster: str | None) -> None:
+        self.client = AsyncClient(endpoints, ca=ca, credential=credential, cluster=cluster)
         self._submitting = threading.RLock()  # a signal handler may call while its own thread holds this
         self._loop: asyncio.AbstractEventLoop | None = None
         self._closed = False

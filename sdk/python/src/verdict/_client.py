@@ -33,14 +33,20 @@ class AsyncClient:
     endpoints: some nodes, as HOST:PORT (VERDICT_ENDPOINTS, or else those of `verdict dev`)
     ca: the file of the authority to trust, which turns TLS on (VERDICT_CA)
     credential: the file with a certificate and its key, or with a token (VERDICT_CREDENTIAL)
+    cluster: the id of the only cluster to take answers from, which is in its cluster file (VERDICT_CLUSTER)
 
     Timeouts are in seconds, and text is sent as UTF-8. Any call may raise Invalid, Denied or Conflict.
     """
 
     def __init__(
-        self, endpoints: str | Sequence[str] | None = None, *, ca: str | Path | None = None, credential: str | Path | None = None
+        self,
+        endpoints: str | Sequence[str] | None = None,
+        *,
+        ca: str | Path | None = None,
+        credential: str | Path | None = None,
+        cluster: str | None = None,
     ) -> None:
-        self._cluster = Cluster(endpoints, ca, credential)
+        self._cluster = Cluster(endpoints, ca, credential, cluster)
 
     async def __aenter__(self) -> "AsyncClient":
         return self
@@ -133,6 +139,8 @@ class AsyncClient:
                     if not isinstance(result, VerdictError) and "problem" in result:
                         result = error_of(result["problem"])
                         rejections = not isinstance(result, Unavailable)
+                        if not rejections and request.answered_by:
+                            request.answered_by.refused()
                     results[i] = result
                     in_doubt[i] |= request.in_doubt > rejections
             if pending := [i for i in pending if isinstance(results[i], Unavailable)]:

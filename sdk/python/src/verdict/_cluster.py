@@ -16,12 +16,15 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from ._http2 import Connection, Response
+from ._binding import Binding
+from ._http2 import Connection, Response, connect
 from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 
 # Times are in seconds.
 _ATTEMPT_TIMEOUT = 3.0  # a running node answers within 2 s
+_SLOWEST_UPLOAD = 128_000  # bytes a second, for which an attempt is given more time
 _CONNECT_TIMEOUT = 10.0
+_FIRST_REDIAL, _LONGEST_REDIAL = 2.0, 16.0  # how long a connection is kept to a node that cannot serve
 _PROBE_INTERVAL = 0.25  # also the longest pause before a call looks for a node again
 _DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about distance
 _NEARBY = 0.005  # differences in distance well below this do not matter
@@ -29,6 +32,8 @@ _MIN_HEDGE_DELAY = 0.025
 _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
+
+_UNNAMED = "its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster"
 
 LIST_PATH = "/v1/decisions"
 _DEV_ENDPOINTS = "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404"
@@ -43,6 +48,11 @@ class Request:
     body: bytes = b""
     wait: float = 0  # how long the node may hold it
     in_doubt: int = 0  # attempts that were sent and not rejected, and so may take effect
+    heard_at: float = -math.inf  # when part of a reply last arrived
+    answered_by: "_Node | None" = None
+
+    def heard(self) -> None:
+        self.heard_at = monotonic()
 
 
 def _problem_in(response: Response) -> dict[str, Any]:
@@ -66,6 +76,15 @@ def error_of(problem: dict[str, Any]) -> VerdictError:
     return Denied(detail) if status in (401, 403) else Invalid(detail)
 
 
+def _refuses_every_call(batch: Response) -> bool:
+    try:
+        return batch.body.startswith(b'{"results":[{"problem"') and all(
+            isinstance(error_of(result["problem"]), Unavailable) for result in json.loads(batch.body)["results"]
+        )
+    except (ValueError, LookupError, TypeError):
+        return False
+
+
 def pause_after(elapsed: float) -> float:
     """Return how long a call should pause before it tries again. That grows with its age."""
     return 0.001 + min(elapsed / 2, _PROBE_INTERVAL) * random.uniform(0.5, 1)
@@ -83,8 +102,9 @@ class _Pace:
 
 
 class _Node:
-    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, token: str | None) -> None:
+    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, token: str | None, binding: Binding) -> None:
         self.address = f"{host}:{port}"
+        self._binding = binding
         self.up = False  # it answered the last probe, and no connection has broken since
         self.suspect = False
         self.in_flight = 0
@@ -98,6 +118,14 @@ class _Node:
         self._probing: asyncio.Task[None] | None = None
         self._probes = 0
         self._next_probe = 0.0
+        self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
+
+    def usable(self) -> bool:
+        return self.up and self._binding.leads_home(self.address)
+
+    def refused(self) -> None:
+        self.suspect = True
+        self._redial_at = min(self._redial_at, monotonic() + self._redial_after)
 
     def cost(self) -> float:
         return (self.in_flight + 1 + random.random()) * (self.distance + _NEARBY)
@@ -107,7 +135,9 @@ class _Node:
         headers = [(":method", request.method), (":path", request.path), *self._headers, *request.headers]
         if request.method != "GET":
             headers.append(("content-length", str(len(request.body))))
-        timeout = _ATTEMPT_TIMEOUT + request.wait
+        if self._binding.cluster:
+            headers.append(("verdict-cluster", self._binding.cluster))
+        timeout = _ATTEMPT_TIMEOUT + request.wait + len(request.body) / _SLOWEST_UPLOAD
         if time_left < timeout:
             headers.append(("verdict-timeout", f"{math.ceil(time_left * 1000)}ms"))
         load = 0 if request.wait else 1
@@ -115,17 +145,23 @@ class _Node:
 
         def ended(reply: "asyncio.Future[Response]") -> None:
             self.in_flight -= load
-            if not reply.cancelled() and (error := reply.exception()):
+            if reply.cancelled():
+                return
+            if error := reply.exception():
                 self._fail(error)
+            elif cluster := reply.result().cluster:
+                self._binding.note(self.address, cluster)
+                if self._binding.cluster not in ("", cluster):
+                    self.trouble = f"{self.address} belongs to cluster {cluster}, and this client to {self._binding.cluster}"
 
-        reply = self._connection.request(headers, request.body, timeout)
+        reply = self._connection.request(headers, request.body, timeout, request.heard)
         reply.add_done_callback(ended)
         return reply
 
     def probe_if_due(self) -> None:
         if self._connection and self._connection.closed:
             self.up = False
-        if (not self.up or self.suspect or self._probes < _DISTANCE_PROBES) and monotonic() >= self._next_probe:
+        if (not self.usable() or self.suspect or self._probes < _DISTANCE_PROBES) and monotonic() >= self._next_probe:
             self._next_probe = math.inf
             self._probing = asyncio.create_task(self._probe())
 
@@ -133,13 +169,21 @@ class _Node:
         began = monotonic()
         try:
             if not self._connection or self._connection.closed:
-                dial = asyncio.get_running_loop().create_connection(Connection, self._host, self._port, ssl=self._tls)
-                _, self._connection = await asyncio.wait_for(dial, _CONNECT_TIMEOUT)
+                self._redial_at = math.inf
+                self._connection = await asyncio.wait_for(connect(self._host, self._port, self._tls), _CONNECT_TIMEOUT)
             response = await self.send(Request("GET", "/readyz"))
+            # A proxy may keep /readyz to itself, but a node names its cluster on any path.
+            if not response.cluster and not (await self.send(Request("GET", "/v1/"))).cluster:
+                raise ConnectionError(f"status {response.status}, and {_UNNAMED}")
+            if response.status == 200:
+                self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
+            elif monotonic() >= self._redial_at:  # behind a load balancer, another connection may reach another node
+                self._redial_after = min(2 * self._redial_after, _LONGEST_REDIAL)
+                raise ConnectionError("the node goes on refusing calls")
             self.up, self.suspect = True, response.status != 200
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
-        except (OSError, asyncio.TimeoutError) as error:
+        except Exception as error:  # such as a name that cannot be encoded, or a thread that cannot start
             self._fail(error)
             if self._connection:
                 self._connection.close("the node stopped answering")
@@ -148,6 +192,7 @@ class _Node:
 
     def _fail(self, error: BaseException) -> None:
         self.up, self.trouble = False, f"{self.address}: {str(error) or 'no connection in time'}"
+        self._binding.note(self.address, "")
 
     async def close(self) -> None:
         if self._probing:
@@ -158,7 +203,7 @@ class _Node:
 
 
 class Cluster:
-    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None) -> None:
+    def __init__(self, endpoints: str | Sequence[str] | None, ca: str | Path | None, credential: str | Path | None, pin: str | None) -> None:
         if endpoints is None:
             endpoints = os.environ.get("VERDICT_ENDPOINTS") or _DEV_ENDPOINTS
         listed = endpoints.replace(",", " ").split() if isinstance(endpoints, str) else endpoints
@@ -168,7 +213,9 @@ class Cluster:
         ca, credential = ca or os.environ.get("VERDICT_CA"), credential or os.environ.get("VERDICT_CREDENTIAL")
         secure = ca or credential or any(match[1] == "https://" for match in found)
         tls, token = _load_tls(ca, credential) if secure else (None, None)
-        self._nodes = [_Node(match[2], int(match[3]), tls, token) for match in found]
+        addresses = dict.fromkeys((match[2], int(match[3])) for match in found)
+        self.binding = Binding(len(addresses), pin or os.environ.get("VERDICT_CLUSTER") or "")
+        self._nodes = [_Node(host, port, tls, token, self.binding) for host, port in addresses]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.closed = False
 
@@ -183,13 +230,16 @@ class Cluster:
         return _Call(self, self._paces[kind], request, deadline).answer
 
     def choose(self, tried: Counter[_Node]) -> _Node | None:
+        self.binding.choose_if_due()
         for node in self._nodes:
             node.probe_if_due()
-        up = [node for node in self._nodes if node.up]
+        up = [node for node in self._nodes if node.usable() and not self.binding.trouble]
         return min(up, key=lambda node: (tried[node], node.suspect, node.cost())) if up else None
 
     def trouble(self) -> str:
-        return "the client is closed" if self.closed else next((n.trouble for n in self._nodes if not n.up), "no reply in time")
+        if self.closed:
+            return "the client is closed"
+        return next((node.trouble for node in self._nodes if not node.usable()), "no reply in time")
 
 
 class _Call:
@@ -214,7 +264,7 @@ class _Call:
             return
         now = monotonic()
         # After a rejection, only the attempts still open can show that nothing is left in doubt.
-        if now >= self._deadline or self._cluster.closed or (self._rejection and not self._open):
+        if not now < self._deadline or self._cluster.closed or (self._rejection and not self._open):
             return self.answer.set_exception(self._rejection or self._refusal or Unavailable(self._cluster.trouble()))
         if self._rejection:
             self._due = math.inf
@@ -226,7 +276,11 @@ class _Call:
 
     def _attempt(self, now: float) -> None:
         node = self._cluster.choose(self._tried)
-        if not node or (now < self._free and self._pace.budget < 1):
+        if self._cluster.binding.trouble:
+            self._rejection, self._due = Invalid(self._cluster.binding.trouble), now
+            return
+        arriving = self._open and now < self._request.heard_at + _PROBE_INTERVAL  # a hedge would only share the link with it
+        if not node or arriving or (now < self._free and self._pace.budget < 1):
             self._due = now + pause_after(now - self._began)
             return
         if now < self._free:
@@ -246,22 +300,39 @@ class _Call:
         node, sent = self._open.pop(reply)
         if reply.exception():
             self._due = self._free = 0
-        elif (response := reply.result()).status in (200, 201):
-            self._answered(response, sent)
-        elif (problem := _problem_in(response))["type"] == "urn:verdict:problem:undecided":
-            self._answered(None, sent)
+        else:
+            self._met(reply.result(), node, sent)
+        self._step()
+
+    def _met(self, response: Response, node: _Node, sent: float) -> None:
+        binding = self._cluster.binding
+        problem = None if response.status in (200, 201) else _problem_in(response)
+        if binding.trouble or response.cluster not in ("", binding.cluster):
+            self._request.in_doubt -= response.status == 421
+            self._due = self._free = 0
+        elif problem is None or problem["type"] == "urn:verdict:problem:undecided":
+            if not response.cluster:
+                self._refused(Unavailable(f"{node.address}: {_UNNAMED}"), node)
+            elif self._open and self._request.method == "POST" and _refuses_every_call(response):
+                node.refused()  # being quick to refuse must not beat a node that may yet serve them
+            else:
+                self._answered(None if problem else response, node, sent)
         elif isinstance(error := error_of(problem), Conflict):
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
-            now = monotonic()
-            self._refusal, node.suspect = error, True
-            self._due, self._free = now + pause_after(now - self._began), min(self._free, now + random.uniform(1, 2))
+            self._refused(error, node)
         else:
             self._rejection = error
             self._request.in_doubt -= 1
-        self._step()
 
-    def _answered(self, response: Response | None, sent: float) -> None:
+    def _refused(self, error: VerdictError, node: _Node) -> None:
+        now = monotonic()
+        self._refusal = error
+        node.refused()
+        self._due, self._free = now + pause_after(now - self._began), min(self._free, now + random.uniform(1, 2))
+
+    def _answered(self, response: Response | None, node: _Node, sent: float) -> None:
+        self._request.answered_by = node
         self.answer.set_result(response)
         if not self._request.wait:
             self._pace.latencies.append(monotonic() - sent)
@@ -282,7 +353,9 @@ def _load_tls(ca: str | Path | None, credential: str | Path | None) -> tuple[ssl
         tls.minimum_version = ssl.TLSVersion.TLSv1_3
         tls.set_alpn_protocols(["h2"])
         if credential:
-            if len(words := Path(credential).read_text().split()) == 1:
+            if len(words := Path(credential).read_text("utf-8-sig").split()) == 1:
+                if not re.fullmatch("[!-~]+", words[0]):
+                    raise ValueError("a token is printable ASCII")
                 return tls, words[0]
             tls.load_cert_chain(credential)
         return tls, None

@@ -1,6 +1,13 @@
 """One HTTP/2 connection, on asyncio and the h2 library."""
 import asyncio
+import concurrent.futures
+import contextlib
 import functools
+import ipaddress
+import socket
+import ssl
+import threading
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, cast
 
@@ -17,7 +24,17 @@ _CANCEL = 8  # the error code of a stream that is no longer needed
 class Response:
     status: int = 0
     content_type: bytes = b""
+    cluster: str = ""  # the one that it names
+    value_length: bytes = b""
     body: bytearray = field(default_factory=bytearray)
+
+    def is_whole(self) -> bool:
+        """h2 checks Content-Length, but a proxy may drop that, and then end a reply that was cut short as if it were whole."""
+        if not self.cluster:
+            return True  # it will not count anyway
+        if self.content_type == b"application/octet-stream":
+            return self.value_length == b"%d" % len(self.body)
+        return not self.content_type.endswith(b"json") or self.body.endswith(b"\n")
 
 
 @dataclass
@@ -25,6 +42,9 @@ class _Stream:
     headers: list[tuple[str, str]]
     unsent: memoryview
     done: "asyncio.Future[Response]"
+    heard: Callable[[], None]
+    timer: asyncio.TimerHandle | None = None
+    heard_at: float = 0
     response: Response = field(default_factory=Response)
     id: int = 0  # until its headers are sent
 
@@ -43,14 +63,23 @@ class Connection(asyncio.Protocol):
         self._sending: list[_Stream] = []  # those with headers or a body still to send, oldest first
         self._flush_due = False
 
-    def request(self, headers: list[tuple[str, str]], body: bytes, timeout: float) -> "asyncio.Future[Response]":
-        """Send a request. The future fails with an OSError, and cancelling it resets the stream."""
-        stream = _Stream(headers, memoryview(body), self._loop.create_future())
-        timer = self._loop.call_later(timeout, _fail, stream, TimeoutError("no reply in time"))
-        stream.done.add_done_callback(lambda _: self._forget(stream, timer))
+    def request(self, headers: list[tuple[str, str]], body: bytes, timeout: float, heard: Callable[[], None]) -> "asyncio.Future[Response]":
+        """Send a request. The future fails with an OSError, and cancelling it resets the stream.
+
+        The timeout is for silence, so a long reply may take its time. `heard` is called as each part of that arrives.
+        """
+        stream = _Stream(headers, memoryview(body), self._loop.create_future(), heard, heard_at=self._loop.time())
+        self._watch(stream, timeout)
+        stream.done.add_done_callback(lambda _: self._forget(stream))
         self._sending.append(stream)
         self._flush_soon()
         return stream.done
+
+    def _watch(self, stream: _Stream, timeout: float) -> None:
+        if (left := stream.heard_at + timeout - self._loop.time()) > 0:
+            stream.timer = self._loop.call_later(left, self._watch, stream, timeout)
+        else:
+            _fail(stream, TimeoutError("no reply in time"))
 
     def close(self, why: str) -> None:
         self.closed = True
@@ -86,15 +115,22 @@ class Connection(asyncio.Protocol):
             headers = dict(event.headers)
             stream.response.status = int(headers[b":status"])
             stream.response.content_type = headers.get(b"content-type", b"")
+            stream.response.cluster = headers.get(b"verdict-cluster", b"").decode("latin-1")
+            stream.response.value_length = headers.get(b"verdict-length", b"")
         elif isinstance(event, h2.events.DataReceived):
             stream.response.body += event.data
+            stream.heard_at = self._loop.time()
+            stream.heard()
+        elif isinstance(event, h2.events.StreamEnded) and not stream.response.is_whole():
+            _fail(stream, ConnectionError("the reply was cut short"))
         elif isinstance(event, h2.events.StreamEnded):
             stream.done.set_result(stream.response)
         elif isinstance(event, h2.events.StreamReset):
             _fail(stream, ConnectionError("the server reset the stream"))
 
-    def _forget(self, stream: _Stream, timer: asyncio.TimerHandle) -> None:
-        timer.cancel()
+    def _forget(self, stream: _Stream) -> None:
+        if stream.timer:
+            stream.timer.cancel()
         self._open.pop(stream.id, None)
         state = self._h2.streams.get(stream.id)
         if state is not None and not state.closed and not self.closed:
@@ -133,6 +169,35 @@ class Connection(asyncio.Protocol):
             part, stream.unsent = stream.unsent[:room], stream.unsent[room:]
             self._h2.send_data(stream.id, bytes(part), end_stream=not stream.unsent)
         return True
+
+
+async def connect(host: str, port: int, tls: ssl.SSLContext | None) -> Connection:
+    """Connect to the first of the host's addresses that will have it."""
+    failure = OSError("the host has no address")
+    for address in await _resolve(host):
+        try:
+            dial = asyncio.get_running_loop().create_connection(Connection, address, port, ssl=tls, server_hostname=host if tls else None)
+            return (await dial)[1]
+        except OSError as error:
+            failure = error
+    raise failure
+
+
+async def _resolve(host: str) -> list[str]:
+    """Look a name up on a thread of its own. asyncio would use an executor, which takes no work once the main thread has ended."""
+    with contextlib.suppress(ValueError):
+        return [str(ipaddress.ip_address(host))]
+    found: concurrent.futures.Future[list[str]] = concurrent.futures.Future()
+
+    def look_up() -> None:
+        if found.set_running_or_notify_cancel():
+            try:
+                found.set_result([str(info[4][0]) for info in socket.getaddrinfo(host, None, type=socket.SOCK_STREAM)])
+            except Exception as error:
+                found.set_exception(error)
+
+    threading.Thread(target=look_up, name="verdict resolver", daemon=True).start()
+    return await asyncio.wrap_future(found)
 
 
 def _fail(stream: _Stream, error: OSError) -> None:

@@ -48,7 +48,7 @@ final class Batch {
         for (int size = 0; end < calls.size() && end - start < MAX_CALLS && size < MAX_CHARS; end++) {
           size += calls.get(end).json.length();
         }
-        ask(limit, calls.subList(start, end));
+        ask(cluster, limit, calls.subList(start, end));
       }
       calls = calls.stream().filter(call -> call.error instanceof Unavailable).toList();
       double pause = Cluster.pauseAfter(Cluster.now() - began);
@@ -59,7 +59,7 @@ final class Batch {
     }
   }
 
-  private static void ask(Cluster.Limit limit, List<Call> calls) {
+  private static void ask(Cluster cluster, Cluster.Limit limit, List<Call> calls) {
     byte[] body = calls.stream().map(call -> call.json).collect(Collectors.joining(",", "{\"calls\":[", "]}")).getBytes(UTF_8);
     Reply reply = VerdictClient.block(limit, limit.ask(new Request("POST", "/v2/batch", Map.of("Content-Type", "application/json"), body, 0)));
     try {
@@ -70,6 +70,9 @@ final class Batch {
       for (int i = 0; i < calls.size(); i++) {
         settle(calls.get(i), (Map<?, ?>) results.get(i), reply.inDoubt());
       }
+      if (calls.stream().anyMatch(call -> call.error instanceof Unavailable)) {
+        cluster.thread.execute(reply.node()::refused);
+      }
     } catch (RuntimeException e) {
       for (Call call : calls) {
         call.error = e instanceof VerdictException error ? error : Cluster.notVerdict();
@@ -78,9 +81,23 @@ final class Batch {
     }
   }
 
+  static boolean refusesEveryCall(byte[] body) {
+    try {
+      return new String(body, 0, Math.min(body.length, 32), UTF_8).startsWith("{\"results\":[{\"problem\"")
+          && ((List<?>) Json.parse(new String(body, UTF_8)).get("results")).stream()
+              .allMatch(result -> ((Map<?, ?>) result).get("problem") instanceof Map<?, ?> problem && errorOf(problem) instanceof Unavailable);
+    } catch (RuntimeException e) {
+      return false;
+    }
+  }
+
+  private static VerdictException errorOf(Map<?, ?> problem) {
+    return new Problem((String) problem.get("type"), ((Double) problem.get("status")).intValue(), (String) problem.get("detail")).error();
+  }
+
   private static void settle(Call call, Map<?, ?> result, int attemptsInDoubt) {
     if (result.get("problem") instanceof Map<?, ?> problem) {
-      call.error = new Problem((String) problem.get("type"), ((Double) problem.get("status")).intValue(), (String) problem.get("detail")).error();
+      call.error = errorOf(problem);
       call.inDoubt |= attemptsInDoubt > (call.error instanceof Unavailable ? 0 : 1);
     } else {
       call.error = null;

@@ -31,7 +31,7 @@ final class Cluster {
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double RETRY_BUDGET = 50;
   private static final double RETRY_SHARE = 0.1;
-  private static final double NEVER = Double.POSITIVE_INFINITY;
+  static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
   final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(1, task -> {
@@ -40,10 +40,12 @@ final class Cluster {
     return daemon;
   });
   volatile boolean closed;
+  final Binding binding;
   private final List<Node> nodes;
   private final Map<String, Pace> paces = new HashMap<>();
 
-  Cluster(List<String> addresses, Credentials credentials) {
+  Cluster(List<String> addresses, Credentials credentials, String pin) {
+    binding = new Binding(addresses.size(), pin);
     nodes = addresses.stream().map(address -> new Node(this, address, credentials)).toList();
     thread.setRemoveOnCancelPolicy(true);
     thread.setKeepAliveTime(10, TimeUnit.SECONDS);
@@ -81,8 +83,12 @@ final class Cluster {
     CompletableFuture<Reply> ask(Request request) {
       var reply = new CompletableFuture<Reply>();
       thread.execute(() -> {
-        call = new Call(request, this, reply);
-        call.step();
+        try {
+          call = new Call(request, this, reply);
+          call.step();
+        } catch (RuntimeException | Error e) {
+          reply.completeExceptionally(e);
+        }
       });
       return reply;
     }
@@ -96,8 +102,9 @@ final class Cluster {
   /**
    * How a request ended: with a response, with an error, or with neither if the slot is undecided.
    * {@code inDoubt} counts the attempts that were sent and not rejected, and so may take effect.
+   * {@code node} sent the response.
    */
-  record Reply(HttpResponse<byte[]> response, VerdictException error, int inDoubt) {
+  record Reply(HttpResponse<byte[]> response, VerdictException error, int inDoubt, Node node) {
     /** Keeps a page that a proxy serves with status 200 from passing for a decision. */
     byte[] body(String contentType) {
       if (error != null) {
@@ -176,6 +183,8 @@ final class Cluster {
     private double due; // when the next attempt is made
     private double free; // until then, it must be paid for from the budget
     private int inDoubt;
+    private volatile double heardAt = -NEVER; // when part of a reply last arrived
+    private Node answeredBy;
     private VerdictException refusal;
     private VerdictException rejection;
     private Future<?> timer = CompletableFuture.completedFuture(null);
@@ -189,10 +198,23 @@ final class Cluster {
       pace.budget = Math.min(pace.budget + RETRY_SHARE, RETRY_BUDGET);
     }
 
-    void step() {
-      if (reply.isDone()) {
-        return;
+    /** The executor would swallow an exception, and no timer would be left to end the call. */
+    private void guard(Runnable work) {
+      try {
+        if (!reply.isDone()) {
+          work.run();
+        }
+      } catch (RuntimeException | Error e) {
+        inDoubt++; // it may have come after an attempt was sent, and before that was counted
+        finish(null, new Unavailable("the client has failed: " + e));
       }
+    }
+
+    void step() {
+      guard(this::advance);
+    }
+
+    private void advance() {
       double now = now();
       // After a rejection, only the attempts still open can show that nothing is left in doubt.
       if (now >= limit.deadline || limit.aborted || closed || rejection != null && open.isEmpty()) {
@@ -212,13 +234,14 @@ final class Cluster {
       if (closed || limit.aborted) {
         return closed ? "the client is closed" : "the call was interrupted";
       }
-      return nodes.stream().filter(node -> !node.up).map(node -> node.trouble).findFirst().orElse("no reply in time");
+      return nodes.stream().filter(node -> !node.usable()).map(node -> node.trouble).findFirst().orElse("no reply in time");
     }
 
     private Node choose() {
       record Rank(Node node, int tries, boolean suspect, double cost) {}
+      binding.chooseIfDue();
       nodes.forEach(Node::probeIfDue);
-      return nodes.stream().filter(node -> node.up)
+      return nodes.stream().filter(Node::usable)
           .map(node -> new Rank(node, tried.getOrDefault(node, 0), node.suspect, node.cost()))
           .min(Comparator.comparingInt(Rank::tries).thenComparing(Rank::suspect).thenComparingDouble(Rank::cost))
           .map(Rank::node).orElse(null);
@@ -226,7 +249,13 @@ final class Cluster {
 
     private void attempt(double now) {
       Node node = choose();
-      if (node == null || now < free && pace.budget < 1) {
+      if (binding.trouble != null) {
+        rejection = new Invalid(binding.trouble);
+        due = now;
+        return;
+      }
+      boolean arriving = !open.isEmpty() && now < heardAt + Node.PROBE_INTERVAL; // a hedge would only share the link with it
+      if (node == null || arriving || now < free && pace.budget < 1) {
         due = now + pauseAfter(now - began);
         return;
       }
@@ -240,38 +269,45 @@ final class Cluster {
       }
       var attempt = new Attempt();
       attempt.node = node;
-      attempt.cancel = node.send(request, limit.deadline - now, response -> ended(attempt, response));
+      attempt.cancel = node.send(request, limit.deadline - now, () -> heardAt = now(), response -> guard(() -> ended(attempt, response)));
       open.add(attempt);
       tried.merge(node, 1, Integer::sum);
       inDoubt++;
     }
 
     private void ended(Attempt attempt, HttpResponse<byte[]> response) {
-      if (reply.isDone()) {
-        return;
-      }
       open.remove(attempt);
       if (response == null) {
         due = free = 0;
-      } else if (response.statusCode() == 200 || response.statusCode() == 201) {
-        answered(attempt, response);
       } else {
-        met(attempt, Problem.in(response));
+        met(attempt, response);
       }
       step();
     }
 
-    private void met(Attempt attempt, Problem problem) {
-      if (problem.type.equals("urn:verdict:problem:undecided")) {
-        answered(attempt, null);
+    private void met(Attempt attempt, HttpResponse<byte[]> response) {
+      String named = Node.clusterOf(response);
+      if (binding.trouble != null || !named.isEmpty() && !named.equals(binding.cluster)) {
+        inDoubt -= response.statusCode() == 421 ? 1 : 0;
+        due = free = 0;
         return;
       }
-      VerdictException error = problem.error();
+      Problem problem = response.statusCode() == 200 || response.statusCode() == 201 ? null : Problem.in(response);
+      boolean isAnswer = problem == null || problem.type.equals("urn:verdict:problem:undecided");
+      if (isAnswer && !named.isEmpty()) {
+        if (!open.isEmpty() && request.method().equals("POST") && Batch.refusesEveryCall(response.body())) {
+          attempt.node.refused(); // being quick to refuse must not beat a node that may yet serve them
+        } else {
+          answered(attempt, problem == null ? response : null);
+        }
+        return;
+      }
+      VerdictException error = isAnswer ? new Unavailable(attempt.node.address + ": " + Node.UNNAMED) : problem.error();
       if (error instanceof Conflict) {
         finish(null, error);
       } else if (error instanceof Unavailable) {
         refusal = error;
-        attempt.node.suspect = true;
+        attempt.node.refused();
         due = now() + pauseAfter(now() - began);
         free = Math.min(free, now() + 1000 * (1 + Math.random()));
       } else {
@@ -281,6 +317,7 @@ final class Cluster {
     }
 
     private void answered(Attempt attempt, HttpResponse<byte[]> response) {
+      answeredBy = attempt.node;
       if (request.hold() == 0) {
         pace.observe(now() - attempt.sent);
         open.forEach(other -> other.node.suspect |= other.sent < attempt.sent); // it was overtaken
@@ -293,7 +330,7 @@ final class Cluster {
       if (request.hold() > 0) { // other attempts stay open, to count against a silent node
         open.forEach(attempt -> attempt.cancel.run());
       }
-      reply.complete(new Reply(response, error, inDoubt));
+      reply.complete(new Reply(response, error, inDoubt, answeredBy));
     }
   }
 }

@@ -26,8 +26,11 @@ record Credentials(SSLContext tls, String token) {
   /** Reads the files that {@code verdict certs} writes. Either may be null. */
   static Credentials load(Path ca, Path credential) {
     try {
-      String secret = credential == null ? null : Files.readString(credential).strip();
+      String secret = credential == null ? null : Files.readString(credential).replaceFirst("^\\uFEFF", "").strip();
       String token = secret != null && secret.matches("\\S+") ? secret : null;
+      if (token != null && !token.matches("[!-~]+")) {
+        throw new IOException("a token is printable ASCII");
+      }
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
       tls.init(secret == null || token != null ? null : identity(secret), ca == null ? null : trust(Files.readString(ca)), null);
       return new Credentials(tls, token);

@@ -1,19 +1,23 @@
 package io.github.verdictproject.client;
 
+import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
 
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
 /** One node of the cluster: its connection, and what the client knows of its health. Only the cluster's thread uses it. */
@@ -21,26 +25,34 @@ final class Node {
   // Times are in milliseconds.
   private static final long ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
   private static final long CONNECT_TIMEOUT = 10_000; // a new JVM that is short of processor time needs seconds
+  private static final long SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
+  private static final double FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
+  private static final double LONGEST_REDIAL = 16_000;
   static final long PROBE_INTERVAL = 250;
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
   private static final double NEARBY = 5; // differences in distance well below this do not matter
 
+  static final String UNNAMED =
+      "its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster";
+
   /** The node may hold a request for {@code hold}. A GET has a null body. */
   record Request(String method, String path, Map<String, String> headers, byte[] body, long hold) {}
 
+  final String address;
   boolean up; // it answered the last probe, and no connection has broken since
   boolean suspect;
   String trouble = "no node has answered";
 
   private final Cluster cluster;
-  private final String address;
   private final Credentials credentials;
-  private final Set<CompletableFuture<?>> exchanges = new HashSet<>();
+  private final Set<Exchange> exchanges = new HashSet<>();
   private HttpClient http;
   private int inFlight;
   private int probes; // that were answered on this HttpClient
   private double distance = Double.POSITIVE_INFINITY;
   private double nextProbe;
+  private double redialAt = NEVER;
+  private double redialAfter = FIRST_REDIAL;
 
   Node(Cluster cluster, String address, Credentials credentials) {
     this.cluster = cluster;
@@ -52,32 +64,142 @@ final class Node {
     return (inFlight + 1 + Math.random()) * (distance + NEARBY);
   }
 
+  boolean usable() {
+    return up && cluster.binding.leadsHome(address);
+  }
+
+  void refused() {
+    suspect = true;
+    redialAt = Math.min(redialAt, now() + redialAfter);
+  }
+
   void probeIfDue() {
     double began = now();
-    if (up && !suspect && probes >= DISTANCE_PROBES || began < nextProbe) {
+    if (usable() && !suspect && probes >= DISTANCE_PROBES || began < nextProbe) {
       return;
     }
-    nextProbe = Double.POSITIVE_INFINITY;
+    nextProbe = NEVER;
+    probe("/readyz", response -> {
+      if (response == null || !clusterOf(response).isEmpty()) {
+        probed(began, response, true);
+      } else { // a proxy may keep /readyz to itself, but a node names its cluster on any path
+        probe("/v1/", second -> probed(began, second == null ? null : response, second != null && !clusterOf(second).isEmpty()));
+      }
+    });
+  }
+
+  private void probe(String path, Consumer<HttpResponse<byte[]>> ended) {
+    send(new Request("GET", path, Map.of(), null, 0), NEVER, () -> {}, ended);
+  }
+
+  private void probed(double began, HttpResponse<byte[]> response, boolean named) {
+    nextProbe = now() + PROBE_INTERVAL;
+    if (response != null && !named) {
+      fail("status " + response.statusCode() + ", and " + UNNAMED);
+    } else if (response != null) {
+      up = true;
+      suspect = response.statusCode() != 200;
+      distance = Math.min(distance, now() - began);
+      probes++;
+    }
+    if (up && !suspect) {
+      redialAt = NEVER;
+      redialAfter = FIRST_REDIAL;
+    } else if (response == null && now() - began >= ATTEMPT_TIMEOUT) {
+      close(); // the JDK replaces a connection that breaks, but not one that is silent
+    } else if (now() >= redialAt) { // behind a load balancer, another connection may reach another node
+      redialAfter = Math.min(2 * redialAfter, LONGEST_REDIAL);
+      close();
+    } else if (!up) { // the HttpClient itself may have died
+      redialAt = Math.min(redialAt, now() + redialAfter);
+    }
+  }
+
+  private void fail(String why) {
+    up = false;
+    trouble = address + ": " + why;
+    cluster.binding.note(address, "");
+  }
+
+  /** Returns the cluster that a response names, or "". */
+  static String clusterOf(HttpResponse<byte[]> response) {
+    return response.headers().firstValue("Verdict-Cluster").orElse("");
+  }
+
+  /**
+   * In HTTP/2 the JDK does not hold a body to its Content-Length. A proxy may also drop that, and then end a reply that
+   * was cut short as if it were whole.
+   */
+  private static boolean isWhole(HttpResponse<byte[]> response) {
+    byte[] body = response.body();
+    String length = Integer.toString(body.length);
+    String type = response.headers().firstValue("Content-Type").orElse("");
+    if (!response.headers().firstValue("Content-Length").orElse(length).equals(length)) {
+      return false;
+    }
+    if (clusterOf(response).isEmpty()) {
+      return true; // it will not count anyway
+    }
+    if (type.equals("application/octet-stream")) {
+      return response.headers().firstValue("Verdict-Length").orElse("").equals(length);
+    }
+    return !type.endsWith("json") || body.length > 0 && body[body.length - 1] == '\n';
+  }
+
+  /**
+   * Sends a request, and later calls {@code ended}, with null if no whole response came. As each part of one arrives,
+   * {@code heard} is called on any thread. Returns what cancels the request.
+   */
+  Runnable send(Request request, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
+    long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
+    var exchange = new Exchange(heard);
+    try {
+      exchange.response = http().sendAsync(build(request, timeLeft < timeout ? timeLeft : NEVER), head -> exchange.body());
+    } catch (RuntimeException | Error e) { // such as when no file descriptor is free
+      exchange.response = CompletableFuture.failedFuture(e);
+    }
+    exchange.cancelAfterSilence(timeout);
+    int load = request.hold > 0 ? 0 : 1;
+    inFlight += load;
+    exchanges.add(exchange);
+    exchange.response.whenCompleteAsync((response, error) -> {
+      inFlight -= load;
+      exchange.timer.cancel(false);
+      if (exchanges.remove(exchange)) {
+        ended.accept(check(response, error));
+      }
+    }, cluster.thread);
+    return () -> {
+      exchanges.remove(exchange);
+      exchange.response.cancel(true);
+    };
+  }
+
+  private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable error) {
+    if (error != null || !isWhole(response)) {
+      fail(error == null ? "the reply was cut short" : String.valueOf(error instanceof CompletionException ? error.getCause() : error));
+      return null;
+    }
+    String named = clusterOf(response);
+    if (!named.isEmpty()) {
+      cluster.binding.note(address, named);
+      if (!cluster.binding.cluster.isEmpty() && !named.equals(cluster.binding.cluster)) {
+        trouble = address + " belongs to cluster " + named + ", and this client to " + cluster.binding.cluster;
+      }
+    }
+    return response;
+  }
+
+  private HttpClient http() {
     if (http == null) {
       // In plain text the JDK reaches HTTP/2 only by an upgrade, which nodes do not offer.
       var builder = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).connectTimeout(Duration.ofMillis(CONNECT_TIMEOUT));
       http = (credentials.tls() == null ? builder.version(HttpClient.Version.HTTP_1_1) : builder.sslContext(credentials.tls())).build();
     }
-    send(new Request("GET", "/readyz", Map.of(), null, 0), Double.POSITIVE_INFINITY, response -> {
-      nextProbe = now() + PROBE_INTERVAL;
-      if (response != null) {
-        up = true;
-        suspect = response.statusCode() != 200;
-        distance = Math.min(distance, now() - began);
-        probes++;
-      } else if (now() - began >= ATTEMPT_TIMEOUT) {
-        close(); // the JDK replaces a connection that breaks, but not one that is silent
-      }
-    });
+    return http;
   }
 
-  /** Sends a request, and later calls {@code ended}, with null if no response came. Returns what cancels it. */
-  Runnable send(Request request, double timeLeft, Consumer<HttpResponse<byte[]>> ended) {
+  private HttpRequest build(Request request, double timeLeft) {
     var builder = HttpRequest.newBuilder(URI.create((credentials.tls() == null ? "http://" : "https://") + address + request.path));
     if (request.body != null) {
       builder.method(request.method, BodyPublishers.ofByteArray(request.body));
@@ -86,38 +208,51 @@ final class Node {
     if (credentials.token() != null) {
       builder.header("Authorization", "Bearer " + credentials.token());
     }
-    long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold;
-    if (timeLeft < timeout) {
+    if (!cluster.binding.cluster.isEmpty()) {
+      builder.header("Verdict-Cluster", cluster.binding.cluster);
+    }
+    if (timeLeft < NEVER) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
     }
+    return builder.build();
+  }
 
-    int load = request.hold > 0 ? 0 : 1;
-    var exchange = http.sendAsync(builder.build(), BodyHandlers.ofByteArray());
-    var timer = cluster.after(timeout, () -> exchange.cancel(true)); // the JDK's own timeout does not cover the body
-    inFlight += load;
-    exchanges.add(exchange);
-    exchange.whenCompleteAsync((response, error) -> {
-      inFlight -= load;
-      timer.cancel(false);
-      if (!exchanges.remove(exchange)) {
-        return;
-      }
-      if (error != null) {
-        up = false;
-        trouble = address + ": " + (error instanceof CompletionException ? error.getCause() : error);
-      }
-      ended.accept(response);
-    }, cluster.thread);
-    return () -> {
-      exchanges.remove(exchange);
-      exchange.cancel(true);
-    };
+  /** One request and its response. The timeout is for silence, so a long reply may take its time. */
+  private final class Exchange {
+    CompletableFuture<HttpResponse<byte[]>> response;
+    Future<?> timer;
+    private final Runnable heard;
+    private volatile double heardAt = now();
+
+    Exchange(Runnable heard) {
+      this.heard = heard;
+    }
+
+    BodySubscriber<byte[]> body() {
+      var bytes = new ByteArrayOutputStream();
+      return BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
+        bytes.writeBytes(some);
+        heardAt = now();
+        heard.run();
+      })), done -> bytes.toByteArray());
+    }
+
+    void cancelAfterSilence(long timeout) { // the JDK's own timeout does not cover the body
+      timer = cluster.after(heardAt + timeout - now(), () -> {
+        if (now() >= heardAt + timeout) {
+          response.cancel(true);
+        } else {
+          cancelAfterSilence(timeout);
+        }
+      });
+    }
   }
 
   /** Java 17 cannot close a connection, but does so once its HttpClient has been collected. */
   void close() {
     up = false;
-    exchanges.forEach(exchange -> exchange.cancel(true));
+    exchanges.forEach(exchange -> exchange.response.cancel(true));
+    redialAt = NEVER;
     http = null;
     probes = 0;
   }

@@ -53,11 +53,12 @@ public final class VerdictClient implements AutoCloseable {
     this.timeout = timeout;
   }
 
-  /** Uses VERDICT_ENDPOINTS (by default those of {@code verdict dev}), VERDICT_CA and VERDICT_CREDENTIAL. */
+  /** Uses VERDICT_ENDPOINTS (by default those of {@code verdict dev}), VERDICT_CA, VERDICT_CREDENTIAL and VERDICT_CLUSTER. */
   public static VerdictClient fromEnvironment() {
     String endpoints = variable("VERDICT_ENDPOINTS", Function.identity());
     endpoints = endpoints == null ? "127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404" : endpoints.strip();
-    return of(List.of(endpoints.split("[\\s,]+")), variable("VERDICT_CA", Path::of), variable("VERDICT_CREDENTIAL", Path::of));
+    return of(List.of(endpoints.split("[\\s,]+")), variable("VERDICT_CA", Path::of), variable("VERDICT_CREDENTIAL", Path::of),
+        variable("VERDICT_CLUSTER", Function.identity()));
   }
 
   /**
@@ -68,12 +69,18 @@ public final class VerdictClient implements AutoCloseable {
    * @param credential the file with a certificate and its key, or with a token; or null
    */
   public static VerdictClient of(List<String> endpoints, Path ca, Path credential) {
+    return of(endpoints, ca, credential, null);
+  }
+
+  /** The same, but takes answers only from the cluster with the given id, which is in its cluster file; or null. */
+  public static VerdictClient of(List<String> endpoints, Path ca, Path credential, String cluster) {
     if (endpoints.isEmpty()) {
       throw new Invalid("there are no endpoints; give the HOST:PORT of at least one node");
     }
     boolean secure = ca != null || credential != null || endpoints.stream().anyMatch(e -> e.startsWith("https://"));
     var credentials = secure ? Credentials.load(ca, credential) : new Credentials(null, null);
-    return new VerdictClient(new Cluster(endpoints.stream().map(VerdictClient::address).toList(), credentials), DEFAULT_TIMEOUT);
+    List<String> addresses = endpoints.stream().map(VerdictClient::address).distinct().toList();
+    return new VerdictClient(new Cluster(addresses, credentials, cluster == null ? "" : cluster), DEFAULT_TIMEOUT);
   }
 
   private static <T> T variable(String name, Function<String, T> parse) {

@@ -1,0 +1,149 @@
+package conformance
+
+import (
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// balance is a TCP load balancer. It leaves open connections alone when the function returns another address.
+func balance(t *testing.T, address func() string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	carry := func(from, to net.Conn) {
+		_, _ = io.Copy(to, from) // either way, the connection has ended
+		to.Close()
+	}
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			if far, err := net.Dial("tcp", address()); err != nil {
+				near.Close()
+			} else {
+				go carry(near, far)
+				go carry(far, near)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := &cluster{Cluster: localtest.New(t, local.Config{Nodes: 3, Groups: 4})}
+	cut := workload.Fault{Do: "isolate", Nodes: workload.Nodes{Numbers: []int{0}}}
+	rig, err := local.NewRig(c.Cluster, []workload.Fault{cut})
+	must(t, err)
+	t.Cleanup(rig.Close)
+	localtest.StartAll(t, c.Cluster)
+	var node atomic.Int64
+	balancer := endpoints(balance(t, func() string { return c.Nodes[node.Load()].Addr }))
+	drivers := map[string]*driver{}
+	for _, name := range clients {
+		drivers[name] = c.only(t, name, balancer)
+		drivers[name].propose(name, "v").is(t, "won", "v")
+	}
+	must(t, rig.Apply(t.Context(), cut))
+	node.Store(1)
+	forEach(t, clients, func(t *testing.T, name string) {
+		drivers[name].begin("proposeMany", patience, name+"/batch", "v").result().is(t, "won", "v")
+		drivers[name].propose(name+"/alone", "v").is(t, "won", "v")
+	})
+}
+
+func TestABatchLeavesANearNodeThatRefusesItsCalls(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t, 0, 300*time.Millisecond, 300*time.Millisecond)
+		d := c.driver(t, name, f.environment...)
+		for range 12 { // so that it learns the distances
+			d.begin("readMany", patience, name).result().is(t, "Undecided")
+			time.Sleep(100 * time.Millisecond)
+		}
+		refusal := answerWith(200, "application/json", `{"results":[{"problem":`+problemOf(503, "unavailable")+`}]}`)
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool { return node == 0 && refusal(node, w, r) })
+		f.unready.Store(true)
+		before := f.attempts[0].Load()
+		d.begin("proposeMany", patience, name, "v").result().is(t, "won", "v")
+		if attempts := f.attempts[0].Load() - before; attempts > 8 { // a few may be hedges
+			t.Errorf("the node that refuses was sent the batch %d times", attempts)
+		}
+	})
+}
+
+func TestACallThatABalancerHasGivenToAFrozenNodeIsMadeAgain(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := startPlain(t, 3)
+	node := passTo(func() string { return c.Nodes[0].Addr })
+	forEach(t, clients, func(t *testing.T, name string) {
+		var frozen atomic.Int64
+		d := c.only(t, name, endpoints(servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body) // the client notices a failure
+			if strings.Contains(string(body), "unlucky") && frozen.Add(1) == 1 {
+				<-r.Context().Done()
+				return
+			}
+			r.Body = io.NopCloser(strings.NewReader(string(body)))
+			node.ServeHTTP(w, r)
+		}))))
+		d.propose(name, "unlucky").is(t, "won", "unlucky")
+	})
+}
+
+// slowWriter takes longer over an answer than a silent node is given.
+type slowWriter struct {
+	http.ResponseWriter
+	perByte time.Duration
+}
+
+func (w slowWriter) Write(b []byte) (int, error) {
+	defer time.Sleep(time.Duration(len(b)) * w.perByte)
+	defer w.ResponseWriter.(http.Flusher).Flush()
+	return w.ResponseWriter.Write(b)
+}
+
+func TestABatchWhoseAnswerIsStillArrivingIsNotGivenUp(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	const calls, size, length = 40, 60_000, 5 * time.Second
+	c, value := startPlain(t, 3), strings.Repeat("x", size)
+	var slots []string
+	for i := range calls {
+		slots = append(slots, fmt.Sprint(i))
+		_, err := c.direct.Propose(t.Context(), slots[i], []byte(value))
+		must(t, err)
+	}
+	node := passTo(func() string { return c.Nodes[0].Addr })
+	slow := servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		node.ServeHTTP(slowWriter{w, length / (calls * size)}, r)
+	}))
+	forEach(t, packages, func(t *testing.T, name string) {
+		results := startDriver(t, name, endpoints(slow)).begin("readMany", patience, slots...).all()
+		for i := range calls {
+			results[i].is(t, "value", value)
+		}
+	})
+}
+
+// Some editors begin a file with a byte order mark.
+func TestAnOddTokenFileLetsNoCallOutliveItsTimeout(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	secret, err := os.ReadFile(c.file(token))
+	must(t, err)
+	must(t, os.WriteFile(c.file("marked"), append([]byte("\uFEFF"), secret...), 0o600))
+	forEach(t, clients, func(t *testing.T, name string) {
+		c.driver(t, name, c.credential("marked")).propose(name, "v").is(t, "won", "v")
+	})
+}

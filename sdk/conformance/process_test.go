@@ -1,0 +1,66 @@
+package conformance
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+)
+
+// expectSuccess runs a program that has the cluster's first node as its endpoint, under the given host name.
+func (c *cluster) expectSuccess(t *testing.T, host string, command ...string) {
+	program := exec.Command("timeout", append([]string{"60"}, command...)...)
+	program.Env = append(os.Environ(), endpoints(host+":"+portOf(c.Nodes[0].Addr)))
+	if output, err := program.CombinedOutput(); err != nil {
+		t.Errorf("%v: %s", err, output)
+	}
+}
+
+const outlivingMain = `
+import os, threading, verdict
+client = verdict.Client()
+def work():
+    threading.main_thread().join()
+    try:
+        assert client.propose("a", "v").won
+    except BaseException as error:
+        print(repr(error), flush=True)
+        os._exit(1)
+threading.Thread(target=work).start()
+`
+
+func TestAPythonClientResolvesNamesAfterTheMainThreadHasEnded(t *testing.T) {
+	python := filepath.Join(installed(t), "python/bin/python")
+	t.Parallel()
+	startPlain(t, 3).expectSuccess(t, "localhost", python, "-c", outlivingMain)
+}
+
+const withoutDescriptors = `
+import io.github.verdictproject.client.*;
+import java.io.*;
+import java.time.Duration;
+import java.util.ArrayList;
+
+public class Main {
+  public static void main(String[] unused) throws Exception {
+    var client = VerdictClient.fromEnvironment();
+    java.net.http.HttpClient.newHttpClient(); // some of the JDK's classes fail for good if they cannot be loaded at first
+    var proposal = new Proposal("a", "v");
+    var files = new ArrayList<FileInputStream>();
+    try {
+      while (true) files.add(new FileInputStream("/dev/null"));
+    } catch (IOException full) {}
+    try {
+      client.withTimeout(Duration.ofMillis(500)).propose(proposal);
+    } catch (VerdictException.Unavailable expected) {}
+    for (var file : files) file.close();
+    System.exit(client.withTimeout(Duration.ofSeconds(30)).propose(proposal).won() ? 0 : 1);
+  }
+}`
+
+func TestAJavaCallEndsWhileNoDescriptorIsFreeAndTheNextIsServed(t *testing.T) {
+	jar, source := filepath.Join(installed(t), "java/verdict-client.jar"), filepath.Join(t.TempDir(), "Main.java")
+	t.Parallel()
+	must(t, os.WriteFile(source, []byte(withoutDescriptors), 0o600))
+	startPlain(t, 3).expectSuccess(t, "127.0.0.1", "sh", "-c", `ulimit -n 512 && exec java -cp "$0" "$1"`, jar, source)
+}

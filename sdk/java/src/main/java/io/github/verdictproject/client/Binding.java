@@ -1,0 +1,72 @@
+package io.github.verdictproject.client;
+
+import io.github.verdictproject.client.VerdictException.Invalid;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Chooses the one cluster whose answers a client takes. docs/clients.md gives the rule and its reasons. Only the
+ * cluster's thread uses it.
+ */
+final class Binding {
+  // Times are in milliseconds.
+  private static final double GRACE = 250; // for the other endpoints, once most agree
+  private static final double PATIENCE = 3000; // after the first answer; an endpoint that is silent for longer is out of reach
+
+  String cluster; // empty until it is chosen
+  String trouble; // why no call may be made, or null
+
+  private final int endpoints;
+  private final boolean pinned;
+  private final Map<String, String> named = new HashMap<>(); // by endpoint: the cluster that it named last, or "" if it has only failed
+  private double due = Double.POSITIVE_INFINITY;
+
+  Binding(int endpoints, String pin) {
+    if (!pin.matches("([0-9a-f]{32})?")) {
+      throw new Invalid("a cluster's id is 32 hex digits in lower case; copy it from the cluster file");
+    }
+    this.endpoints = endpoints;
+    cluster = pin;
+    pinned = !pin.isEmpty();
+  }
+
+  boolean leadsHome(String endpoint) {
+    return !cluster.isEmpty() && cluster.equals(named.get(endpoint));
+  }
+
+  /** Records the cluster that an endpoint has named, or with "" that it has failed to name one. */
+  void note(String endpoint, String id) {
+    if (named.containsKey(endpoint) && (id.isEmpty() || id.equals(named.get(endpoint)))) {
+      return;
+    }
+    named.put(endpoint, id);
+    List<String> answered = answered();
+    if (!answered.isEmpty()) {
+      due = Math.min(due, Cluster.now() + (named.size() == endpoints ? 0 : 2 * answered.size() > endpoints ? GRACE : PATIENCE));
+      trouble = disagreement(answered);
+    }
+  }
+
+  private List<String> answered() {
+    return named.keySet().stream().filter(endpoint -> !named.get(endpoint).isEmpty()).toList();
+  }
+
+  private String disagreement(List<String> answered) {
+    String expected = cluster.isEmpty() ? named.get(answered.get(0)) : cluster;
+    List<String> others = answered.stream().filter(endpoint -> !named.get(endpoint).equals(expected)).toList();
+    boolean confirmed = pinned ? others.size() < endpoints : !cluster.isEmpty() && 2 * (answered.size() - others.size()) > endpoints;
+    if (confirmed || others.isEmpty()) {
+      return null;
+    }
+    return "an endpoint leads to the wrong cluster: " + others.get(0) + " belongs to cluster " + named.get(others.get(0)) + ", and "
+        + (cluster.isEmpty() ? answered.get(0) : "this client") + " to " + expected
+        + "; correct the endpoints, or name the right cluster in VERDICT_CLUSTER";
+  }
+
+  void chooseIfDue() {
+    if (cluster.isEmpty() && trouble == null && Cluster.now() >= due) {
+      cluster = named.get(answered().get(0));
+    }
+  }
+}
