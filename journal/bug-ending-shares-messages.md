@@ -9,7 +9,7 @@ had a violation that did not replay.
 earlier message and no node but its own. Two of its messages that print alike are an error. And every method replays
 what it has found from the text of its trace before it reports it (`search/supervise.go`).
 
-**Test.** `TestAnEndingCopiesMessagesAsAnyOtherStepDoes`, `TestNoMethodReportsAViolationThatDoesNotReplayFromItsText`.
+**Test.** `TestAnEndingIsSearchedAsItIsReplayed`, `TestNoMethodReportsAViolationThatDoesNotReplayFromItsText`.
 
 **Cost.** Each ending begins with a run from the start. `TestAMajorityMakesProgressFromEveryState` took 3.0 s against
 2.7, in one run on a busy machine.

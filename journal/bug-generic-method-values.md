@@ -8,6 +8,6 @@ name, and fields without data one address.
 **Fix.** The key of a generic method also holds where its code lies. A method value in a message, whose receiver would
 stay with the sender, is an error.
 
-**Test.** `TestMethodValuesOfTwoGenericInstancesDiffer`, `TestAMethodInAMessageIsRefused`.
+**Test.** `TestTwoInstancesOfAGenericMethodAreTwoStates`, `TestAMethodInAMessageIsRefused`.
 
 **Cost.** For a system that keeps such a value, certificates and the hashes in traces hold for one binary only.

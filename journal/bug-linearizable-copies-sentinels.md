@@ -9,7 +9,7 @@ equal to itself. It also took two orders for one if their sentinels had one text
 so a specification that changes what lies behind a pointer gets an error that names the field. So does a state whose
 copy would share memory differently. Orders are one only if their pointers are the same.
 
-**Test.** `TestASpecificationSeesItsValuesAsTheyAre`, `TestASpecificationOfGeneratedValuesIsObeyedOrRefused`.
+**Test.** `TestASpecificationIsGivenFaithfulValuesOrRefused`, `TestASpecificationOfGeneratedValuesIsObeyedOrRefused`.
 
 **Cost.** A specification whose state is a pointer must return a changed copy. Each of its steps is encoded several
 times more.

@@ -46,7 +46,7 @@ func expect(t *testing.T, sys *check.System, want check.Outcome) {
 	}
 }
 
-func TestASpecificationSeesItsValuesAsTheyAre(t *testing.T) {
+func TestASpecificationIsGivenFaithfulValuesOrRefused(t *testing.T) {
 	// latch takes errors until it holds errSecond, and says whether it does.
 	latch := func(start error) func() check.Monitor {
 		return check.Linearizable(start, func(state error, input any) (error, any) {
@@ -174,7 +174,7 @@ func (n *onlyInEnding) Actions() []check.Action {
 	return n.script.Actions()
 }
 
-func TestAnEndingCopiesMessagesAsAnyOtherStepDoes(t *testing.T) {
+func TestAnEndingIsSearchedAsItIsReplayed(t *testing.T) {
 	fill, wipe, send := set(func(m *memory) { m.a[0] = 1 }), set(func(m *memory) { m.a[0] = 0 }), sends(func(m *memory) any { return m.a })
 	take := func(m *memory, body any) { m.x = body.([]int)[0] }
 	expect(t, withEnding(take, send, fill), check.Violated)
@@ -185,28 +185,30 @@ func TestAnEndingCopiesMessagesAsAnyOtherStepDoes(t *testing.T) {
 }
 
 type (
-	commitPhase  struct{}
-	abortPhase   struct{}
-	phase[P any] struct{}
+	toCommit      struct{}
+	toAbort       struct{}
+	intent[P any] struct{}
 )
 
-func (*phase[P]) name() string { return fmt.Sprintf("%T", *new(P)) }
+func (*intent[P]) name() string { return fmt.Sprintf("%T", *new(P)) }
 
 // Both receivers have one address, and both methods one name.
-func TestMethodValuesOfTwoGenericInstancesDiffer(t *testing.T) {
-	type phases struct {
-		commit  phase[commitPhase]
-		abort   phase[abortPhase]
+func TestTwoInstancesOfAGenericMethodAreTwoStates(t *testing.T) {
+	type intents struct {
+		commit  intent[toCommit]
+		abort   intent[toAbort]
 		current func() string
 	}
-	of := func(m *memory) *phases { return m.dynamic.(*phases) }
+	of := func(m *memory) *intents { return m.dynamic.(*intents) }
 	for _, broken := range []string{"commit", "abort"} {
 		requireNoPass(t, func() *check.System {
 			return (&vault{actions: map[string]handler{
 				"commit": set(func(m *memory) { of(m).current = of(m).commit.name }),
 				"abort":  set(func(m *memory) { of(m).current = of(m).abort.name }),
-				"go on":  failIf(func(m *memory) bool { return of(m).current != nil && strings.Contains(of(m).current(), broken) })[0],
-			}}).system(func(_ int, m *memory) { m.dynamic = new(phases) })
+				"go on": failIf(func(m *memory) bool {
+					return of(m).current != nil && strings.HasSuffix(strings.ToLower(of(m).current()), broken)
+				})[0],
+			}}).system(func(_ int, m *memory) { m.dynamic = new(intents) })
 		}, "", broken, "go on")
 	}
 }
