@@ -240,7 +240,13 @@ paths:
     get:
       operationId: cluster
       summary: The newest cluster file, or without a majority the last that this node knows
+      parameters:
+        - name: current
+          in: query
+          description: Refuse, rather than give a file that may not be the newest.
+          schema: {type: boolean}
       responses:
+        "503": {$ref: "#/components/responses/Unavailable"}
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "200":
           description: What `verdict serve --cluster` reads.

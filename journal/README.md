@@ -144,6 +144,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A node died with the reader of its log](bug-log-reader-killed-nodes.md)
 - [One imported time broke every export](bug-imported-time-broke-exports.md)
 - [A full disk stayed full of what the node no longer needed](bug-full-disk-never-freed.md)
+- [With TLS a removed node never learned that it was](bug-removed-node-is-never-told.md)
+- [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
 
 ## Words
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -176,11 +177,19 @@ func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Co
 			if err != nil {
 				return err
 			}
-			layout, err := cluster.Map(cmd.Context())
-			if err == nil {
-				_, err = cmd.OutOrStdout().Write(show(layout))
+			layout, err := cluster.CurrentMap(cmd.Context())
+			if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
+				// In an outage an old map is better than none: it will do to start a machine under its old name.
+				cluster.Timeout = 0
+				if layout, _ = cluster.Map(cmd.Context()); layout != nil {
+					err = fmt.Errorf("this is version %d of the map, and may not be the newest: %w", layout.Version, err)
+				}
 			}
-			return err
+			if layout == nil {
+				return err
+			}
+			_, unwritten := cmd.OutOrStdout().Write(show(layout))
+			return cmp.Or(unwritten, err)
 		},
 	}
 	nodes.addFlags(cmd)

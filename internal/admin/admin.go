@@ -36,8 +36,15 @@ type Client struct {
 }
 
 // Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
-func (c *Client) Map(ctx context.Context) (*topology.Map, error) {
-	file, err := c.callAny(ctx, http.MethodGet, "/v1/cluster", nil)
+func (c *Client) Map(ctx context.Context) (*topology.Map, error) { return c.mapAt(ctx, "/v1/cluster") }
+
+// CurrentMap returns a map that was the newest at some time during the call.
+func (c *Client) CurrentMap(ctx context.Context) (*topology.Map, error) {
+	return c.mapAt(ctx, "/v1/cluster?current=true")
+}
+
+func (c *Client) mapAt(ctx context.Context, path string) (*topology.Map, error) {
+	file, err := c.callAny(ctx, http.MethodGet, path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -116,7 +116,7 @@ func (b Burst) Submit(req Request, done func(Result)) {
 func (b Burst) End() { b.out.End() }
 
 func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, done func(Result)) {
-	if err := n.Unconfirmed(); err != nil {
+	if err := n.cannotAsk(); err != nil {
 		done(Result{Outcome: Unavailable, Reason: err.Error()})
 		return
 	}

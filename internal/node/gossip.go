@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -85,7 +86,7 @@ func (n *Node) learn(file []byte) error {
 	clear(n.gossip.sent)
 	n.log.Info("new cluster map", "version", layout.Version, "nodes", len(layout.Nodes), "handing_over", layout.Moving())
 	if _, member := layout.Node(n.id); !member {
-		n.log.Warn("this node has been removed from the cluster, and only passes requests on; stop it for good")
+		n.log.Warn("this node has been removed from the cluster, and has no vote; stop it for good")
 	}
 	for _, signal := range []chan struct{}{n.gossip.spread, n.gossip.reseat} {
 		select {
@@ -114,12 +115,13 @@ func (n *Node) keepMap(ctx context.Context) {
 			return
 		case <-poll:
 		case <-ticker.C:
-			if n.Map().Version > 0 {
+			if n.Map().Version > 0 && n.cannotAsk() == nil {
 				n.announce(n.strangers(1)...)
 			}
 		case <-n.gossip.spread:
 			neighbours := n.neighbours()
 			n.peers.Keep(neighbours)
+			n.peers.DropLapsed() // those of a removed node, which dials again and is told why
 			n.announce(slices.Concat(neighbours, n.strangers(gossipFanOut))...)
 		}
 	}
@@ -177,11 +179,39 @@ func (n *Node) sendMap(out *OutputBatch, to uint32) {
 	if time.Since(m.sent[to]) < resendMapAfter {
 		return
 	}
-	if layout := n.Map(); m.message == nil {
-		m.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
-	}
 	m.sent[to] = time.Now()
-	out.Send(to, peer.Bulk, append(out.Message(TagMap), m.message...))
+	out.Send(to, peer.Bulk, append(out.Message(TagMap), n.mapMessage()...))
+}
+
+// mapMessage returns the present map as it is sent, without the tag. The caller holds gossip.mu.
+func (n *Node) mapMessage() []byte {
+	if layout := n.Map(); n.gossip.message == nil {
+		n.gossip.message = wire.AppendString(wire.AppendUint(nil, uint64(layout.Version)), string(layout.Marshal()))
+	}
+	return n.gossip.message
+}
+
+// farewell returns the map for a removed node, which with TLS gets no link over which to ask for it.
+func (n *Node) farewell(name string) []byte {
+	n.gossip.mu.Lock()
+	defer n.gossip.mu.Unlock()
+	if n.Unconfirmed() != nil || !n.Map().HasRemoved(name) {
+		return nil
+	}
+	return append([]byte{TagMap}, n.mapMessage()...)
+}
+
+var errShutOut = errors.New("this node has been removed from the cluster, and the others no longer take its certificate; ask another, and stop it for good")
+
+// cannotAsk says why the node can take no request to any group, or returns nil.
+func (n *Node) cannotAsk() error {
+	if err := n.Unconfirmed(); err != nil || n.cfg.Guard == nil {
+		return err
+	}
+	if _, member := n.Map().Node(n.id); !member {
+		return errShutOut
+	}
+	return nil
 }
 
 func (n *Node) receiveMap(r *wire.Reader) error {

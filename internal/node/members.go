@@ -50,7 +50,8 @@ type Progress struct {
 func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progress, error) {
 	for {
 		layout, err := n.LatestMap(ctx)
-		if err != nil {
+		// A node that has been removed may be unable to ask, and still knows that its own removal is done.
+		if err != nil && (change.Remove != n.cfg.Name || !layout.HasRemoved(n.cfg.Name) || layout.Moving()) {
 			return Progress{}, err
 		}
 		next, err := layout.Begin(change)
@@ -140,6 +141,9 @@ func (n *Node) askMap(ctx context.Context, req Request) (decided bool, err error
 	case Conflict:
 		return false, errors.New("the next map was decided more than once; see 'verdict conflicts'")
 	case Unavailable, Overloaded:
+		if err := n.cannotAsk(); err != nil {
+			return false, err
+		}
 		return false, fmt.Errorf("the group that decides the next map is %s: %s", result.Outcome, result.Reason)
 	default:
 		err := n.learn([]byte(result.Value))

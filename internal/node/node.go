@@ -172,6 +172,7 @@ func (n *Node) connect() {
 		Address:     n.peerAddress,
 		Guard:       n.cfg.Guard,
 		CheckName:   func(id uint32, name string) error { return n.Map().CheckClaim(id, name) },
+		Farewell:    n.farewell,
 		Handler:     inbox{n},
 		Logger:      n.log,
 		Metrics:     n.cfg.Metrics,

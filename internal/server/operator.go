@@ -41,9 +41,14 @@ func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
 func serveLive(w http.ResponseWriter, _ *http.Request) { io.WriteString(w, "alive\n") }
 
 // serveCluster asks the cluster for a newer map first, because the file is mostly wanted for a node that was added
-// a moment ago, perhaps through another node. Without a majority it serves the last map known.
+// a moment ago, perhaps through another node. Without a majority it serves the last map known, unless the caller
+// wants only the current one.
 func (a *api) serveCluster(w http.ResponseWriter, r *http.Request) {
-	layout, _ := a.node.LatestMap(r.Context())
+	layout, err := a.node.LatestMap(r.Context())
+	if err != nil && r.URL.Query().Get("current") == "true" {
+		Unavailable.Because("%v", err).ServeHTTP(w, r)
+		return
+	}
 	w.Header().Set("Content-Type", "application/yaml")
 	w.Write(layout.Marshal())
 }

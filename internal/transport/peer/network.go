@@ -58,6 +58,8 @@ type Config struct {
 	// the holder of a certificate for a name may not speak as a node.
 	Guard     *access.Guard
 	CheckName func(node uint32, name string) error
+	// Farewell, if set, returns a last message for a node that CheckName refuses, or nil. That node's Handler receives it.
+	Farewell func(name string) []byte
 
 	Handler Handler
 	Logger  *slog.Logger          // optional

@@ -104,13 +104,10 @@ func (n *Network) DropLapsed() {
 	}
 }
 
-// dropIfLapsed ends a connection whose certificate has since expired or been revoked. The caller holds l.mu.
+// dropIfLapsed ends a connection whose certificate has since expired or been revoked, or whose node has been
+// removed. The caller holds l.mu.
 func (l *link) dropIfLapsed() {
-	guard := l.network.config.Guard
-	if guard == nil || l.conn == nil {
-		return
-	}
-	if _, err := guard.Peer(l.conn.chain); err != nil {
+	if l.conn != nil && l.network.checkCertificate(l.conn, l.remote.id) != nil {
 		l.lose(l.conn) // the other end may have a new certificate by now
 	}
 }
