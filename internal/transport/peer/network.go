@@ -54,6 +54,8 @@ type Config struct {
 	Listener    net.Listener // closed by Close
 	// Address says where a node, Self included, listens for peers.
 	Address func(node uint32) (string, bool)
+	// LookUp returns the addresses of a host name. The default is the system's resolver.
+	LookUp func(ctx context.Context, host string) ([]string, error)
 	// Guard, if set, makes every connection mutual TLS. CheckName then says why
 	// the holder of a certificate for a name may not speak as a node.
 	Guard     *access.Guard
@@ -72,6 +74,7 @@ type Network struct {
 	start   time.Time // of its clock
 	metrics *metrics
 	reports *reports
+	names   hostNames
 
 	nearest, farthest atomic.Int64 // the smoothed round trips to those neighbours
 
@@ -86,6 +89,9 @@ type Network struct {
 // New starts to accept connections. The Handler may be called before it returns.
 func New(config Config) *Network {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	if config.LookUp == nil {
+		config.LookUp = net.DefaultResolver.LookupHost
+	}
 	n := &Network{config: config, start: time.Now().Add(-1), metrics: newMetrics(config.Metrics), remotes: map[uint32]*remote{}}
 	n.reports = newReports(config.Logger, n.metrics.refusals)
 	n.ctx, n.cancel = context.WithCancel(context.Background())
