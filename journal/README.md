@@ -146,6 +146,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A full disk stayed full of what the node no longer needed](bug-full-disk-never-freed.md)
 - [With TLS a removed node never learned that it was](bug-removed-node-is-never-told.md)
 - [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
+- [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
+- [A silent name server kept the links between nodes down](bug-silent-name-server.md)
 
 ## Words
 

@@ -417,6 +417,10 @@ func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value stri
 		c.finish(out, Result{Outcome: outcomes[outcome], Value: value})
 		return
 	}
+	if value == unknownWinnerWithTLS || value == unknownWinnerWithoutTLS { // every replica would say the same
+		c.finish(out, Result{Outcome: Unavailable, Reason: value})
+		return
+	}
 	c.mu.Lock()
 	a.state, c.refusal = refused, cmp.Or(value, c.refusal)
 	c.mu.Unlock()
@@ -529,7 +533,7 @@ type forwarder struct {
 
 // Answered implements Asker.
 func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
-	if outcome == replica.Refused && f.group != nil {
+	if outcome == replica.Refused && value == "" && f.group != nil {
 		value = f.group.node.replicas.WhyUnavailable(f.group.id)
 	}
 	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))

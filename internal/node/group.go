@@ -230,6 +230,7 @@ func (g *group) reachesMajority() bool {
 type ask struct {
 	slot     string
 	proposes bool
+	proposal paxos.Proposal
 	asker    Asker
 	since    time.Time
 }
@@ -238,7 +239,7 @@ type ask struct {
 func (g *group) ask(req *replicaRequest, from Asker) {
 	g.lastRequest++
 	id := g.lastRequest
-	a := ask{slot: req.Slot, proposes: req.Propose, asker: from, since: time.Now()}
+	a := ask{slot: req.Slot, proposes: req.Propose, proposal: req.Proposal, asker: from, since: time.Now()}
 	if req.Propose {
 		g.host.flusher.charge(len(req.Slot) + len(req.Proposal.Value))
 		g.replica.Propose(id, req.Slot, req.Proposal)
@@ -255,6 +256,10 @@ func (g *group) ask(req *replicaRequest, from Asker) {
 func (g *group) answer(out *OutputBatch, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
-	out.Answer(a.asker, answer.Outcome, answer.Decision.Value)
+	outcome, value := answer.Outcome, answer.Decision.Value
+	if outcome == replica.Lost && a.proposal.Value == value {
+		outcome, value = g.node.reconsider(a.proposal.Key, answer.Decision)
+	}
+	out.Answer(a.asker, outcome, value)
 	g.closeIfDone(out, a.slot)
 }

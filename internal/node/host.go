@@ -195,7 +195,10 @@ func (n *Node) openStore() (*store.Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := n.recallMap(s); err != nil {
+	if err = n.recallMap(s); err == nil {
+		err = n.recallPlainText(s)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil

@@ -12,6 +12,7 @@
 // The others are:
 //
 //   - retry.go: when a round is tried again, and when it gives way to another
+//   - identity.go: a retry whose key has gained or lost an identity since it won
 //   - wait.go: reads that wait for a decision
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
 //   - copying.go, repair.go: copying what was missed, in the background
@@ -74,6 +75,7 @@ type Node struct {
 	layout        atomic.Pointer[topology.Map]
 	neighbourhood atomic.Pointer[neighbourhood]
 	gossip        gossip
+	ranWithoutTLS atomic.Bool // as the store has noted
 	peers         *peer.Network
 	links         failureDetector // peers, except in tests
 	outbox        *Outbox
