@@ -26,7 +26,7 @@ var verbs = []verb{
 	{2, action.wipe}, {3, action.restore}, {4, action.rollBack}, {1, action.truncate}, {3, action.rot}, {1, action.move},
 	{2, action.slowDisk}, {1, action.slowAllDisks}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
-	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {3, action.changeHome},
+	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {2, action.replaceMany}, {3, action.changeHome},
 	{2, action.loseMajority}, {1, action.rollBackBlind},
 	{2, action.restoreFiles}, {1, action.restoreAllFiles}, {1, action.emptyAll},
 }
@@ -47,7 +47,8 @@ func (a action) say(nodes []*machine, kind string, details ...any) bool {
 	what := strings.TrimSpace(fmt.Sprintln(slices.Concat([]any{kind, names(nodes)}, details)...))
 	a.log.Warn("STEP "+a.name, "does", what)
 	a.result.Faults[kind]++
-	a.result.Ingredients[len(a.result.Ingredients)-1].What = fmt.Sprintf("at %.3fs %s", time.Since(a.origin).Seconds(), what)
+	step := &a.result.Ingredients[len(a.result.Ingredients)-1]
+	step.What = strings.TrimPrefix(fmt.Sprintf("%s; at %.3fs %s", step.What, time.Since(a.origin).Seconds(), what), "; ")
 	a.report()
 	a.lastHit, a.everyHit = nodes, append(a.everyHit, nodes...)
 	return true
@@ -372,7 +373,7 @@ func (w *world) awaitOpen(machines []*machine) bool {
 // move copies a data directory as cp does, which syncs nothing. The original is kept until the node has opened the copy.
 func (a action) move() {
 	m := a.nodes[0]
-	if m.harm.mayExit || len(a.layout.GroupsOf(uint32(m.number+1))) == 0 || a.change != nil || len(a.harming(a.nodes[:1], harm{lossy: true, moved: true})) == 0 {
+	if m.harm.mayExit || len(a.layout.GroupsOf(uint32(m.number+1))) == 0 || len(a.changes) > 0 || len(a.harming(a.nodes[:1], harm{lossy: true, moved: true})) == 0 {
 		return
 	}
 	a.say(a.nodes[:1], "move")

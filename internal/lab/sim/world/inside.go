@@ -221,6 +221,12 @@ func (w *world) flushEnds(s *shadow) {
 	}
 	if h := s.flushing.Header; h != nil {
 		w.cursorsMove(s, h)
+		if h.Epoch[h.Seat].Term == h.Term && s.header.Epoch[h.Seat].Term < h.Term {
+			select {
+			case w.claimed <- m:
+			default:
+			}
+		}
 		if s.header = *h; h.Joined && h.Standing == replica.Current && !s.forgot.IsZero() {
 			w.caughtUp(s)
 		}

@@ -4,6 +4,7 @@
 //   - main.go: what a seed draws for the cluster, and the course of a run
 //   - schedule.go: the faults that it draws, and how far they may go
 //   - faults.go, operator.go: doing them, and mending them
+//   - members.go: changes of members, and the faults that are aimed at them
 //   - beyond.go: faults that are not survived, and the splits that they leave
 //   - clients.go: what is asked
 //   - inside.go: the checks from inside the nodes
@@ -114,12 +115,13 @@ type world struct {
 
 	slotNamed map[string]*slot
 	slots     []*slot
-	busy      int  // callers that have not ended
-	reseated  bool // a change of members has been asked for
-	rehomed   bool // or one of home rules
-	rehoming  int  // changes of home rules that have not ended
-	change    *change
-	roundOver bool // its last step allows no other
+	busy      int           // callers that have not ended
+	reseated  bool          // a change of members has been asked for
+	rehomed   bool          // or one of home rules
+	rehoming  int           // changes of home rules that have not ended
+	changes   []*change     // of members, until all of them have ended
+	claimed   chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
+	roundOver bool          // its last step allows no other
 	lastHit   []*machine
 	everyHit  []*machine // in this round
 
@@ -146,6 +148,7 @@ func newWorld() *world {
 	w := &world{
 		setup: drawSetup(), random: hook.Random("world"), origin: time.Now(),
 		slotNamed: map[string]*slot{}, shadows: map[*replica.Replica]*shadow{}, findings: history.NewFindings(),
+		claimed:  make(chan *machine),
 		copyEnds: map[copyEnd]map[string]paxos.Record{},
 		result:   hook.Result{Ingredients: hook.Constants, Faults: map[string]int{}},
 	}

@@ -20,7 +20,6 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
-	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
 // What an operator does, through the routes that the verdict command uses.
@@ -55,8 +54,10 @@ func (w *world) mend() bool {
 	for _, m := range w.machines {
 		m.data.trap, m.counter.trap, m.data.unreadable = nil, nil, nil
 	}
-	if c := w.change; c != nil && c.leaving != nil && !running(c.leaving) && w.random.IntN(2) == 0 {
-		c.leaving.file = nil // it is gone for good
+	for _, m := range w.members() {
+		if w.leaving(m) && !running(m) && w.random.IntN(2) == 0 && len(w.harming([]*machine{m}, harm{lossy: true})) > 0 {
+			m.file = nil // it is gone for good
+		}
 	}
 	w.crowd(w.random.IntN(2), 500*time.Millisecond, w.readMany) // while the copies differ most
 	if down := those(w.members(), func(m *machine) bool { return !running(m) }); len(down) > 0 {
@@ -88,7 +89,7 @@ func (w *world) doWithout(down *machine) {
 	away := []*machine{down}
 	doubted := those(w.allBut(away), func(m *machine) bool { return m.harm.lossy || m.harm.rebooted })
 	few := len(doubted) < w.tolerance()
-	if w.change != nil || !few && slices.ContainsFunc(doubted, func(m *machine) bool { return m.harm.lossy }) {
+	if len(w.changes) > 0 || !few && slices.ContainsFunc(doubted, func(m *machine) bool { return m.harm.lossy }) {
 		return
 	}
 	w.restoreService(slices.DeleteFunc(slices.Clone(w.machines), func(m *machine) bool { return m == down }))
@@ -148,14 +149,14 @@ func (w *world) awaitAllBut(away []*machine, help func(*machine)) {
 	w.judge(history.Recovers, ready, "", "%s", trouble)
 }
 
-// awaitReady waits until every member is ready, and any change of members has ended.
+// awaitReady waits until every member is ready, and every change of members has ended.
 func (w *world) awaitReady() bool {
 	lossy, _ := w.losses()
 	var trouble string
 	wasReady := map[*machine]bool{}
 	ready := w.await(100*time.Millisecond, func() bool {
 		trouble = ""
-		w.startAll(those(w.members(), func(m *machine) bool { return m.harm.mayExit || w.change != nil && m == w.change.joining }))
+		w.startAll(those(w.members(), func(m *machine) bool { return m.harm.mayExit || w.joining(m) }))
 		for _, m := range w.members() {
 			why := w.notReady(m)
 			if why == "" && !wasReady[m] && w.record != nil {
@@ -163,18 +164,20 @@ func (w *world) awaitReady() bool {
 				wasReady[m] = true
 				w.crowd((w.setup.Slots+3)/4, 100*time.Millisecond, func() { w.revisit(m.number) })
 			}
-			if why != "" && (w.change == nil || m != w.change.leaving) {
+			if why != "" && !w.leaving(m) {
 				trouble = "node " + m.name + " is not ready: " + why
 			}
 			if why != "" && lossy >= w.tolerance() && m.harm.rebooted && !m.harm.lossy {
 				w.vouchFor(m) // too few disks are left to outvote a rollback, which docs/failures.md leaves to the operator
 			}
 		}
-		if c := w.change; c != nil && c.done {
-			w.endChange()
-			trouble = "the change of members has only just ended"
-		} else if c != nil {
-			trouble = "the change of members has not ended: " + c.trouble + "; " + trouble
+		if w.endChanges() {
+			trouble = "the changes of members have only just ended"
+		}
+		for _, c := range w.changes {
+			if !c.done {
+				trouble = "a change of members has not ended: " + c.trouble + "; " + trouble
+			}
 		}
 		if trouble == "" && w.rehoming > 0 {
 			trouble = "a change of home has not been made"
@@ -303,69 +306,6 @@ func (a action) status() {
 	})
 }
 
-// change is a change of members that has been asked for.
-type change struct {
-	joining, leaving *machine // either may be nil
-	done             bool
-	trouble          string
-}
-
-// changeMembers adds, removes or replaces a node. The command is repeated until it has ended, while other faults strike.
-func (a action) changeMembers() {
-	if lossy, _ := a.losses(); a.change != nil || lossy >= a.tolerance() {
-		return
-	}
-	c, kind, request := &change{}, pick(a.r, "add", "remove", "replace", "replace"), topology.ChangeRequest{}
-	unused := those(a.machines, func(m *machine) bool { return m.number >= len(a.layout.Nodes)+len(a.layout.Removed) })
-	// A zone keeps a node, or a home rule could have the change refused.
-	lastOfZone := len(those(a.members(), func(m *machine) bool { return m.zone == a.nodes[0].zone })) == 1
-	if kind == "remove" && (lastOfZone || len(a.layout.Nodes) == len(a.layout.Groups[0])) || kind != "remove" && len(unused) == 0 {
-		return
-	}
-	if kind == "replace" && lastOfZone {
-		unused[0].zone = a.nodes[0].zone
-	}
-	if kind != "add" {
-		c.leaving, request.Remove = a.nodes[0], a.nodes[0].name
-		a.strike("remove", c.leaving)
-	}
-	if kind != "remove" {
-		c.joining, request.Add = unused[0], unused[0].node().String()
-		a.strike("add", c.joining)
-		a.strike("kill", c.joining) // it starts once there is a cluster file that names it
-	}
-	a.change, a.reseated = c, true
-	a.say(slices.DeleteFunc([]*machine{c.leaving, c.joining}, func(m *machine) bool { return m == nil }), kind)
-	a.kernel(func() {
-		for command := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
-			a.pursue(command, c, request)
-		}
-	})
-	for patience := pick(a.r, 0, 0, 50); patience > 0 && !c.done; patience-- {
-		time.Sleep(100 * time.Millisecond)
-	}
-}
-
-func (w *world) pursue(command *admin.Client, c *change, request topology.ChangeRequest) {
-	progress, err := command.ChangeMembers(context.Background(), request)
-	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
-		return
-	}
-	layout, err := command.Map(context.Background())
-	if err != nil || layout.Version < progress.Version {
-		return
-	}
-	if w.layout = layout; c.joining != nil && c.joining.file == nil {
-		c.joining.file = layout
-		w.startAll([]*machine{c.joining})
-	}
-	if c.done = progress.Done; c.done && c.joining != nil {
-		for _, group := range layout.GroupsOf(uint32(c.joining.number + 1)) {
-			w.judge(history.Recovers, c.joining.seated[group], "", "a change is said to be done, and node %s has not joined group %d", c.joining.name, group)
-		}
-	}
-}
-
 // changeHome sets or removes a home rule. The command is repeated until it has ended or been refused.
 func (a action) changeHome() {
 	for range pick(a.r, 1, 1, 2, 3) { // operators who race for the next version of the map
@@ -387,24 +327,4 @@ func (a action) setHome() {
 		}
 		a.rehoming--
 	})
-}
-
-// endChange stops a removed node. Now and then somebody starts it once more, and callers who missed the change ask it.
-func (w *world) endChange() {
-	m := w.change.leaving
-	if m != nil {
-		m.file = nil
-		w.killAll([]*machine{m})
-	}
-	w.record.Strike(workload.Fault{Do: "settle"})
-	if w.change = nil; m == nil || w.random.IntN(2) == 0 {
-		return
-	}
-	w.log.Warn("a removed node is started", "node", m.name)
-	m.harm.mayExit = true
-	w.start(m, m.lastFile)
-	w.strike("leave", m)
-	w.crowd(8, time.Second, func() { w.revisit(m.number) })
-	time.Sleep(time.Second)
-	w.killAll([]*machine{m})
 }

@@ -86,9 +86,7 @@ func (w *world) play(round []step) bool {
 		}
 		time.Sleep(moment)
 
-		if w.change != nil && w.change.done {
-			w.endChange()
-		}
+		w.endChanges()
 		r := rand.New(rand.NewPCG(s.seed, 0))
 		a := action{w, r, w.choose(r, s), s.name}
 		w.result.Ingredients = append(w.result.Ingredients, hook.Ingredient{Name: s.name})
@@ -139,11 +137,8 @@ func (h harm) and(more harm) harm {
 }
 
 // losses counts the machines that may have lost data, and those among them that were rolled
-// back. A change of members counts as a loss, since a seat's new holder starts empty.
+// back. A change of members is no loss while the old holder has its disk.
 func (w *world) losses() (lossy, rolledBack int) {
-	if w.change != nil {
-		lossy++
-	}
 	for _, m := range w.machines {
 		if m.harm.lossy {
 			lossy++

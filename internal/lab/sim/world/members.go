@@ -1,0 +1,206 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/admin"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/workload"
+)
+
+// Changes of members may overlap, in any way that docs/members.md allows. Each must end once the machines are up.
+
+// change is a change of members that has been asked for.
+type change struct {
+	request          topology.ChangeRequest
+	joining, leaving *machine // either may be nil
+	late             bool     // the new machine is left for a later step to start
+	begun, done      bool
+	trouble          string
+}
+
+func (w *world) joining(m *machine) bool {
+	return slices.ContainsFunc(w.changes, func(c *change) bool { return c.joining == m })
+}
+
+func (w *world) leaving(m *machine) bool {
+	return slices.ContainsFunc(w.changes, func(c *change) bool { return c.leaving == m })
+}
+
+// changeMembers adds, removes or replaces a node. Half of the time a fault then strikes in the hand-over.
+func (a action) changeMembers() {
+	c := a.askForChange(pick(a.r, "add", "remove", "replace", "replace"), a.nodes[0], a.r.IntN(6) == 0)
+	if c == nil {
+		return
+	}
+	if a.r.IntN(2) == 0 {
+		a.strikeAtClaim()
+	}
+	for patience := pick(a.r, 0, 0, 50); patience > 0 && !c.done; patience-- {
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// replaceMany replaces a node whose successor is late, and others that are down meanwhile. Those
+// come back, and the new machines then start together, so that their claims may cross.
+func (a action) replaceMany() {
+	if len(a.changes) > 0 || a.askForChange("replace", a.nodes[0], true) == nil {
+		return
+	}
+	down := those(a.some(1 + a.tolerance())[1:], func(m *machine) bool { return !a.joining(m) })
+	a.awaitBegun()
+	a.killAll(down)
+	for _, m := range down {
+		a.askForChange("replace", m, true)
+	}
+	a.awaitBegun()
+	a.startAll(down)
+	time.Sleep(pick(a.r, 0, time.Second, time.Second))
+	if a.startAll(those(a.members(), a.joining)); a.r.IntN(3) == 0 {
+		a.strikeAtClaim()
+	}
+}
+
+// strikeAtClaim waits until a new holder has claimed a seat, when its group has one vote fewer. A fault then strikes that node, or others.
+func (a action) strikeAtClaim() {
+	select {
+	case heir := <-a.claimed:
+		if a.nodes = []*machine{heir}; a.r.IntN(3) > 0 {
+			others := a.allBut(a.nodes)
+			a.r.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+			a.nodes = others[:pick(a.r, 1, 2)]
+		}
+	case <-time.After(3 * time.Second):
+		return
+	}
+	a.result.Faults["at-a-claim"]++
+	if a.r.IntN(4) == 0 {
+		a.rollBack()
+		return
+	}
+	how := pick(a.r, "kill", "reboot", "power-loss")
+	a.log.Warn("and as a seat is claimed", "nodes", names(a.nodes), "fail by", how)
+	if how != "kill" {
+		a.nodes = a.harming(a.nodes, harm{rebooted: true})
+	}
+	for _, m := range a.nodes {
+		if how != "kill" {
+			a.world.reboot(m, how == "power-loss")
+		}
+		a.world.kill(m)
+	}
+	a.strike(how, a.nodes...)
+	a.perhapsStart(a.nodes)
+}
+
+// awaitBegun waits a little for all changes to be in the map, and reports whether they are.
+func (w *world) awaitBegun() bool {
+	for range 30 {
+		if !slices.ContainsFunc(w.changes, func(c *change) bool { return !c.begun }) {
+			return true
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return false
+}
+
+// askForChange has the command repeated until it has ended, while other faults strike. It returns nil if the change
+// would be refused. The earlier ones must have begun, since a machine's number has to be that of its node.
+func (a action) askForChange(kind string, old *machine, late bool) *change {
+	if !a.awaitBegun() {
+		return nil
+	}
+	c := &change{late: late}
+	unused := those(a.machines, func(m *machine) bool { return m.number >= len(a.layout.Nodes)+len(a.layout.Removed) })
+	staying := those(a.members(), func(m *machine) bool { return !a.leaving(m) })
+	// A zone keeps a node, or a home rule could have the change refused.
+	lastOfZone := len(those(staying, func(m *machine) bool { return m.zone == old.zone })) == 1
+	if kind == "remove" && (lastOfZone || len(staying) == len(a.layout.Groups[0])) || kind != "remove" && len(unused) == 0 ||
+		kind != "add" && !slices.Contains(staying, old) {
+		return nil
+	}
+	if kind == "replace" && lastOfZone {
+		unused[0].zone = old.zone
+	}
+	if kind != "add" {
+		c.leaving, c.request.Remove = old, old.name
+		a.strike("remove", old)
+	}
+	if kind != "remove" {
+		c.joining, c.request.Add = unused[0], unused[0].node().String()
+		a.strike("add", c.joining)
+		a.strike("kill", c.joining) // it starts once there is a cluster file that names it
+	}
+	for _, earlier := range a.changes {
+		if !earlier.done {
+			a.result.Faults["overlap"]++
+		}
+		if c.leaving != nil && earlier.joining == c.leaving {
+			earlier.done = true // this change takes its place
+		}
+	}
+	a.changes, a.reseated = append(a.changes, c), true
+	a.say(slices.DeleteFunc([]*machine{c.leaving, c.joining}, func(m *machine) bool { return m == nil }), kind)
+	a.kernel(func() {
+		for command := a.admin(); !c.done; time.Sleep(300 * time.Millisecond) {
+			a.pursue(command, c)
+		}
+	})
+	return c
+}
+
+func (w *world) pursue(command *admin.Client, c *change) {
+	progress, err := command.ChangeMembers(context.Background(), c.request)
+	if c.trouble = fmt.Sprintf("%+v, %v", progress, err); err != nil || !progress.Begun {
+		return
+	}
+	layout, err := command.Map(context.Background())
+	if err != nil || layout.Version < progress.Version || c.done {
+		return
+	}
+	if layout.Version > w.layout.Version {
+		w.layout = layout
+	}
+	if !c.begun && c.joining != nil {
+		if c.joining.file = layout; !c.late {
+			w.startAll([]*machine{c.joining})
+		}
+	}
+	// A later change may have given the node more seats since.
+	if c.begun, c.done = true, progress.Done; c.done && c.joining != nil && (layout.Version == progress.Version || len(w.changes) == 1) {
+		for _, group := range layout.GroupsOf(uint32(c.joining.number + 1)) {
+			w.judge(history.Recovers, c.joining.seated[group], "", "a change is said to be done, and node %s has not joined group %d", c.joining.name, group)
+		}
+	}
+}
+
+// endChanges stops the removed nodes if every change is done, and reports whether it did. Now and
+// then somebody starts one once more, and callers who missed the change ask it.
+func (w *world) endChanges() bool {
+	if len(w.changes) == 0 || slices.ContainsFunc(w.changes, func(c *change) bool { return !c.done }) {
+		return false
+	}
+	removed := those(w.machines, w.leaving)
+	for _, m := range removed {
+		m.file = nil
+	}
+	w.killAll(removed)
+	w.startAll(those(w.members(), func(m *machine) bool { return m.lastFile == nil })) // a late one that was given no seat
+	w.record.Strike(workload.Fault{Do: "settle"})
+	if w.changes = nil; len(removed) == 0 || removed[0].lastFile == nil || w.random.IntN(2) == 0 {
+		return true
+	}
+	m := removed[0]
+	w.log.Warn("a removed node is started", "node", m.name)
+	m.harm.mayExit = true
+	w.start(m, m.lastFile)
+	w.strike("leave", m)
+	w.crowd(8, time.Second, func() { w.revisit(m.number) })
+	time.Sleep(time.Second)
+	w.killAll([]*machine{m})
+	return true
+}
