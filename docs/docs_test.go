@@ -65,6 +65,37 @@ func TestEveryTestAndSourceFileThatIsNamedExists(t *testing.T) {
 	}
 }
 
+func TestTheKnownIssuesAndTheirTestsNameEachOther(t *testing.T) {
+	_, section, _ := strings.Cut(read(t, "../README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	named := regexp.MustCompile(`TestKnownIssue\w*`).FindAllString(section, -1)
+	var written []string
+	for _, name := range readTree(t).paths {
+		if !strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		source := read(t, "../"+name)
+		for _, match := range regexp.MustCompile(`(?m)^func (Test\w*)\(\w+ \*testing\.T\)`).FindAllStringSubmatch(source, -1) {
+			test, tagged := match[1], regexp.MustCompile(`(?m)^//go:build .*\bknown\b`).MatchString(source)
+			if tagged != strings.HasPrefix(test, "TestKnownIssue") {
+				t.Errorf(`%s has %s: the tests behind the tag "known", and no others, are named TestKnownIssue...`, name, test)
+			} else if tagged {
+				written = append(written, test)
+			}
+		}
+	}
+	for _, test := range written {
+		if !slices.Contains(named, test) {
+			t.Errorf("the README's known issues do not name %s", test)
+		}
+	}
+	for _, test := range named {
+		if !slices.Contains(written, test) {
+			t.Errorf("the README's known issues name %s, and there is no such test", test)
+		}
+	}
+}
+
 var (
 	goFile   = regexp.MustCompile("`([\\w/]+\\.go)`")
 	function = regexp.MustCompile("`(?:(\\w+)\\.)?(\\w+)\\(\\)`")

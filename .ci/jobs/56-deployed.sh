@@ -1,6 +1,6 @@
 # A surge and a frozen majority as users meet them: mutual TLS, a core for each node, and Go's stock
 # client. No proposal may be late for promise 4, and over HTTP/2 none may be given up. The surge takes
-# nearly all that the nodes' cores can give, so nothing runs beside it. Over HTTP/1.1 it is the next job.
+# nearly all that the nodes' cores can give, so nothing runs beside it. Over HTTP/1.1 it is a known issue.
 # cores: 12
 . .ci/deployed-scene
 

@@ -1,0 +1,117 @@
+//go:build known && linux
+
+package deadlines
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/verdict-project/verdict/internal/lab/chaos"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/lab/load"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
+)
+
+const coresForEachTest = 12
+
+// idleCores holds the sets of cores that no test is using.
+var idleCores chan string
+
+func TestMain(m *testing.M) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		panic(err)
+	}
+	var cores []string
+	for core := 0; len(cores) < allowed.Count(); core++ {
+		if allowed.IsSet(core) {
+			cores = append(cores, strconv.Itoa(core))
+		}
+	}
+	idleCores = make(chan string, len(cores)/coresForEachTest)
+	for set := range slices.Chunk(cores[:cap(idleCores)*coresForEachTest], coresForEachTest) {
+		idleCores <- strings.Join(set, ",")
+	}
+	localtest.Main(m)
+}
+
+// takeCores waits for a set of cores, which is the test's until it ends.
+func takeCores(t *testing.T) string {
+	if cap(idleCores) == 0 {
+		known.Inconclusive(t, fmt.Sprintf("it needs %d cores", coresForEachTest))
+	}
+	localtest.Binary(t) // no test starts while the compiler runs
+	t.Parallel()
+	cores := <-idleCores
+	t.Cleanup(func() { idleCores <- cores })
+	return cores
+}
+
+// play runs a command of verdict on cores of its own, and reads its report.
+func play(t *testing.T, report any, args ...string) (exit int) {
+	cmd := exec.CommandContext(t.Context(), "taskset", slices.Concat([]string{"-c", takeCores(t), localtest.Binary(t)}, args, []string{"--json"})...)
+	var log bytes.Buffer
+	cmd.Stderr = &log
+	out, err := cmd.Output()
+	if bad := json.Unmarshal(out, report); bad != nil {
+		t.Fatalf("no report: %v\n%s", errors.Join(err, bad), &log)
+	}
+	return cmd.ProcessState.ExitCode()
+}
+
+// scene plays a workload with TLS and a core for each node. Only deadlines may be missed.
+func scene(t *testing.T, args ...string) {
+	var report chaos.Report
+	play(t, &report, slices.Concat([]string{"chaos", "--tls", "--pin", "--out", t.TempDir()}, args)...)
+	if report.Decisions == 0 || slices.ContainsFunc(report.Findings.Broken(), func(p history.Promise) bool { return !p.AboutTime() }) {
+		t.Fatal(&report)
+	}
+	var missed []string
+	for _, p := range report.Findings.SurelyBroken() {
+		f := report.Findings[p]
+		missed = append(missed, fmt.Sprintf("%d of %d (and %d in doubt) broke %q", f.Broken-f.InDoubt, f.Tested, f.InDoubt, p))
+	}
+	switch {
+	case len(missed) > 0:
+		known.Race(t, errors.New(strings.Join(missed, "; ")))
+	case !report.Kept():
+		known.Inconclusive(t, report.Doubts())
+	default:
+		known.Race(t, nil)
+	}
+}
+
+func TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze(t *testing.T) {
+	scene(t, "testdata/freeze-20.json", "--clients", "http2,grpc,proxy")
+}
+
+func TestKnownIssueACrowdWaitsAfterAFreeze(t *testing.T) {
+	scene(t, "testdata/freeze-8.json", "--clients", "all")
+}
+
+func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
+	scene(t, "slow-disks")
+}
+
+// It is the surge that the CI job "deployed" passes in HTTP/2.
+func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) {
+	var report load.Report
+	if exit := play(t, &report, "bench", "--deployed", "--data", t.TempDir(), "--http", "1.1", "surge"); exit != 0 || report.Decisions == 0 {
+		t.Fatalf("exit %d\n%s", exit, &report)
+	}
+	var late error
+	if report.Late > 0 {
+		late = fmt.Errorf("%d proposals were late for promise 4", report.Late)
+	}
+	known.Race(t, late)
+}
