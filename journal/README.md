@@ -107,6 +107,9 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
 - [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
+- [The judge excused breaches](bug-judge-excused-breaches.md)
+- [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)
+- [Tests that had been eased, and what became of each](eased-tests.md)
 - [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
 - [Removing a new node that never came could hang](bug-removal-never-ends.md)
 - [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)

@@ -374,7 +374,7 @@ every change to the store, the host, turns and links since `6a7f34e`. None was f
 | The one-way cut between two links lasts 3 s before it heals | The old story demanded more than links promise. The assertions are the same; an earlier heal is left to `verdict chaos`. |
 | CI runs fewer clusters at once | The seeds, lengths and rules are the same, and each cluster has more of the machine. |
 
-Listing the promises afresh showed four that [promises.md](../audit/promises.md#the-other-pages) had left out. Three of
+Listing the promises afresh showed four that [promises.md](../audit/promises.md) had left out. Three of
 them now have probes: repair, damaged files that are kept, and two machines rolled back whole.
 
 ## The fifth audit

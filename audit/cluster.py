@@ -1,0 +1,159 @@
+"""A cluster of node processes in the working directory, with mutual TLS and a core for each, and the log of what is done to it."""
+import contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time
+from pathlib import Path
+
+AUDIT = Path(__file__).resolve().parent
+NODE_GROUP = 40_000  # node i runs in the Unix group NODE_GROUP + i, so that a firewall rule can tell its packets
+
+
+def verdict(*args, **options):
+    return subprocess.run([os.environ["VERDICT_BIN"], *map(str, args)], **{"text": True, "stdout": subprocess.PIPE, **options})
+
+
+def report(*args):
+    """Passes on the report of a 'verdict chaos' command."""
+    print(verdict("chaos", *args, "--json").stdout.splitlines()[-1], flush=True)
+
+
+def address(node):
+    return f"127.0.0.1:{17400 + 2 * node}"
+
+
+def within(seconds, holds):
+    end = time.time() + seconds
+    while not (held := holds()) and time.time() < end:
+        time.sleep(0.1)
+    return held
+
+
+class Cluster:
+    def __init__(self, zones=("",) * 5):
+        self.members, self.processes, self.recorders, self.cores = list(range(len(zones))), {}, [], sorted(os.sched_getaffinity(0))
+        self.endpoints = ",".join(map(address, self.members))
+        Path("cluster.yaml").write_text(verdict("init", *(f"n{i}={address(i)}{zone}" for i, zone in enumerate(zones)), check=True).stdout)
+        self.certify()
+        verdict("certs", "--client", "audit", "--propose", "", check=True)
+        verdict("certs", "--client", "web", "--token", "--propose", "", check=True)
+        os.environ.update(VERDICT_CA="certs/ca.pem", VERDICT_CREDENTIAL="certs/client-admin.pem", VERDICT_ENDPOINTS=self.endpoints)
+        Path("faults.json").touch()
+        os.sched_setaffinity(0, self.cores[5:])
+        self.start(*self.members, log=False)
+        assert within(60, lambda: verdict("status").returncode == 0), "the cluster does not form"
+
+    def certify(self):
+        verdict("certs", "--host", "verdict.example.com", check=True)
+
+    @contextlib.contextmanager
+    def fault(self, do, *nodes):
+        began = time.time()
+        yield
+        with open("faults.json", "a") as log:
+            print(json.dumps({"at_s": began, "until_s": time.time(), "do": do, "nodes": nodes}), file=log)
+
+    def start(self, *nodes, log=True):
+        with self.fault("start", *nodes) if log else contextlib.nullcontext():
+            for i in nodes:
+                self.processes[i] = subprocess.Popen(
+                    ["taskset", "-c", str(self.cores[i % 5]), os.environ["VERDICT_BIN"], "serve", "--cluster", "cluster.yaml", "--node", f"n{i}",
+                     "--data", f"data.{i}", "--rollback-counter-dir", f"data.{i}.counter", "--tls", "certs"], group=NODE_GROUP + i,
+                    env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state")}, stdout=subprocess.DEVNULL, stderr=open(f"n{i}.log", "a"))
+
+    def signal(self, do, number, nodes):
+        with self.fault(do, *nodes):
+            for i in nodes:
+                self.processes[i].send_signal(number)
+            time.sleep(0.05)
+            if number == signal.SIGKILL:
+                for i in nodes:
+                    self.processes[i].wait()
+
+    def kill(self, *nodes): self.signal("kill", signal.SIGKILL, nodes)
+    def pause(self, *nodes): self.signal("pause", signal.SIGSTOP, nodes)
+    def resume(self, *nodes): self.signal("resume", signal.SIGCONT, nodes)
+
+    def reboot(self, *nodes):
+        self.signal("reboot", signal.SIGKILL, nodes)
+        for i in nodes:
+            shutil.rmtree(f"data.{i}.counter", ignore_errors=True)
+
+    def wipe(self, *nodes):
+        with self.fault("wipe", *nodes):
+            for i in nodes:
+                shutil.rmtree(f"data.{i}")
+
+    @contextlib.contextmanager
+    def mute(self, node):
+        """Drops all that a node sends to the others. Its callers still reach it."""
+        peers = ", ".join(str(17401 + 2 * i) for i in self.members)
+        rules = "".join(f"meta skgid {NODE_GROUP + node} tcp {end} {{ {peers} }} drop; " for end in ("sport", "dport"))
+        with self.fault("mute", node):
+            subprocess.run(["nft", f"add table inet audit {{ chain out {{ type filter hook output priority 0; {rules}}}; }}"], check=True)
+            time.sleep(0.05)
+        yield
+        with self.fault("heal"):
+            subprocess.run(["nft", "delete table inet audit"], check=True)
+
+    def ask(self, node, method, path, body=None):
+        """Returns a status and a body. The status is 0 if there was no answer."""
+        connection = http.client.HTTPSConnection(address(node), timeout=5, context=ssl.create_default_context(cafile="certs/ca.pem"))
+        try:
+            connection.request(method, path, body, {"Authorization": "Bearer " + Path("certs/client-web.token").read_text().strip()})
+            answer = connection.getresponse()
+            return answer.status, answer.read()
+        except (OSError, http.client.HTTPException) as error:
+            return 0, repr(error).encode()
+        finally:
+            connection.close()
+
+    def ready(self, *nodes):
+        return all(self.ask(i, "GET", "/readyz")[0] == 200 for i in nodes or self.members)
+
+    def record(self, rate=3000, recorders=4, seconds=3600):
+        """Offers the load from every kind of client, shared among processes so that none runs out of files."""
+        self.recorders = [subprocess.Popen(
+            [os.environ["VERDICT_BIN"], "chaos", "--endpoints", self.endpoints, "--credential", "certs/client-audit.pem", "--clients", "all", "--patience", "10s",
+             "--rate", str(rate / recorders), "--seed", str(i), "--duration", f"{seconds}s", "--record", f"record.{i}", "--out", f"out.{i}"], stdout=sys.stderr)
+            for i in range(1, recorders + 1)]
+
+    def wind_down(self):
+        """Ends the load once all are ready and whatever is pending has fallen due."""
+        within(60, self.ready)
+        time.sleep(8)
+        for recorder in self.recorders:
+            recorder.terminate()
+
+    def judge(self):
+        for recorder in self.recorders:
+            recorder.wait()
+        began = time.time()
+        exported = verdict("export", "--output", "export").returncode == 0
+        records = [f"record.{i + 1}" for i in range(len(self.recorders))]
+        report("judge", *records, "--fault-log", "faults.json", "--out", ".", *(["--export", f"{began}=export"] if exported else []))
+        probe("an export of a healthy cluster succeeds", exported)
+
+    @contextlib.contextmanager
+    def balancer(self, name):
+        """Runs deploy/nginx.conf or deploy/haproxy.cfg, with only its addresses and files changed, and yields its address."""
+        text, front = (AUDIT.parent / "deploy" / name).read_text(), "127.0.0.1:17443"
+        changes = {f"10.0.0.{i + 1}:7400": address(i) for i in self.members}
+        changes.update({"listen 443": "listen " + front, "bind :443": "bind " + front, "bind :7400": "bind 127.0.0.1:17444",
+                        "/etc/verdict/proxy.pem": os.path.abspath("certs/node-n0.pem"), "/etc/verdict/ca.pem": os.path.abspath("certs/ca.pem")})
+        for old, new in changes.items():
+            text = text.replace(old, new)
+        command = ["haproxy", "-db", "-n", "4000", "-f", name]
+        if name == "nginx.conf":
+            folders = "".join(f"{kind}_temp_path data.nginx; " for kind in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
+            text = f"daemon off; master_process off; pid nginx.pid; events {{ worker_connections 8192; }} http {{ access_log off; {folders}{text} }}"
+            command = ["nginx", "-e", "stderr", "-p", os.getcwd(), "-c", name]
+        Path(name).write_text(text)
+        process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=open("balancer.log", "w"))
+        time.sleep(1.5)
+        assert process.poll() is None, "see balancer.log"
+        yield front
+        process.kill()
+
+
+def probe(promise, kept, *evidence):
+    """Reports one test of a promise that no record reaches."""
+    print("kept:" if kept else "BROKEN:", promise, *evidence, file=sys.stderr)
+    print(json.dumps({"promises": {promise: {"tested": 1, "broken": int(not kept)}}}), flush=True)

@@ -1,0 +1,229 @@
+"""The scenes of audit/run. Each runs in a folder and a network namespace of its own, and prints its reports as lines of JSON."""
+import collections, contextlib, json, os, re, shutil, subprocess, sys, time
+from functools import partial
+from pathlib import Path
+
+from cluster import AUDIT, Cluster, address, probe, report, verdict, within
+
+
+def chaos(*args):
+    report(*args, "--tls", "--pin", "--out", ".")
+
+
+def freeze(seconds, *nodes):
+    c = Cluster()
+    c.record(seconds=seconds + 35)
+    time.sleep(8)
+    c.pause(*nodes)
+    time.sleep(seconds)
+    c.resume(*nodes)
+    c.judge()
+
+
+def put_back(copy, folder):
+    shutil.rmtree(folder, ignore_errors=True)
+    shutil.copytree(copy, folder)
+
+
+def restored_with_its_counter():
+    """Nodes 0 to 2 decide alone. Node 0 comes back from a backup that holds its counters too, beside the two that missed it all."""
+    c, folders = Cluster(), ("data.0", "data.0.counter", "data.0.state")
+    c.record(rate=1000)
+    time.sleep(3)
+    c.kill(3, 4)
+    c.pause(0)
+    saved = [folder for folder in folders if os.path.exists(folder)]
+    for folder in saved:
+        shutil.copytree(folder, folder + ".backup")
+    c.resume(0)
+    time.sleep(4)
+    c.pause(1, 2)
+    c.kill(0)
+    with c.fault("restore", 0):
+        for folder in saved:
+            put_back(folder + ".backup", folder)
+    c.start(0, 3, 4)
+    time.sleep(5)
+    c.resume(1, 2)
+    c.wind_down()
+    c.judge()
+
+
+def all_five_without_their_disks(backup):
+    """All five reboot onto copies of a backup, or with their volumes not mounted. Later they get their real disks back."""
+    c = Cluster()
+    everyone = c.members
+    c.record(rate=1000)
+    time.sleep(3)
+    if backup:
+        c.pause(*everyone)
+        for i in everyone:
+            shutil.copytree(f"data.{i}", f"data.{i}.backup")
+        c.resume(*everyone)
+    time.sleep(4)
+    c.reboot(*everyone)
+    with c.fault("wipe", *everyone):
+        for i in everyone:
+            os.rename(f"data.{i}", f"data.{i}.real")
+            if backup:
+                shutil.copytree(f"data.{i}.backup", f"data.{i}")
+    c.start(*everyone)
+    time.sleep(7)
+    status, body = c.ask(0, "GET", "/readyz")
+    probe("five disks that were all emptied or restored do not vote", status == 503, body)
+    c.reboot(*everyone)
+    for i in everyone:
+        shutil.rmtree(f"data.{i}", ignore_errors=True)
+        os.rename(f"data.{i}.real", f"data.{i}")
+    c.start(*everyone)
+    if not within(12, c.ready):  # each has run elsewhere meanwhile, which docs/failures.md lets cost an operator's word
+        print("accepting the loss, which with all five up must lose nothing", file=sys.stderr)
+        for i in everyone:
+            verdict("node", "accept-loss", "--yes", "--endpoints", address(i), stdout=sys.stderr)
+    c.wind_down()
+    c.judge()
+
+
+def packages(balancer=None):
+    """The Python, Node and Java packages, and behind a balancer the Go client too, beside the load. The balancers know nodes 0 to 2."""
+    c, sdks = Cluster(), os.environ["VERDICT_SDKS"]
+    with c.balancer(balancer) if balancer else contextlib.nullcontext(c.endpoints) as front:
+        caller = {**os.environ, "VERDICT_ENDPOINTS": front, "VERDICT_CREDENTIAL": "certs/client-web.token"}
+        c.record(rate=1000, recorders=2)
+        time.sleep(1)
+        calls = subprocess.Popen([f"{sdks}/python/bin/python", AUDIT / "packages.py", sdks], env=caller, stdout=open("calls.json", "w"))
+        go = balancer and subprocess.Popen([os.environ["VERDICT_BIN"], "chaos", "--endpoints", front, "--clients", "go", "--rate", "200", "--duration", "36s",
+                                            "--json", "--out", "out.go"], env=caller, stdout=subprocess.PIPE, text=True)
+        time.sleep(6)
+        c.kill(0)
+        time.sleep(2)
+        c.start(0)
+        time.sleep(3)
+        with c.mute(1):
+            time.sleep(8)
+        time.sleep(3)
+        c.pause(2)
+        time.sleep(6)
+        c.resume(2)
+        time.sleep(7)
+        calls.terminate()
+        assert calls.wait() == 0, "a package's driver failed"
+        if go:
+            found = json.loads(go.communicate()[0])
+            # This recorder is told of no fault, so it judges safety alone. A balancer's own 502 is no answer of a node's.
+            del found["promises"]["every answer is one that the contract allows"]
+            print(json.dumps(found), flush=True)
+    for recorder in c.recorders:
+        recorder.terminate()
+    c.judge()
+    with open("record.1") as record:
+        first, [last] = next(record), collections.deque(record, 1)
+    summary = json.loads(last)
+    summary["summary"].update(Polls=[], Findings={}, Unsent=0, Decisions=0)
+    Path("record.p").write_text(first + Path("calls.json").read_text() + json.dumps(summary) + "\n")
+    report("judge", "record.p", "--fault-log", "faults.json", "--out", "out.packages")
+
+
+def decide(c, node, slots, value):
+    for slot in slots:
+        assert within(15, lambda: c.ask(node, "PUT", "/v1/slots/" + slot, value)[0] in (200, 201)), "nothing is decided"
+
+
+def conflict():
+    """P49: two of the three that hold some decisions are emptied, and the loss is accepted while the third is away."""
+    c, slots = Cluster(), [f"s/{i}" for i in range(20)]
+    c.kill(3, 4)
+    decide(c, 0, slots, b"first")
+    time.sleep(1)
+    c.kill(0, 1, 2)
+    c.wipe(0, 1)
+    c.start(0, 1, 3, 4)
+    time.sleep(5)
+    for i in 0, 1:
+        verdict("node", "accept-loss", "--yes", "--endpoints", address(i), stdout=sys.stderr)
+    decide(c, 3, slots, b"second")
+    c.start(2)
+    answers = lambda: {c.ask(i, "GET", "/v1/slots/" + slot) for i in c.members for slot in slots}
+    began = time.time()
+    found = within(20, lambda: all(status == 503 and b"conflicting-decisions" in body for status, body in answers()))
+    probe("a slot decided twice is found, and answers only 503", found, f"after {time.time() - began:.0f} s")
+    metrics = c.ask(0, "GET", "/metrics")[1].decode()
+    shown = verdict("status").returncode, verdict("export", "--output", "export").returncode, bool(re.search(r"^verdict_conflicting_slots [1-9]", metrics, re.M))
+    probe("a conflict shows in the status, an export and the metrics", shown == (3, 3, True), shown)
+    verdict("settle", "--yes", *re.findall(r'(\w+) +value "first"', verdict("conflicts").stdout), stdout=sys.stderr)
+    settled = within(15, lambda: answers() == {(200, b"first")})
+    c.kill(*c.members)
+    c.wipe(3)
+    c.start(*c.members)
+    probe("a conflict stays settled", settled and within(30, c.ready) and answers() == {(200, b"first")})
+
+
+def join(c, member, *change):
+    verdict("node", *change, member, "--detach", check=True)
+    Path("cluster.yaml").write_text(verdict("node", "map", check=True).stdout)
+    c.certify()
+    c.start(int(member[1]), log=False)
+    verdict("node", *change, member, "--timeout", "1m", check=True)
+
+
+def spare_records():
+    """P54: seats are handed to a sixth node while the fifth is down."""
+    c = Cluster()
+    verdict("bench", "fill", "--endpoints", c.endpoints, "--slots", 5000, check=True)
+    c.kill(4)
+    join(c, f"n5={address(5)}", "add")
+    spare = lambda: sum(json.loads(subprocess.check_output(
+        ["curl", "-s", "--cacert", "certs/ca.pem", "--cert", "certs/client-admin.pem", f"https://{address(i)}/v1/status"]))["spare_records"] for i in range(4))
+    time.sleep(3)
+    before = spare()
+    time.sleep(20)
+    probe("records that were handed over are kept while a replica is down", spare() == before > 0, before)
+    c.start(4)
+    probe("and are deleted once all hold everything", within(90, lambda: spare() == 0))
+
+
+def zones():
+    """P56: six nodes in three zones, of which one is replaced and one more added."""
+    c = Cluster(zones=("@x", "@x", "@y", "@y", "@z", "@z"))
+
+    def check():
+        text = verdict("node", "map", check=True).stdout
+        zone = dict(re.findall(r'name: "(\w+)".*zone: "(\w+)"', text))
+        groups = [collections.Counter(zone[name] for name in re.findall(r'"(n\d)', seats)) for seats in re.findall(r"^ +\d+: \[(.*)\]", text, re.M)]
+        probe("no zone holds a majority of a group", groups and all(group.total() == 5 and max(group.values()) <= 2 for group in groups))
+
+    check()
+    join(c, f"n6={address(6)}@x", "add")
+    check()
+    join(c, f"n7={address(7)}@x", "replace", "n4")
+    check()
+    verdict("node", "remove", "n0", "--timeout", "1m", check=True)
+    check()
+
+
+ALL = "--clients", "all"
+
+# Each name has its group, and what plays it. Callers speak HTTP/1.1 unless the name says otherwise.
+SCENES = {
+    # The faults behind wrong answers, losses and halts that have been found.
+    "restored-with-its-counter.all": ("safety", restored_with_its_counter),
+    "all-five-restored.all": ("safety", partial(all_five_without_their_disks, backup=True)),
+    "all-five-unmounted.all": ("safety", partial(all_five_without_their_disks, backup=False)),
+    **{f"{path.stem}.all": ("safety", partial(chaos, path, *ALL)) for path in sorted(AUDIT.glob("workloads/*.json"))},
+    **{f"{name}.all": ("safety", partial(chaos, name, *ALL)) for name in ("old-disk", "rolled-back-machine", "blackout", "bad-blocks")},
+    "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
+    "packages": ("clients", packages),
+    "packages-nginx": ("clients", partial(packages, "nginx.conf")),
+    "packages-haproxy": ("clients", partial(packages, "haproxy.cfg")),
+    "conflict": ("probe", conflict),
+    "spare-records": ("probe", spare_records),
+    "zones": ("probe", zones),
+    # The peak, which tries the deadlines.
+    **{name: ("time", partial(chaos, name)) for name in ("frozen-majority", "far-outage", "peak-replace", "regions-power-loss", "three-return", "slow-disks")},
+    **{f"seed-{seed}": ("time", partial(chaos, "--seed", seed, "--rate", 3000)) for seed in (1, 3)},
+    **{f"frozen-majority.{kind}": ("time", partial(chaos, "frozen-majority", "--clients", kind, "--patience", "10s")) for kind in ("http2", "go")},
+    **{f"{name}.all": ("time", partial(chaos, name, *ALL)) for name in ("peak-kill", "peak-two-down", "peak-cut-off", "peak-wipe", "peak-shrink", "regions-cut-off")},
+    "freeze-one-8s.all": ("time", partial(freeze, 8, 0)),
+    "freeze-three-8s.all": ("time", partial(freeze, 8, 0, 1, 2)),
+    "freeze-three-20s.all": ("time", partial(freeze, 20, 0, 1, 2)),
+}

@@ -1,0 +1,36 @@
+# Tests that had been eased, and what became of each
+
+A review of the history up to `21d62ee` found 22 places where a test, the judge or a job had been made easier. This is where each stands. Those of
+the simulator (7 to 10) and the judge's rule for rebooted nodes (3) belong to [waiting after reboots](bug-waiting-after-reboots.md) and
+[the simulation](simulating-whole-nodes.md), and were not taken up here.
+
+## Undone
+
+| | what had been eased | now |
+|---|---|---|
+| 1 | The surge in HTTP/1.1 was skipped unless it was named. | It runs in every CI, unchanged, as an expected failure. A wrong answer fails it. |
+| 4 | The judge's bounds were narrower than the pages'. | [Mended](bug-judge-excused-breaches.md). The simulator has the pages' bounds for flushes, but does not judge an impaired majority. |
+| 5 | No deadline was judged across a stall, or in the reading back. | Both are. The first 5 s are granted by promise 4. `/readyz` is still judged only with a fault log, as in `audit/run`. |
+| 6 | Both nodes of a moving seat counted as absent. | For `replace` they are one seat, on the line of an impaired majority. |
+
+## As strict as before
+
+| | what changed | why it hides nothing |
+|---|---|---|
+| 6 | Faults on separate machines are widened by 0.1 s; waits count from a request's real start. | The first is the clocks' difference, and is not used on one machine. A recorder that starts late by 250 ms now makes its run inconclusive. |
+| 19 | Replies are dropped only once the slot is decided. | A second reader checked that, and the story is about a decided slot. |
+| 20 | The load generator has a ballast. | Its own pauses are no waits of the service, and the judge's recorder has none. |
+| 21 | The recorder sends keep-alives after 4 s. | A caller cannot learn otherwise that a machine lost power. A frozen node answers them, and is still waited for. |
+
+## Left
+
+| | what is still eased | |
+|---|---|---|
+| 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
+| 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. |
+| 13 | Tests of outcomes under overload went with their rules. | Not brought back. The known issues about surges and full links show two such outcomes. Twice the capacity, groups without a majority beside others, and empty lines between requests have no test. |
+| 14 | Four tests on real nodes gave way to the simulation. | Not brought back. `audit/run safety` plays their faults on real nodes, but for the order of reply and flush. |
+| 15, 18 | A test of memory asks again after a `429`; one of failed reads tries every tenth start. | Not looked into. |
+| 16, 17 | The checker's hostile tests stop the clock, and three proofs in CI have narrower bounds. | Not looked into. |
+| 21 | One schedule for six machines was split. | It needs separate machines. |
+| 22 | The five-minute test of idle connections and the benchmark of a flooding tenant are not in CI; jobs skip on small machines. | CI has no time for them. Its summary names each job that it skipped. |
