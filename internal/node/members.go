@@ -47,7 +47,8 @@ type Progress struct {
 
 // ChangeMembers begins the change if it can and has not yet, and says how far
 // it has come. The caller repeats the call, at any node, until it is Done.
-func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progress, error) {
+// It calls proposing before it proposes a new map.
+func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, proposing func()) (Progress, error) {
 	for {
 		layout, err := n.LatestMap(ctx)
 		// A node that has been removed may be unable to ask, and still knows that its own removal is done.
@@ -68,6 +69,7 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change) (Progr
 			}
 			return progress, nil
 		}
+		proposing()
 		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
 		if err := n.proposeMap(ctx, next); err != nil {
 			return Progress{}, err

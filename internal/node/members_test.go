@@ -43,7 +43,7 @@ func (c *cluster) join(i, from int) {
 func (c *cluster) changeUntil(at int, change topology.Change, wanted func(node.Progress) bool) {
 	c.t.Helper()
 	c.eventually(func() error {
-		progress, err := c.members[at].ChangeMembers(context.Background(), change)
+		progress, err := c.members[at].ChangeMembers(context.Background(), change, func() {})
 		if err == nil && !wanted(progress) {
 			err = fmt.Errorf("%+v is at %+v", change, progress)
 		}

@@ -271,3 +271,22 @@ func TestEachChangeOfMembersIsLoggedOnceHoweverOftenItIsAskedFor(t *testing.T) {
 		t.Errorf("want a line for x and one for y in:\n%s", log)
 	}
 }
+
+func TestAChangeThatWasUndoneAtAnotherNodeIsLoggedWhenItIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	for i, nodes := 0, l.members[0].cfg.Node.Map.Nodes; i < len(nodes); i++ {
+		nodes[i].Zone = fmt.Sprint("z", i)
+	}
+	admin := l.token("admin", almighty, tomorrow)
+	l.start()
+	for i, zone := range []string{"z0", "", "z0"} {
+		body := fmt.Sprintf(`{"home": {"prefix": "eu/", "zone": %q}}`, zone)
+		eventually(t, "the rule is changed", func() bool {
+			return l.members[i%2].as(admin).ask(head("POST", "/v1/members", fmt.Sprint("Content-Length: ", len(body))) + body).says(`"done":true`)
+		})
+		if lines := l.timesLogged("event=command"); lines <= i {
+			t.Fatalf("%d changes have left %d lines", i+1, lines)
+		}
+	}
+}

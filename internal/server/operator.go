@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -127,12 +128,12 @@ const (
 
 func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 	change, err := readMemberChange(w, r)
-	a.auditChange(r, change)
+	proposing := a.auditChange(r, change)
 	if err != nil {
 		BadChange.Because("%v", err).ServeHTTP(w, r)
 		return
 	}
-	switch progress, err := a.node.ChangeMembers(r.Context(), change); {
+	switch progress, err := a.node.ChangeMembers(r.Context(), change, proposing); {
 	case errors.Is(err, topology.ErrMistaken):
 		BadChange.Because("%v", err).ServeHTTP(w, r)
 	case err != nil:
@@ -143,12 +144,15 @@ func (a *api) serveMembers(w http.ResponseWriter, r *http.Request) {
 }
 
 // auditChange records a change of members in the audit log, unless it repeats the last one: the command polls by
-// sending the same request until the change is done.
-func (a *api) auditChange(r *http.Request, change topology.Change) {
+// sending the same request until the change is done. A repeat that does change the map, because the change was undone
+// or had to wait, is recorded by the function that it returns.
+func (a *api) auditChange(r *http.Request, change topology.Change) (proposing func()) {
 	e := adminEvent("command", r)
+	record := sync.OnceFunc(func() { a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...) })
 	if asked := [2]any{e.identity, change}; a.latestChange.Swap(asked) != asked {
-		a.gate.audit.record(e, append(change.LogFields(), "from", r.RemoteAddr)...)
+		record()
 	}
+	return record
 }
 
 func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, error) {
