@@ -181,7 +181,8 @@ func (c jsonCall) decode(inBase64 bool) batchCall {
 	return call
 }
 
-var word = regexp.MustCompile(`^[a-z]+[0-9]*$`)
+// word matches the likes of void, Paid, VOID, worker01 and 2027. It leaves out "AA", which is how a zero byte begins.
+var word = regexp.MustCompile(`^([A-Z]?[a-z]+|A[B-Z][A-Z]*|[B-Z][A-Z]*)?[0-9]*$`)
 
 // decodeBytes returns what a field holds, or its twin that ends in _base64.
 func decodeBytes(text *string, binary *[]byte, inBase64 bool) (string, *Problem) {

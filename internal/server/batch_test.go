@@ -113,10 +113,12 @@ func TestABatchTakesTextAsText(t *testing.T) {
 func TestTheBatchInBase64RefusesText(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
-	for _, text := range []string{"void", "yes", "approved", "worker-a", "worker01"} {
+	for _, text := range []string{"void", "yes", "approved", "worker-a", "worker01", "Paid", "VOID", "APPROVED", "Worker01", "2027"} {
 		a.batch(fmt.Sprintf(`{"calls": [{"propose": {"slot": "free", "value": %q}}]}`, text)).isProblem(400, "bad-request")
 	}
 	a.read("free").isProblem(404, "undecided")
 	a.batch(`{"calls": [{"propose": {"slot": "bytes", "value": "/wAB"}}]}`).has(`"won":true`)
 	a.read("bytes").is(200, "\xff\x00\x01")
+	a.batch(`{"calls": [{"propose": {"slot": "zeros", "value": "AAAA"}}, {"propose": {"slot": "empty", "value": ""}}]}`).has(`"won":true`)
+	a.batch(`{"calls": [{"propose": {"slot": "word", "value_base64": "VOID"}}]}`).has(`"won":true`)
 }
