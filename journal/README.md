@@ -151,6 +151,10 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
 - [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
 - [A silent name server kept the links between nodes down](bug-silent-name-server.md)
+- [A change of homes was in no audit log](bug-audit-log-misses-a-change.md)
+- [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)
+- [A caller without a valid credential set off the storm rule](bug-stranger-makes-a-storm.md)
+- [Text was taken for base64 in the older batch](bug-text-taken-for-base64.md)
 
 ## Words
 

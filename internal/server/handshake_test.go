@@ -53,7 +53,7 @@ func (c *crowd) arrive() *crowd {
 		c.took.Store(int64(time.Since(began)))
 		conn.yieldHandshake()
 		time.Sleep(c.queues + c.network)
-		storm.observe(conn.admitted, c.network)
+		storm.observe(storm.measure(conn.admitted, c.network))
 	}
 	go func() {
 		var clients sync.WaitGroup
@@ -129,7 +129,7 @@ func TestAStormTakesMoreThanOneSlowHandshakeAndOutlastsALull(t *testing.T) {
 				admitted := d.mark()
 				d.begun.Add(phase.overtaken)
 				d.ended.Add(phase.overtaken)
-				d.observe(admitted, 0)
+				d.observe(d.measure(admitted, 0))
 			}
 			if d.raging() != phase.want {
 				t.Errorf("after phase %d, a storm: %v", i, !phase.want)
@@ -138,7 +138,8 @@ func TestAStormTakesMoreThanOneSlowHandshakeAndOutlastsALull(t *testing.T) {
 	})
 }
 
-func TestOnlyAHostThatHasShownACredentialCanMakeAStorm(t *testing.T) {
+// issue returns a node's guard and a caller's certificate, which are valid from now until tomorrow.
+func issue(t *testing.T) (guard *access.Guard, certificate tls.Certificate, tomorrow time.Time) {
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -147,14 +148,20 @@ func TestOnlyAHostThatHasShownACredentialCanMakeAStorm(t *testing.T) {
 	dir, cluster := t.TempDir(), topology.ClusterID{}
 	authority, err := access.OpenAuthority(dir, cluster)
 	check(err)
-	tomorrow := time.Now().Add(24 * time.Hour)
+	tomorrow = time.Now().Add(24 * time.Hour)
 	_, err = authority.IssueNode("a", []string{"localhost"}, tomorrow)
 	check(err)
-	_, err = authority.IssueClient("caller", access.Rights{}, tomorrow)
+	issued, err := authority.IssueClient("caller", access.Rights{}, tomorrow)
 	check(err)
-	guard, err := access.NewGuard(dir, cluster, "a")
+	certificate, err = tls.LoadX509KeyPair(issued.Path, issued.Path)
 	check(err)
+	guard, err = access.NewGuard(dir, cluster, "a")
+	check(err)
+	return guard, certificate, tomorrow
+}
 
+func TestOnlyConnectionsThatHaveShownACredentialCanMakeAStorm(t *testing.T) {
+	guard, certificate, tomorrow := issue(t)
 	synctest.Test(t, func(t *testing.T) {
 		a := newAcceptor(nil, guard, 0, slog.New(slog.DiscardHandler))
 		storm := &a.conns.storm
@@ -164,43 +171,43 @@ func TestOnlyAHostThatHasShownACredentialCanMakeAStorm(t *testing.T) {
 			storm.ended.Add(1e6)
 			return nil
 		}}
-		dial := func(host string) *conn {
+		dial := func(config *tls.Config) *conn {
 			near, far := net.Pipe()
-			go func() { io.Copy(io.Discard, tls.Client(far, slow)) }()
-			c := a.conns.add(fromHost{near, host})
+			go func() { io.Copy(io.Discard, tls.Client(far, config)) }()
+			c := a.conns.add(near)
 			if _, err := a.handshake(c); err != nil {
 				t.Error(err)
 			}
 			return c
 		}
-		makesStorm := func(host string) bool {
+		makesStorm := func(config *tls.Config, token *access.Identity) bool {
 			time.Sleep(2 * time.Second)
 			storm.raging()
 			for range stormMemory {
-				dial(host).Close()
+				c := dial(config)
+				c.reserveFor(token)
+				c.Close()
 			}
 			return storm.raging()
 		}
-		caller := dial("192.0.2.1")
-		caller.reserveFor(&access.Identity{Name: "caller"})
-		if makesStorm("192.0.2.2") {
+		identity, certified := &access.Identity{Name: "caller"}, slow.Clone()
+		certified.Certificates = []tls.Certificate{certificate}
+		caller := dial(slow) // from the same address as all the others, as behind a load balancer
+		defer caller.Close()
+		if caller.reserveFor(identity); makesStorm(slow, nil) {
 			t.Error("a stranger's slow handshakes keep everybody waiting")
 		}
-		if !makesStorm("192.0.2.1") {
-			t.Error("a caller's slow handshakes are not noticed")
+		if !makesStorm(slow, identity) {
+			t.Error("the slow handshakes of a caller with a token are not noticed")
 		}
-		if caller.Close(); makesStorm("192.0.2.1") || len(a.conns.callers) > 0 {
-			t.Error("a host is still known after its caller has left")
+		if makesStorm(certified, nil) {
+			t.Error("a certificate that is not valid yet makes a storm")
+		}
+		if time.Sleep(time.Until(tomorrow) - time.Hour); !makesStorm(certified, nil) {
+			t.Error("the slow handshakes of a caller with a certificate are not noticed")
 		}
 	})
 }
-
-type fromHost struct {
-	net.Conn
-	host string
-}
-
-func (c fromHost) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.host), Port: 1} }
 
 func TestAPoolsHandshakesKeepNoOtherClientsWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

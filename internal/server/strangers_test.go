@@ -11,6 +11,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -150,4 +151,33 @@ func TestAWaitThatIsFarTooLongIsAnswered(t *testing.T) {
 	if said := got.Header.Get("Grpc-Message") + got.Trailer.Get("Grpc-Message"); !strings.Contains(said, "cannot wait") {
 		t.Errorf("got %q", said)
 	}
+}
+
+// A load balancer gives a connection to whoever comes next.
+func TestAFloodersRefusalDoesNotHoldUpTheNextCallerOnItsConnection(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	flooder := l.members[0].as(l.token("flooder", access.Rights{Read: []string{""}, Rate: 1}, tomorrow))
+	neighbour := l.members[0].as(l.token("neighbour", almighty, tomorrow))
+	l.start()
+	shared := flooder.dial()
+	// Each connection gets a few dozen refusals in at once, which together take the flooder so far into debt that a
+	// connection which was paused for it would be closed.
+	var flood sync.WaitGroup
+	for range 100 {
+		calls, _, err := stream.Dialer{TLS: flooder.client.TLS, Token: flooder.client.Token}.Dial(t.Context(), flooder.addr)
+		must(t, err)
+		defer calls.Close()
+		flood.Go(func() {
+			for id := range uint64(40) {
+				calls.Send(stream.Call{ID: id, Kind: stream.Read, Slot: "s", Wait: time.Millisecond})
+			}
+			calls.Receive()
+		})
+	}
+	flood.Wait()
+	eventually(t, "the flooder is refused", func() bool {
+		return shared.send(flooder.signed(head("GET", "/v1/slots/s"))).receive().says("over its rate limit")
+	})
+	shared.send(neighbour.signed(put("/v1/slots/s", "v"))).receive().is(201, "v")
 }

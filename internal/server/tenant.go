@@ -20,7 +20,7 @@ import (
 // An identity's rate limit works like the node's admission control: a call over the rate is delayed, and one that
 // would wait too long is refused, but only after a delay. A refusal costs the node nearly as much as an answer,
 // and callers that were refused at once would retry at once. A caller with thousands of requests in flight is not
-// slowed enough by that, so [backpressure] stops reading its connection.
+// slowed enough by that, so [backpressure] stops reading its connection if that carries many at once.
 const (
 	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
 	// up this much of its rate.
@@ -121,6 +121,15 @@ func (t *tenant) reserve(id *access.Identity, cost int) (time.Duration, *Problem
 	// call gets through at any rate.
 	t.limiter.ReserveN(now, min(cost, maxCost))
 	return time.Duration(max(owed, 0) / float64(id.Rate) * float64(time.Second)), nil
+}
+
+// refusalDelay returns how long to hold the identity's next request back, for one more refusal. The debt is bounded,
+// or a flood would be paid for long after its end.
+func (t *tenant) refusalDelay() time.Duration {
+	if -t.refusals.Tokens() >= refusalsPerSecond*requestTimeout.Seconds() {
+		return requestTimeout
+	}
+	return t.refusals.Reserve().Delay()
 }
 
 func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Duration) {

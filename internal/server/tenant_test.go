@@ -42,6 +42,21 @@ func TestAFloodIsLeftUnreadUnlessItsConnectionIsShared(t *testing.T) {
 	})
 }
 
+func TestAFloodIsNotPaidForLongAfterItsEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		tenant := newTenant("a")
+		for range 100_000 {
+			tenant.refusalDelay()
+		}
+		if delay := tenant.refusalDelay(); delay != requestTimeout {
+			t.Errorf("during the flood, a refusal is held for %v", delay)
+		}
+		if time.Sleep(requestTimeout + time.Second); tenant.refusalDelay() > 0 {
+			t.Error("a refusal is still held after it")
+		}
+	})
+}
+
 func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tenant, id := newTenant("a"), new(access.Identity)
