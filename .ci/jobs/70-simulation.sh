@@ -15,6 +15,7 @@ find_bug() {
 	echo "${2##*/}: $(grep -m1 BROKEN <<<"$said")"
 }
 export -f find_bug
-printf '%s\n' internal/lab/sim/testdata/*.diff home-ballot-after-restart every-seat-is-home settle-passes-over-a-paused-seat |
+printf '%s\n' internal/lab/sim/testdata/*.diff home-ballot-after-restart every-seat-is-home \
+	settle-passes-over-a-paused-seat heir-never-copies-the-old-holder |
 	xargs -P 4 -n 1 bash -c 'find_bug "$@"' - "$out"
 rm -r "$out"
