@@ -82,9 +82,12 @@ func TestTwoMachinesThatAreRolledBackWholeAreCorrectedByAThird(t *testing.T) {
 	c.start("abc")
 	c.expect(4, "propose", asApp, "--timeout=3s", "s", "another")
 	c.start("e")
-	anyone := c.as("")
-	c.eventually("a is ready", func() bool { status, _ := anyone.send('a', "GET", "/readyz", "", ""); return status == 200 })
-	c.stop("e", syscall.SIGKILL)
+	c.refusesFor("vouch") // for all that they can tell, d is the one that has a decision
 	c.start("d")
+	anyone := c.as("")
+	for _, node := range "ab" {
+		c.eventually("it is ready", func() bool { status, _ := anyone.send(node, "GET", "/readyz", "", ""); return status == 200 })
+	}
+	c.stop("de", syscall.SIGKILL)
 	c.expect(3, "propose", asApp, "--timeout=30s", "s", "another")
 }
