@@ -151,7 +151,10 @@ func (w *world) awaitAllBut(away []*machine, help func(*machine)) {
 
 // awaitReady waits until every member is ready, and every change of members has ended.
 func (w *world) awaitReady() bool {
+	// In these cases docs/failures.md leaves rebooted nodes to the operator: too few disks are
+	// left to outvote a rollback, or the one that they wait for is gone for good.
 	lossy, _ := w.losses()
+	needsWord := lossy >= w.tolerance() || slices.ContainsFunc(w.machines, func(m *machine) bool { return w.leaving(m) && m.file == nil })
 	var trouble string
 	wasReady := map[*machine]bool{}
 	ready := w.await(100*time.Millisecond, func() bool {
@@ -167,8 +170,8 @@ func (w *world) awaitReady() bool {
 			if why != "" && !w.leaving(m) {
 				trouble = "node " + m.name + " is not ready: " + why
 			}
-			if why != "" && lossy >= w.tolerance() && m.harm.rebooted && !m.harm.lossy {
-				w.vouchFor(m) // too few disks are left to outvote a rollback, which docs/failures.md leaves to the operator
+			if why != "" && needsWord && m.harm.rebooted && !m.harm.lossy {
+				w.vouchFor(m)
 			}
 		}
 		if w.endChanges() {
