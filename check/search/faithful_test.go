@@ -49,11 +49,11 @@ func expect(t *testing.T, sys *check.System, want check.Outcome) {
 func TestASpecificationIsGivenFaithfulValuesOrRefused(t *testing.T) {
 	// latch takes errors until it holds errSecond, and says whether it does.
 	latch := func(start error) func() check.Monitor {
-		return check.Linearizable(start, func(state error, input any) (error, any) {
-			if next, ok := input.(error); ok && !errors.Is(state, errSecond) {
+		return check.Linearizable[any](start, func(state, input any) (any, any) {
+			if next, ok := input.(error); ok && state != errSecond {
 				return next, nil
 			}
-			return state, errors.Is(state, errSecond)
+			return state, state == errSecond
 		})
 	}
 	leases := check.Linearizable(map[netip.Addr]bool{}, func(taken map[netip.Addr]bool, input any) (map[netip.Addr]bool, any) {
@@ -61,7 +61,7 @@ func TestASpecificationIsGivenFaithfulValuesOrRefused(t *testing.T) {
 		taken[input.(netip.Addr)] = true
 		return taken, free
 	})
-	last := check.Linearizable(nil, func(state error, input any) (error, any) {
+	last := check.Linearizable(nil, func(state, input any) (any, any) {
 		if next, ok := input.(error); ok {
 			return next, nil
 		}
