@@ -9,6 +9,9 @@ info:
     Every error is `application/problem+json` with `Cache-Control: no-store`. Tell errors apart by their `type`:
     a 404 means "undecided" only if its type says so.
 
+    Every answer names its cluster in the header `Verdict-Cluster`. Take none that names another, or none at all.
+    A request with that header gets 421 from any other cluster, and changes nothing.
+
     A node that runs with `--tls` wants a bearer token or a client certificate; any other ignores them. Slots need a right
     to their prefix. `/metrics` and `/v1/cluster` take any valid credential, `/readyz` and `/status` none,
     `/v1/status` and `/v1/overview` the right to observe, and the rest an administrator's. See `docs/security.md`.
@@ -527,6 +530,10 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer, description: "From `verdict certs --client NAME --token`. Without one, the client certificate counts."}
 
+  headers:
+    Cluster: {required: true, description: The id in the cluster file., schema: {type: string}}
+    Length: {required: true, description: The value's length in bytes. A shorter body was cut on the way., schema: {type: integer}}
+
   parameters:
     Timeout:
       name: Verdict-Timeout
@@ -642,10 +649,16 @@ components:
   responses:
     Won:
       description: This proposal won. The body is the decided value.
+      headers:
+        Verdict-Cluster: {$ref: "#/components/headers/Cluster"}
+        Verdict-Length: {$ref: "#/components/headers/Length"}
       content:
         application/octet-stream: {schema: {$ref: "#/components/schemas/Value"}}
     Decided:
       description: The slot is decided, and not by this request. The body is the decided value.
+      headers:
+        Verdict-Cluster: {$ref: "#/components/headers/Cluster"}
+        Verdict-Length: {$ref: "#/components/headers/Length"}
       content:
         application/octet-stream: {schema: {$ref: "#/components/schemas/Value"}}
     Undecided:

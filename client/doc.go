@@ -19,7 +19,8 @@
 //
 // A call that returns no decision says which of five things happened:
 //
-//   - [ErrInvalid]: the name, key or value is not allowed. Nothing has changed.
+//   - [ErrInvalid]: the name, key or value is not allowed, or the endpoints lead to
+//     different clusters ([ErrWrongCluster]; see [WithCluster]). Nothing has changed.
 //   - [ErrDenied]: the credential is not valid, or gives no right to the slot.
 //   - [ErrUndecided]: the slot has no decision yet. That is no licence to act,
 //     because a proposal in flight may still win.

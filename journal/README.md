@@ -155,6 +155,17 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)
 - [A caller without a valid credential set off the storm rule](bug-stranger-makes-a-storm.md)
 - [Text was taken for base64 in the older batch](bug-text-taken-for-base64.md)
+- [Java returned part of a value](bug-part-of-a-value.md)
+- [One stale endpoint gave two winners](bug-two-clusters-one-client.md)
+- [A web server's page passed for a decision](bug-foreign-200.md)
+- [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
+- [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
+- [A batch stayed with a node that refused its calls](bug-batch-stays.md)
+- [Go never repeated a posted call](bug-posted-call-never-retried.md)
+- [A Java call outlived its timeout](bug-java-call-never-ends.md)
+- [Python resolved no name once the main thread had ended](bug-python-threads-outlive-main.md)
+- [A large batch was given up while its answer arrived](bug-large-batch-never-ends.md)
+- [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
 
 ## Words
 

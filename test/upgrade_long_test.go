@@ -3,6 +3,7 @@
 package test
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os/exec"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/store"
@@ -100,11 +103,26 @@ func TestEveryReleaseIsUpgradedToThisSourceUnderLoad(t *testing.T) {
 			c := startClusterOf(t, local.Config{Groups: 20, Binary: dir + "/verdict"})
 			tr := c.startTraffic(answeredWithin)
 			for i := range c.Nodes {
+				c.expectThePresentClientIsServed()
 				c.install(i, next)
 				c.expectUpgraded(i + 1)
 			}
 			c.expectExport(tr)
 		})
+	}
+}
+
+// expectThePresentClientIsServed checks that the nodes of any release name their cluster to the Go client.
+func (c *cluster) expectThePresentClientIsServed() {
+	m, err := topology.Load(c.File)
+	c.check(err)
+	for _, pin := range []string{"", m.Cluster.String()} {
+		caller, err := client.New(c.Endpoints(), client.WithTLS(c.Client.TLS), client.WithToken(c.Client.Token), client.WithCluster(pin))
+		c.check(err)
+		_, err = caller.Read(c.t.Context(), "unused")
+		if caller.Close(); !errors.Is(err, client.ErrUndecided) || caller.Cluster() != m.Cluster.String() {
+			c.t.Fatalf("the client has chosen %q, and its read gets %v", caller.Cluster(), err)
+		}
 	}
 }
 

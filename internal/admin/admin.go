@@ -194,8 +194,7 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", cmp.Or(err, ctx.Err()), c.Hint))}
 }
 
-// bind chooses the cluster by the rule of [access.Binding], unless that has been done. It asks for a listing that
-// will be refused, since that is where a node of 0.1.0 names its cluster too.
+// bind chooses the cluster by the rule of [access.Binding], unless that has been done.
 func (c *Client) bind(ctx context.Context) error {
 	addresses := slices.Compact(slices.Sorted(slices.Values(c.Addresses)))
 	if c.Cluster != "" || len(addresses) == 1 {
@@ -206,14 +205,7 @@ func (c *Client) bind(ctx context.Context) error {
 	type reply struct{ address, cluster string }
 	replies := make(chan reply, len(addresses))
 	for _, address := range addresses {
-		go func(as access.Client) {
-			r := reply{address: address}
-			if resp, err := as.Do(ctx, http.MethodGet, address, "/v1/decisions?limit=0", nil); err == nil {
-				r.cluster = resp.Header.Get(access.ClusterHeader)
-				resp.Body.Close()
-			}
-			replies <- r
-		}(c.Access)
+		go func() { replies <- reply{address, c.clusterAt(ctx, address)} }()
 	}
 	binding := access.NewBinding(len(addresses), "")
 	for range addresses {
@@ -224,6 +216,24 @@ func (c *Client) bind(ctx context.Context) error {
 	}
 	c.Cluster = binding.Cluster()
 	return binding.Err()
+}
+
+// clusterAt returns the id of the cluster at an address, or "". A node of 0.1.0 gives it only in its map.
+func (c *Client) clusterAt(ctx context.Context, address string) string {
+	resp, err := c.Access.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
+	if err != nil {
+		return ""
+	}
+	defer resp.Body.Close()
+	if named := resp.Header.Get(access.ClusterHeader); named != "" {
+		return named
+	}
+	file, _ := io.ReadAll(resp.Body) // a part does not parse, or has the same id
+	m, err := topology.Parse(file)
+	if err != nil {
+		return ""
+	}
+	return m.Cluster.String()
 }
 
 // bindPatience is how long an endpoint may be silent before it counts as out of reach.

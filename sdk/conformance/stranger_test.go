@@ -206,7 +206,7 @@ func TestANewClientIsServedThoughEndpointsAreDownOrFrozen(t *testing.T) {
 	})
 }
 
-// A node of 0.1.0 differs from today's only in lacking the two headers, except on the Go client's paths.
+// A node of 0.1.0 differs from today's only in lacking the two headers, except on the Go client's stream.
 func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 	installed(t)
 	t.Parallel()
@@ -217,7 +217,7 @@ func TestAnAnswerThatNamesNoClusterDoesNotCount(t *testing.T) {
 	})
 	node, oldNode := passTo(func() string { return c.Nodes[0].Addr }), passTo(func() string { return c.Nodes[1].Addr })
 	oldNode.ModifyResponse = func(r *http.Response) error {
-		if path := r.Request.URL.Path; path != "/v1/stream" && path != "/v1/decisions" {
+		if r.Request.URL.Path != "/v1/stream" {
 			r.Header.Del("Verdict-Cluster")
 			r.Header.Del("Verdict-Length")
 		}
