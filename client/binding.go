@@ -36,7 +36,7 @@ func (c *Client) Cluster() string {
 // checkEndpoints returns an error while no call may be made. Until the choice is confirmed, it dials every endpoint
 // that has not named the chosen cluster, whatever the limit on connections.
 func (c *Client) checkEndpoints() error {
-	if c.binding.confirmed {
+	if c.binding.confirmed || c.open.Err() != nil {
 		return nil
 	}
 	for _, l := range c.endpoints {

@@ -4,6 +4,7 @@ import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
 
 import java.io.ByteArrayOutputStream;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -50,6 +51,7 @@ final class Node {
   private int inFlight;
   private int probes; // that were answered on this HttpClient
   private double distance = Double.POSITIVE_INFINITY;
+  private boolean unreachable; // the last exchange found nobody to connect to
   private double nextProbe;
   private double redialAt = NEVER;
   private double redialAfter = FIRST_REDIAL;
@@ -110,7 +112,7 @@ final class Node {
     } else if (now() >= redialAt) { // behind a load balancer, another connection may reach another node
       redialAfter = Math.min(2 * redialAfter, LONGEST_REDIAL);
       close();
-    } else if (!up) { // the HttpClient itself may have died
+    } else if (!up && !unreachable) { // the HttpClient itself may have died
       redialAt = Math.min(redialAt, now() + redialAfter);
     }
   }
@@ -176,8 +178,10 @@ final class Node {
   }
 
   private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable error) {
-    if (error != null || !isWhole(response)) {
-      fail(error == null ? "the reply was cut short" : String.valueOf(error instanceof CompletionException ? error.getCause() : error));
+    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+    unreachable = cause instanceof ConnectException;
+    if (cause != null || !isWhole(response)) {
+      fail(cause == null ? "the reply was cut short" : cause.toString());
       return null;
     }
     String named = clusterOf(response);
