@@ -106,6 +106,11 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
+- [A pause of three seconds changed an answer](bug-a-pause-changed-an-answer.md)
+- [A hand-over stalled groups, and could hide a vote](bug-hand-over-stalled-groups.md)
+- [`accept-loss` during a change of members depended on the order of nodes](bug-accepted-loss-depended-on-order.md)
+- [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
+- [`verdict check` exited 0 without searching its bounds](bug-check-exited-0-unsearched.md)
 - [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
 - [The judge excused breaches](bug-judge-excused-breaches.md)
 - [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)

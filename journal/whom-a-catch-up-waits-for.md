@@ -1,5 +1,8 @@
 # Whom a catch-up waits for
 
+Three decisions below were later reversed: [no timer passes over a seat](bug-a-pause-changed-an-answer.md), [a new holder copies the old one](bug-hand-over-stalled-groups.md),
+and [an accepted loss keeps its own order](bug-accepted-loss-depended-on-order.md).
+
 ## The problem
 
 A slot was decided twice, with all five nodes up, in a case that [failures.md](../docs/failures.md) said was survived.

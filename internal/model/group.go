@@ -43,7 +43,7 @@ func newGroup(s Scenario) *group {
 func (g *group) form() [][]func(*node) {
 	const patience = 10
 	steps := make([][]func(*node), g.nodes())
-	nodes := make([]*node, g.Replicas)
+	nodes := make([]*node, g.Replicas+once(g.Claimed))
 	for id := range nodes {
 		nodes[id] = g.newNode(id)
 	}
@@ -61,17 +61,23 @@ func (g *group) form() [][]func(*node) {
 			act(id, endFlush)
 		}
 	}
-	for range patience {
-		for id, n := range nodes {
-			if flush(id); !n.replica.Voting() {
-				act(id, pull)
-			}
-			for ; len(network) > 0; network = network[1:] {
-				m := network[0]
-				do(m.To, func(n *node) check.Effects { return check.Deliver(n, m) })
-				flush(m.To)
-			}
+	catchUp := func(id int) {
+		if flush(id); !nodes[id].replica.Voting() {
+			act(id, pull)
 		}
+		for ; len(network) > 0; network = network[1:] {
+			m := network[0]
+			do(m.To, func(n *node) check.Effects { return check.Deliver(n, m) })
+			flush(m.To)
+		}
+	}
+	for range patience {
+		for id := range g.Replicas {
+			catchUp(id)
+		}
+	}
+	for heir, tries := g.Replicas, 0; g.Claimed && nodes[heir].replica.Header().Epoch[0].Term == 0 && tries < patience; tries++ {
+		catchUp(heir)
 	}
 	return steps
 }

@@ -31,10 +31,12 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, calmFeatures()), rungs(swarmSamples, handOvers), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
-		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks), byCases(fences[1:]), byCases(losses[1:]),
+		byCases(inheritances), rungs(2*pairSamples, lossesOnTheMove), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
+		byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
+		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms),
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
@@ -102,6 +104,7 @@ var (
 		{Replicas: 3, Proposers: 1, Reboots: 2, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, Move: true, Prompt: true, Progress: true},
 		{Replicas: 3, Proposers: 1, ReadErrors: 1, Prompt: true, Progress: true},
+		{Replicas: 3, Proposers: 1, Move: true, Claimed: true, Reboots: 1, Prompt: true, Progress: true},
 	}
 	// Rivals that join a round double the cost of these, and meet each feature in the pairs.
 	// Of three, a replica that catches up copies from the proposer too, which hides a weak fence.
@@ -155,14 +158,23 @@ var wideCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Forming: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Crossing: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
 })
 
-// handOvers test what an heir inherits.
-var handOvers = withoutJoins([]Scenario{
-	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Redirect: true, Prompt: true},                                              // another heir has voted
-	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, DiskLosses: 1, Prompt: true},                                               // either holder has forgotten
+// movingCalms have many sets of nodes that may be connected, so each run is slow.
+var movingCalms = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Claimed: true, Crossing: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
+	{Replicas: 5, Proposers: 2, Reboots: 2, Move: true, Claimed: true, Prompt: true, Progress: true},
+})
+
+// inheritances test when an heir may stand for the old holder.
+var inheritances = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Redirect: true, Prompt: true},               // another heir has voted
+	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Claimed: true, DiskLosses: 1, Prompt: true}, // either holder has forgotten
+})
+
+// lossesOnTheMove are accepted while a seat changes hands.
+var lossesOnTheMove = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, LastCopy: true, Prompt: true},             // only the heir survives
 	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, DiskLosses: 1, Wipes: true, Prompt: true}, // or only the old holder
 })
@@ -177,7 +189,7 @@ var costlyCalms = withoutJoins([]Scenario{
 // though all the others take it for unreachable.
 var twoRollbacks = []Scenario{
 	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Prompt: true},
-	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Move: true, Prompt: true, NoJoins: true},
+	{Replicas: 5, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, Snapshots: true, Move: true, Claimed: true, Prompt: true, NoJoins: true},
 }
 
 // troubles and costlyTroubles are all that the model can do to a group, a kind at a time.

@@ -40,6 +40,8 @@ type Scenario struct {
 	Each bool
 	// Move adds a node that takes over the first seat, while the old holder lives on.
 	Move bool
+	// Claimed narrows Move: that node has claimed the seat before the search begins, and nobody has heard of that yet.
+	Claimed bool
 	// Redirect adds a further node, to which a later map gives that seat, while the first new holder lives on.
 	Redirect bool
 	// Crossing adds a further node, which takes over the second seat at the same time.
@@ -124,6 +126,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "read-errors", Count: &s.ReadErrors, Help: "failures to read a record from the disk"},
 		{Name: "each", Flag: &s.Each, Help: "give each proposer that many retries, rather than all of them together"},
 		{Name: "move", Flag: &s.Move, Help: "a new node takes over a seat, while the old holder lives on"},
+		{Name: "claimed", Flag: &s.Claimed, Help: "with move: start just after the new holder's claim, which is cheaper"},
 		{Name: "redirect", Flag: &s.Redirect, Help: "with move: a later map sends the seat to yet another node"},
 		{Name: "crossing", Flag: &s.Crossing, Help: "with move: a second seat changes hands at the same time"},
 		{Name: "rehome", Flag: &s.Rehome, Help: "a new map gives the slot another home, and each node learns of it in its own time"},
@@ -201,6 +204,8 @@ func (s Scenario) Validate() error {
 		return errors.New("proposers must be from 1 to the number of replicas")
 	case (s.Redirect || s.Crossing) && (!s.Move || s.Redirect == s.Crossing):
 		return errors.New("redirect and crossing need move, and cannot go with each other")
+	case s.Claimed && (!s.Move || s.Forming):
+		return errors.New("claimed needs move, and cannot go with forming")
 	case s.LastCopy && (!s.Move || !s.InReach || !s.NoJoins || s.Proposers > 1 || s.Retries+s.DiskLosses > 0):
 		return errors.New("last-copy needs move, in-reach, no-joins and one proposer, and cannot go with retries or disk losses")
 	case s.Progress && s.Move && s.Forming:

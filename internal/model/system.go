@@ -169,6 +169,7 @@ func (s *Scenario) bounds() []string {
 	add(s.WrongData, "a loss is accepted only at the first node, and only after the second has got its real disk back")
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
+	add(s.Claimed, "the new holder has claimed the seat before the search begins, and has told nobody")
 	add(s.Redirect, "a second new node is given the same seat by a later map, which the first never learns")
 	add(s.Crossing, "a second new node takes over the second seat")
 	return bounds

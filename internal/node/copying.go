@@ -279,6 +279,8 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 		s.misses++
 	case store.Scanning(m.Page.Next) && !store.Scanning(m.Pull.After):
 		g.stopFetching() // another seat may spare it the scan
+	case m.Seat == g.replica.Header().Seat:
+		g.stopFetching() // a long copy of the former holder must not hold up the others, which are mostly enough
 	default:
 		g.pull(m.Seat, now)
 	}

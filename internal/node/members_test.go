@@ -446,8 +446,8 @@ func TestALossAcceptedOnAnEmptyDiskKeepsWhatOnlyANewcomerHolds(t *testing.T) {
 	c.follow(2, 0, 1, 3, 4, 5)
 }
 
-// n0 and n1 cannot flush the newcomer's claim, so the seat is still between its holders when n1 and the newcomer reboot.
-func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
+// stopAfterTheClaim has n3 claim the seat of n0, and stops it before it can vote: n0 and n1 cannot flush the claim till then.
+func stopAfterTheClaim(t *testing.T) *cluster {
 	c := newCluster(t, 3, 1)
 	stallOld, stallOther := c.stallable(0), c.stallable(1)
 	c.start(0, 1, 2)
@@ -461,14 +461,17 @@ func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
 	defer mendOther()
 	c.join(3, 0)
 	c.eventually(func() error {
-		if s, ok := c.members[3].Replicas().StatusOf(0); !ok || s.Heir {
-			return errors.New("the newcomer has not claimed the seat")
+		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != node.Retired {
+			return errors.New("the old holder has not heard of the claim")
 		}
 		return nil
 	})
 	c.stop(3)
-	mendOld()
-	mendOther()
+	return c
+}
+
+func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
+	c := stopAfterTheClaim(t)
 	c.stop(1)
 	c.reboot(1, 3)
 	c.start(1, 3)
