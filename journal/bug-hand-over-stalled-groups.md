@@ -12,6 +12,9 @@ A flag in the map could say that the seat was never sent elsewhere, but would gi
 It would also miss an old holder that is rolled back after the copy. So each replica remembers which incarnation the present term replaced, and a
 catch-up takes the greatest that its sources remember.
 
+The simulator then found a group that no `vouch` could cure: the rebooted disk was an old holder's, which no longer heeds one. A word for the new
+holder now covers both disks.
+
 **Tests.** `TestARebootWhileASeatChangesHandsNeedsNoOperator`, and the stories `an_heir_...`. The checker requires that a change ends with every
 machine up, also with `--redirect` and `--crossing`, and finds six planted bugs named `heir-...`. Two rollbacks during a change, at five replicas, are only sampled.
 

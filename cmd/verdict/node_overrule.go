@@ -12,7 +12,8 @@ func newVouchCommand() *cobra.Command {
 	return newOverruleCommand("vouch", "Let a rebooted node vote without proof that its disk is current",
 		`After a reboot, a node cannot tell its own disk from an older copy of it. It
 votes again once it has compared notes with enough others, and waits if too many
-of them are down. This command ends the wait.
+of them are down. This command ends the wait. For a seat that the node is just
+taking over, it vouches for the old holder's disk too.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
 writes, a slot may be decided twice. Bringing the other nodes back is always safe.`)

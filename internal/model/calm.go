@@ -104,9 +104,6 @@ func (c *calm) play(g *group) *check.Violation {
 			// Every node probes a seat until it has answered. Only this needs it: the others may not have heard of a new holder.
 			c.want(n, greet, func() time.Duration { return pullInterval })
 		}
-		if g.Vouches {
-			c.want(n, vouch, c.delay)
-		}
 	}
 	for c.waiting() != nil || !c.decided || g.Export && !mayExport(c.nodes) {
 		if c.waiting() == nil && !c.decided {
@@ -209,6 +206,9 @@ func (c *calm) plan(n *node) {
 	if !n.replica.Voting() && !n.replica.Retired() {
 		c.want(n, pull, func() time.Duration { return pullInterval })
 		c.want(n, settle, func() time.Duration { return pullInterval })
+		if n.group.Vouches {
+			c.want(n, vouch, func() time.Duration { return pullInterval })
+		}
 		if n.group.AcceptLoss {
 			c.want(n, acceptLoss, func() time.Duration { return pullInterval })
 		}

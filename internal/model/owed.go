@@ -22,6 +22,9 @@ func (g *group) owesProgress(connected []*node) bool {
 		if !n.replica.Retired() && !n.replica.Inheriting() && !slices.ContainsFunc(connected, n.isSucceededIn) {
 			seats = seats.With(header.Seat)
 		}
+		if g.Vouches && !g.Redirect && !g.Crossing && n.mayInherit(connected) {
+			intact++
+		}
 		if !header.Joined || header.Standing == replica.Behind || n.replica.Retired() || slices.ContainsFunc(connected, n.givesWayTo) {
 			continue
 		}
@@ -64,4 +67,11 @@ func (n *node) isOrphan(all []*node) bool {
 // a majority. It may never hear of its successor, and its node refuses every request for lack of links.
 func (n *node) isLeftBehind(connected []*node) bool {
 	return n.disconnected().Len() > n.group.Replicas/2 && slices.ContainsFunc(connected, n.isSucceededIn)
+}
+
+// mayInherit reports whether n has claimed a seat whose old holder is connected, and is not getting it back.
+func (n *node) mayInherit(connected []*node) bool {
+	own := n.replica.Header()
+	isOldHolder := func(other *node) bool { return other.id == int(own.Seat) && other != n && !other.returned }
+	return n.replica.Inheriting() && own.Epoch[own.Seat].Term == own.Term && slices.ContainsFunc(connected, isOldHolder)
 }

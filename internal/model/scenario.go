@@ -212,6 +212,8 @@ func (s Scenario) Validate() error {
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
+	case s.Vouches && s.DiskLosses > 0 && s.Move:
+		return errors.New("vouches cannot go with both move and disk losses: the word for a new holder covers the old one's disk, which may be lost")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
 		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas")
 	case s.setsAside() && (s.Progress || s.DiskLosses > 0 && !s.Wipes):

@@ -103,23 +103,46 @@ func (r *Replica) inherit(m *Message) {
 	if m.Page.Heir || last.Holder != m.From {
 		return // it was not the last to hold the seat, or never came to vote in it
 	}
+	if last == r.header.Succession.Inherited {
+		return // what has become of that disk since the first copy does not matter
+	}
 	r.header.Succession.Inherited = last
 	if r.doubtInheritance(m.Page.Standing); !m.Page.Joined {
 		r.doubtInheritance(Behind)
 	}
 }
 
-// heirStanding says how far an heir's disk holds what was said in its seat. If it
-// returns false, that is still on the former holder's disk alone.
+// vouchForInheritance takes an operator's word for both disks, the heir's and the former holder's. Unlike other
+// words it cannot wait to take effect: until a majority has flushed the claim, the former holder may yet vote again.
+func (r *Replica) vouchForInheritance() bool {
+	s := &r.header.Succession
+	if standing, _ := s.Inheritance(r.header.Seat); standing != Unknown || r.tally().copied < paxos.Majority(r.size()) {
+		return false
+	}
+	s.Standing = Current
+	r.saveHeader()
+	return true
+}
+
+// Inheritance returns the standing in which an heir, whose Succession this is, counts for its
+// seat. It returns Behind and false while what was said there is on the former holder's disk alone.
+func (s *Succession) Inheritance(seat paxos.Seat) (Standing, bool) {
+	return inheritance(s.Former[seat], s.Inherited, s.Standing)
+}
+
+// heirStanding is Inheritance for a source, by all that this replica has heard of the seat's former holders.
 func (r *Replica) heirStanding(seat paxos.Seat, s *source) (Standing, bool) {
-	former := r.header.Succession.Former[seat]
+	return inheritance(r.header.Succession.Former[seat], s.inherited, s.heirStanding)
+}
+
+func inheritance(former, inherited Incarnation, standing Standing) (Standing, bool) {
 	switch {
-	case s.heirStanding == Behind:
+	case standing == Behind:
 		return Behind, true
-	case s.inherited.Holder == 0 || s.inherited.Holder != former.Holder || s.inherited.Term != former.Term:
+	case inherited.Holder == 0 || inherited.Holder != former.Holder || inherited.Term != former.Term:
 		return Behind, false
-	case s.inherited != former:
+	case inherited != former:
 		return Behind, true // the former holder has forgotten one of its own claims
 	}
-	return s.heirStanding, true
+	return standing, true
 }
