@@ -171,6 +171,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Python resolved no name once the main thread had ended](bug-python-threads-outlive-main.md)
 - [A large batch was given up while its answer arrived](bug-large-batch-never-ends.md)
 - [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
+- [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
+- [Two sets of records can be made to have one digest (open)](bug-colliding-digests.md)
 
 ## Words
 

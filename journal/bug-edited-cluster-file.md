@@ -18,7 +18,7 @@ Asking the others about every later file would need no checksum. But when all di
 operator would have to vouch for the file in the worst hour.
 
 **Tests.** `TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited`, `TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile`,
-`TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap` and `TestAMapWithOtherGroupsIsNotLearned`.
+`TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap` and `TestAMapWithOtherGroupsIsNotLearned`. The simulator gives some new nodes such a file, and finds the planted bug `unchecked-file-believed`.
 
 **Cost.** A line in the file. With a later file that lacks it, a node on an empty disk waits for one other node; if every disk is lost,
 the operator adds the line that the log gives. One who computes a new checksum for an edited file is still believed, like any node that lies,

@@ -65,6 +65,8 @@ and withdraw the slot's others. Without --yes it only shows what it would do.
 This cannot be undone. Whoever was told a withdrawn decision may have acted on it:
 put that right in your own records first.
 
+Every node of the slot must be up, so that none goes on giving a withdrawn decision.
+
 Exit codes:
   0  every slot is settled, durably on a majority of its replicas
   4  not every one is yet; run it again for those that are still listed`,
@@ -93,7 +95,7 @@ Exit codes:
 				}
 				fmt.Fprintf(cmd.OutOrStdout(), "settled %q\n", c.Slot)
 				if len(settled.Unconfirmed) > 0 {
-					cmd.PrintErrf("warning: %s did not confirm it, and may give a withdrawn decision until repair has reached it\n",
+					cmd.PrintErrf("warning: %s did not confirm it, and refuses the slot until repair has reached it\n",
 						strings.Join(settled.Unconfirmed, ", "))
 				}
 			}

@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -100,10 +101,18 @@ func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
 		return c.members[1].Records().Settle(t.Context(), slot, func(p paxos.Proposal) bool { return p.Key == key })
 	}
 
+	// Every replica has stored the conflict, and n0 fails before it hears of the settlement.
+	var conflict paxos.Record
+	c.eventually(func() error {
+		first := c.members[1].Records().Inspect(t.Context(), "twice/0")[0]
+		conflict = first.Record
+		return first.Err
+	})
+	settled, _ := conflict.Settle(paxos.Proposal{Key: "second", Value: "other"})
 	c.stop(0)
 	mend := stall()
 	defer mend()
-	if _, err := settle("twice/0", "second"); err == nil {
+	if _, err := c.members[1].Records().SpreadSettlement(t.Context(), "twice/0", settled); err == nil {
 		t.Error("a settlement was confirmed with one disk of three")
 	}
 	mend()
@@ -136,5 +145,35 @@ func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
 	for _, i := range c.all() {
 		c.expect(i, propose("twice/0", "first", "twice/0"), node.Lost, "other")
 		c.expect(i, propose("twice/0", "second", "other"), node.Won, "other")
+	}
+}
+
+// n0 holds only the decision that is to be withdrawn, and would answer with it wherever it returned.
+func TestASlotIsNotSettledWhileAReplicaDoesNotKnowOfTheConflict(t *testing.T) {
+	c := split(t, 1)
+	c.stop(1, 2)
+	knowsOnlyItsOwn := c.snapshot(0)
+	c.start(c.all()...)
+	c.awaitConflicts(1, c.all()...)
+	c.stop(0)
+	c.setDisk(0, knowsOnlyItsOwn)
+	c.reboot(0)
+	c.members[0].trustDisk = true
+	settle := func() error {
+		_, err := c.members[1].Records().Settle(t.Context(), "twice/0", func(p paxos.Proposal) bool { return p.Key == "second" })
+		return err
+	}
+	if err := settle(); err == nil || !strings.Contains(err.Error(), "n0") {
+		t.Fatalf("without n0: %v", err)
+	}
+	if got := c.do(1, read("twice/0")); got.Value != "" {
+		t.Errorf("nothing was settled, and n1 says %+v", got)
+	}
+
+	c.start(0)
+	c.eventually(settle)
+	c.stop(1, 2)
+	if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
+		t.Errorf("n0 gives the withdrawn decision: %+v", got)
 	}
 }

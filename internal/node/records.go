@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -133,6 +134,9 @@ func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after strin
 // Settle withdraws all of a slot's conflicting decisions but the one that keep accepts. It
 // succeeds once that is durable on a majority, from which every catch-up and repair will
 // copy it, and returns the nodes that have not confirmed it.
+//
+// A replica answers for a decided slot without asking the others. So first every replica must have stored the
+// conflict: one that then misses the settlement refuses the slot, and does not give a withdrawn decision.
 func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos.Proposal) bool) (unconfirmed []string, err error) {
 	var record paxos.Record
 	for _, h := range rd.Inspect(ctx, slot) {
@@ -145,14 +149,31 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 	if i < 0 {
 		return nil, ErrNoConflict
 	}
+	if record.Conflicted() {
+		if _, unaware := rd.tellHolders(ctx, slot, record); len(unaware) > 0 {
+			return unaware, fmt.Errorf("%s did not confirm the conflict, and could go on giving a withdrawn decision; "+
+				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it", strings.Join(unaware, ", "))
+		}
+	}
 	// A settlement that is made already is sent again, so the call is safe to repeat.
 	if record, _ = record.Settle(decisions[i]); record.Dispute == "" || record.Proposal != decisions[i] {
 		return nil, ErrNoConflict
 	}
+	return rd.spreadSettlement(ctx, slot, record)
+}
 
+func (rd *RecordReader) spreadSettlement(ctx context.Context, slot string, settled paxos.Record) (unconfirmed []string, err error) {
+	confirmed, unconfirmed := rd.tellHolders(ctx, slot, settled)
+	if confirmed.Len() < paxos.Majority(len(rd.node.Map().Groups[0])) {
+		return unconfirmed, fmt.Errorf("the settlement may take effect, but is not yet on a majority: %v did not confirm it", unconfirmed)
+	}
+	return unconfirmed, nil
+}
+
+// tellHolders has a slot's replicas merge a disputed record. It returns the seats that have stored it, and the nodes that may not have.
+func (rd *RecordReader) tellHolders(ctx context.Context, slot string, record paxos.Record) (confirmed paxos.Seats, unconfirmed []string) {
 	layout := rd.node.Map()
 	group := layout.Locate(slot).Group
-	var confirmed paxos.Seats
 	for _, got := range rd.askHolders(ctx, group, topicSettle, record.Append(wire.AppendString(nil, slot))) {
 		if seat, seated := layout.SeatOf(group, got.from); got.err == nil && seated {
 			confirmed = confirmed.With(seat)
@@ -160,10 +181,7 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 			unconfirmed = append(unconfirmed, rd.nameOf(got.from))
 		}
 	}
-	if confirmed.Len() < paxos.Majority(len(layout.Groups[group])) {
-		return unconfirmed, fmt.Errorf("the settlement may take effect, but is not yet on a majority: %v did not confirm it", unconfirmed)
-	}
-	return unconfirmed, nil
+	return confirmed, unconfirmed
 }
 
 // rpcAnswer is one node's answer to an RPC.
@@ -249,7 +267,7 @@ func (rs *Replicas) scanConflicts(group uint32, after string, visit func(replica
 	return g.disk.ScanConflicts(after, visit)
 }
 
-// learn has the group's replica merge a settled record, and returns once that is durable.
+// learn has the group's replica merge a disputed record, and returns once that is durable.
 func (rs *Replicas) learn(group uint32, slot string, settled paxos.Record) error {
 	g := rs.group(group)
 	if g == nil || !g.withRecords(func() { g.replica.Learn(slot, settled) }, slot) {

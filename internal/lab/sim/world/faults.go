@@ -99,7 +99,7 @@ func (w *world) killAll(machines []*machine) {
 func (w *world) startAll(machines []*machine) {
 	machines = those(machines, func(m *machine) bool { return !running(m) && m.file != nil })
 	for _, m := range machines {
-		w.start(m, m.file)
+		w.start(m, w.perhapsEdited(m))
 		w.hangUp(m)
 	}
 	w.strike("start", machines...)

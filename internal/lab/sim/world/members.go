@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 )
 
@@ -203,4 +205,23 @@ func (w *world) endChanges() bool {
 	time.Sleep(time.Second)
 	w.killAll([]*machine{m})
 	return true
+}
+
+// perhapsEdited returns a machine's cluster file. For one newcomer in three, at its first start, that has lost its checksum
+// and claims a later version, in which every hand-over has ended. It goes by the seed, so that it shifts no other draw.
+func (w *world) perhapsEdited(m *machine) *topology.Map {
+	if m.lastFile != nil || m.file.Version == 0 || (hook.Ordered.Seed+uint64(m.number))%3 != 0 {
+		return m.file
+	}
+	undecided := m.file.Settle()
+	undecided.Version += 1000
+	edited, err := topology.Parse(bytes.Replace(undecided.Marshal(), []byte(undecided.ChecksumLine()), nil, 1))
+	if err != nil {
+		panic(err)
+	}
+	if _, named := edited.NodeNamed(m.name); !named {
+		return m.file
+	}
+	w.result.Faults["edited-file"]++
+	return edited
 }
