@@ -173,6 +173,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
 - [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
 - [Two sets of records can be made to have one digest (open)](bug-colliding-digests.md)
+- [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 
 ## Words
 
