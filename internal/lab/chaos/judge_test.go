@@ -20,7 +20,7 @@ type story struct {
 	// DO may end in "=" and its milliseconds, or for a loss its share.
 	faults string
 	// Each request is "START END NODE WHAT OUTCOME ANSWER". WHAT is KEY=VALUE, "read", "wait" (for 1 s), "readyz",
-	// or "stall" (of the recorder).
+	// "stall" (of the recorder), or "tls" (which the recorder speaks).
 	requests string
 	broken   history.Promise
 }
@@ -99,6 +99,9 @@ func (s story) report(t *testing.T, nodes int, exports ...Export) *Report {
 			continue
 		case w[3] == "stall":
 			sum.Stalls = append(sum.Stalls, history.Span{From: at(w[0]), To: at(w[1])})
+			continue
+		case w[3] == "tls":
+			sum.TLS = true
 			continue
 		case w[2] == "proxy":
 			r.Client = Proxy
@@ -241,6 +244,18 @@ func TestARecorderThatFellShortGivesNoPassAndHidesNoBreach(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARemovedNodeMayRefuseOnlyWithTLS(t *testing.T) {
+	const removal, tls = "10 12 remove/settle a", "0 0 * tls - -;"
+	judgeAll(t, 5, map[string]story{
+		"without TLS":         {removal, "30 30.1 a read 503 -", history.Progress},
+		"with it":             {removal, tls + "30 30.1 a read 503 -", ""},
+		"but not late":        {removal, tls + "30 32.1 a read 503 -", history.Prompt},
+		"nor before its time": {removal, tls + "9 9.1 a read 503 -", history.Progress},
+		"nor may another":     {removal, tls + "30 30.1 b read 503 -", history.Progress},
+		"nor the Go client":   {removal, tls + "30 30.1 * read 503 -", history.Progress},
+	})
 }
 
 func TestAMinorityMayTellOnlyWhatItCanHaveHeard(t *testing.T) {

@@ -39,6 +39,7 @@ type summary struct {
 	Unsent       int64
 	Findings     history.Findings // from reading back
 	Stalls       []history.Span   // of the recorder
+	TLS          bool
 }
 
 type recordFile struct {
@@ -167,7 +168,7 @@ func (r *run) merge(summaries []*summary, began []time.Time) (loadEnd, end time.
 		r.findings.Add(s.Findings)
 	}
 	slices.SortFunc(o.polls, func(a, b poll) int { return cmp.Compare(a.To, b.To) })
-	r.external, r.Endpoints = o, o.endpoints
+	r.external, r.Endpoints, r.stateLog.tls = o, o.endpoints, first.TLS
 	return loadEnd, end, nil
 }
 

@@ -146,6 +146,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	if r.rig != nil {
 		r.stateLog = newStateLog(r.rig.State(), r.now)
 	}
+	r.stateLog.tls = r.Client.TLS != nil
 	if r.FaultLog != "" || r.Record != "" {
 		if r.external, err = newExternal(ctx, r.Endpoints, r.Client, r.now); err != nil {
 			return nil, err
@@ -196,7 +197,7 @@ func (r *run) observe(ctx context.Context) (report *Report, err error) {
 	end := r.now()
 	stopWatching()
 	if o := r.external; r.file != nil {
-		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.polls, loadEnd, end, r.decisions, r.unsent.Load(), r.findings, r.stateLog.hostStalls}
+		s := &summary{o.endpoints, o.members, string(o.layout.Marshal()), o.held, o.polls, loadEnd, end, r.decisions, r.unsent.Load(), r.findings, r.stateLog.hostStalls, r.stateLog.tls}
 		if err := r.file.finish(s); err != nil {
 			return nil, err
 		}
@@ -300,11 +301,11 @@ func (r *run) judge(loadEnd, end time.Duration) (*Report, error) {
 	}
 	var effects []Effect
 	if o := r.external; r.FaultLog != "" {
-		hostStalls := r.stateLog.hostStalls
+		watched := r.stateLog
 		if r.stateLog, err = o.stateLog(); err != nil {
 			return nil, err
 		}
-		r.stateLog.hostStalls, r.struck = hostStalls, len(o.log)
+		r.stateLog.hostStalls, r.stateLog.tls, r.struck = watched.hostStalls, watched.tls, len(o.log)
 		effects = o.judgeNodes(r.stateLog, cohorts, end, r.findings)
 	}
 	served := r.stateLog.judge(cohorts, end, r.findings)

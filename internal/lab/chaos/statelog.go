@@ -21,6 +21,8 @@ type stateLog struct {
 	slowCopies bool
 	// soundOnly leaves out what an impaired majority owes.
 	soundOnly bool
+	// tls says that a node which is removed loses its links, and so can only refuse, as a minority does.
+	tls bool
 
 	mu         sync.Mutex
 	periods    []period
@@ -104,7 +106,7 @@ func (c *stateLog) since(from time.Duration) *stateLog {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	first := sort.Search(len(c.periods), func(i int) bool { return c.periods[i].from > from })
-	return &stateLog{now: c.now, periods: slices.Clone(c.periods[max(first-1, 0):]), hostStalls: slices.Clone(c.hostStalls)}
+	return &stateLog{now: c.now, tls: c.tls, periods: slices.Clone(c.periods[max(first-1, 0):]), hostStalls: slices.Clone(c.hostStalls)}
 }
 
 // surely returns the maximal spans before end in which holds is true of every possible situation.
@@ -141,7 +143,7 @@ func (c *stateLog) withDeadlines(end time.Duration, holders []int) *stateLog {
 	first := c.periods[0].latest()
 	needs := map[memory][][]int{rebooted: first.smallerMinorities(holders), doubted: first.minorities(holders)}
 	used, overdue, seen := map[int]time.Duration{}, map[int]bool{}, map[int]int{}
-	out := &stateLog{now: c.now, slowCopies: c.slowCopies, soundOnly: c.soundOnly, faults: slices.Clone(c.faults), hostStalls: slices.Clone(c.hostStalls)}
+	out := &stateLog{now: c.now, slowCopies: c.slowCopies, soundOnly: c.soundOnly, tls: c.tls, faults: slices.Clone(c.faults), hostStalls: slices.Clone(c.hostStalls)}
 	if c.slowCopies {
 		out.periods = slices.Clone(c.periods)
 		return out
@@ -217,6 +219,12 @@ func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach
 			}
 		}
 		r.Served = history.Outermost(r.Served)
+		if node != history.AnyNode && c.tls { // its removal may end at any time after it was asked for
+			staying := c.surely(end, func(s situation) bool {
+				return s.faults[node].Role == local.Member || s.faults[node].Role == local.Joining
+			})
+			r.Served, r.Impaired = overlap(r.Served, staying), overlap(r.Impaired, staying)
+		}
 		if node != history.AnyNode {
 			r.Awake = c.surely(end, func(s situation) bool { return s.awake(node) })
 			r.Voting = overlap(r.Served, c.surely(end, func(s situation) bool { return s.votes(node, sound) && !s.shrinking() }))
