@@ -36,14 +36,8 @@ func TestTheAuditLogCanHaveAFileOfItsOwn(t *testing.T) {
 	}
 }
 
-// BenchmarkFloodingTenant is behind "Rate limits" in docs/security.md, for -benchtime 1x on 12 cores. Five nodes have a core
-// each and mutual TLS. One tenant runs the peak's mix at 1,000 decisions a second, first alone and then beside each flood,
-// from that flood's first second. The flooder is limited to 100 calls a second at each node, except in the last case.
-func BenchmarkFloodingTenant(b *testing.B) {
-	cores, err := local.SetAsideCores(5)
-	if err != nil {
-		b.Skip(err)
-	}
+// startTenants starts five nodes with three identities, and returns what runs a workload as one of them.
+func startTenants(b testing.TB, cores []int) func(b testing.TB, identity, workload string) load.Report {
 	c := localtest.New(b, local.Config{TLS: true, Mutual: true, Cores: cores})
 	certs := filepath.Join(filepath.Dir(c.File), "certs")
 	for name, rate := range map[string]string{"modest": "0", "limited": "100", "unlimited": "0"} {
@@ -53,7 +47,7 @@ func BenchmarkFloodingTenant(b *testing.B) {
 		}
 	}
 	localtest.StartAll(b, c)
-	run := func(b *testing.B, identity, workload string) (report load.Report) {
+	return func(b testing.TB, identity, workload string) (report load.Report) {
 		cmd := exec.Command(localtest.Binary(b), slices.Concat([]string{"bench", "--json", "--duration", "5s", "--callers", "persistent", "--timeout", "2s",
 			"--endpoints", strings.Join(c.Endpoints(), ","), "--ca", filepath.Join(certs, "ca.pem"),
 			"--credential", filepath.Join(certs, "client-"+identity+".pem")}, strings.Fields(workload))...)
@@ -64,7 +58,17 @@ func BenchmarkFloodingTenant(b *testing.B) {
 		}
 		return report
 	}
+}
 
+// BenchmarkFloodingTenant is behind "Rate limits" in docs/security.md, for -benchtime 1x on 12 cores. Five nodes have a core
+// each and mutual TLS. One tenant runs the peak's mix at 1,000 decisions a second, first alone and then beside each flood,
+// from that flood's first second. The flooder is limited to 100 calls a second at each node, except in the last case.
+func BenchmarkFloodingTenant(b *testing.B) {
+	cores, err := local.SetAsideCores(5)
+	if err != nil {
+		b.Skip(err)
+	}
+	run := startTenants(b, cores)
 	for _, flood := range []struct{ name, identity, workload string }{
 		{name: "alone"},
 		{"within-its-limit", "limited", "no-racers --http 2 --rate 400"},

@@ -80,3 +80,20 @@ func TestKnownIssueATenantsStormKeepsOtherClientsOut(t *testing.T) {
 	}
 	known.Issue(t, broken)
 }
+
+// A node learns who a client is only from the handshake, so it cannot tell whose hello to prefer.
+func TestKnownIssueAFloodOfHellosKeepsOtherClientsOut(t *testing.T) {
+	var broken error
+	synctest.Test(t, func(t *testing.T) {
+		offer := []string{"h2", "http/1.1"}
+		flood := (&crowd{dials: 9000, accepted: true, offer: offer}).arrive()
+		synctest.Wait()
+		c, began := flood.set.add(nil), time.Now()
+		if _, err := flood.limit.admit(&tls.ClientHelloInfo{Conn: c, SupportedProtos: offer}); err != nil || time.Since(began) > 2*time.Second {
+			broken = fmt.Errorf("another client's handshake waited for %v, and got %v", time.Since(began), err)
+		}
+		c.yieldHandshake()
+		<-flood.gone
+	})
+	known.Issue(t, broken)
+}
