@@ -14,6 +14,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"slices"
 	"strings"
@@ -87,6 +88,18 @@ var attacks = map[string]struct {
 	"a stranger's certificates, completed at once": {2000, func(a attacker) {
 		a.tls, a.withheld = a.tls.Clone(), 200 // the signature and the last message, and so the end of the certificate
 		a.tls.Certificates = hugeCertificates()[:1]
+		a.dial("h2")
+	}},
+	"a stranger's certificates behind a node's, at the peer port": {1000, func(a attacker) {
+		clients := netip.MustParseAddrPort(a.addr)
+		a.addr, a.tls = netip.AddrPortFrom(clients.Addr(), clients.Port()+1).String(), a.tls.Clone()
+		var own []byte // which the node shows to anybody
+		a.tls.VerifyConnection = func(s tls.ConnectionState) error { own = s.PeerCertificates[0].Raw; return nil }
+		a.tls.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			huge := hugeCertificates()[0]
+			return &tls.Certificate{Certificate: [][]byte{own, huge.Certificate[0]}, PrivateKey: huge.PrivateKey}, nil
+		}
+		a.withheld = 100 // the end of the signature, which would give it away
 		a.dial("h2")
 	}},
 	"a stranger's headers, completed at once": {4000, func(a attacker) {

@@ -41,6 +41,11 @@ func (n *Network) secure(c *conn, dialled bool) error {
 			c.stranger.reach(greeted)
 			return own, nil
 		}
+		verify := config.VerifyConnection
+		config.VerifyConnection = func(state tls.ConnectionState) error { // called before the signature is read
+			c.stranger.reach(claiming)
+			return verify(state)
+		}
 	}
 	config.DynamicRecordSizingDisabled = true // it would cut a frame into several writes
 	stream := side(beneath, config)

@@ -11,6 +11,10 @@ import (
 // maxStrangers bounds the connections that have been accepted, and have not yet shown that they are a node's.
 const maxStrangers = 1024
 
+// maxClaiming bounds those of them that have sent a node's certificate, which is public, and not yet its signature.
+// Parsed, the certificates that came with it may take over a MiB. A node sends both together.
+const maxClaiming = 64
+
 // strangers is those connections. When there is no room, a new one displaces another: if it had to wait, silent
 // connections would keep every node out, since a node gives its dial up sooner than they are sent away.
 type strangers struct {
@@ -18,6 +22,7 @@ type strangers struct {
 
 	mu       sync.Mutex
 	arrivals int
+	claiming int
 	waiting  []*stranger
 	crowds   map[crowdKey]*crowd
 }
@@ -39,7 +44,8 @@ type stage int
 const (
 	silent    stage = iota
 	greeted         // it has sent a TLS hello
-	certified       // it has shown a node's certificate; without TLS, a node's hello
+	claiming        // it has sent a node's certificate
+	certified       // it has proved that; without TLS, it has sent a node's hello
 )
 
 type stranger struct {
@@ -60,7 +66,7 @@ func (all *strangers) admit(tcp net.Conn) *stranger {
 	select {
 	case all.places <- struct{}{}:
 	default:
-		all.displace()
+		all.displace(func(*stranger) bool { return true })
 		all.places <- struct{}{}
 	}
 	host, _, _ := net.SplitHostPort(tcp.RemoteAddr().String()) // it is TCP, and so has a port
@@ -75,12 +81,12 @@ func (all *strangers) admit(tcp net.Conn) *stranger {
 
 // displace closes the connection whose age, times the size of its crowd, is greatest. So a flood displaces its own
 // connections, however fast it comes, and not one from another host or one that has come further.
-func (all *strangers) displace() {
+func (all *strangers) displace(among func(*stranger) bool) {
 	all.mu.Lock()
 	var chosen *stranger
 	most := 0
 	for _, s := range all.waiting {
-		if weight := (1 + all.arrivals - s.arrival) * s.crowd.size; weight > most {
+		if weight := (1 + all.arrivals - s.arrival) * s.crowd.size; weight > most && among(s) {
 			chosen, most = s, weight
 		}
 	}
@@ -99,10 +105,14 @@ func (s *stranger) reach(next stage) {
 		return
 	}
 	s.all.mu.Lock()
-	defer s.all.mu.Unlock()
 	if from := s.crowd; from != nil {
 		s.quit()
 		s.join(crowdKey{from.host, next})
+	}
+	crowded := s.all.claiming > maxClaiming
+	s.all.mu.Unlock()
+	if crowded {
+		s.all.displace(func(other *stranger) bool { return other.crowd.stage == claiming })
 	}
 }
 
@@ -128,10 +138,15 @@ func (s *stranger) join(key crowdKey) {
 		s.crowd = &crowd{crowdKey: key}
 		s.all.crowds[key] = s.crowd
 	}
-	s.crowd.size++
+	if s.crowd.size++; key.stage == claiming {
+		s.all.claiming++
+	}
 }
 
 func (s *stranger) quit() {
+	if s.crowd.stage == claiming {
+		s.all.claiming--
+	}
 	if s.crowd.size--; s.crowd.size == 0 {
 		delete(s.all.crowds, s.crowd.crowdKey)
 	}
