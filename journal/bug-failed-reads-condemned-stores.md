@@ -16,6 +16,7 @@ until an operator removes it.
 There an outage can still set a store aside. The salvage then waits for each file of which it can read nothing.
 
 **Tests.** `TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore`, `TestASalvageThatMetErrorsHasNotEnded`,
-`TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest`, `TestAnAcceptedLossWaitsUntilDamagedFilesCanBeRead`.
+`TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest`, `TestAnAcceptedLossWaitsUntilDamagedFilesCanBeRead`. The simulator
+draws both outages, and finds `probe-trusts-cache` and `salvage-drops-errors`.
 
 **Cost.** With a bad sector in a damaged file, `accept-loss` takes effect 20 s later.

@@ -366,8 +366,8 @@ func TestACommitThatWaitsForCompactionsEndsWhenTheStoreFails(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() {
 		var err error
-		for i := 0; err == nil; i++ {
-			err = errors.Join(n.tryDecide(i, i+1), n.FlushTables())
+		for i := 0; err == nil; i += 500 { // enough that a compaction has yet to read some when it fails
+			err = errors.Join(n.tryDecide(i, i+500), n.FlushTables())
 		}
 		ended <- err
 	}()

@@ -51,6 +51,10 @@ func (a action) loseMajority() {
 			lost, away, how = group, nil, "unmounted"
 		}
 	}
+	outage := a.random.IntN(2) == 0
+	if how == "damaged" && a.random.IntN(2) == 0 {
+		lost, away = a.members(), nil // so that every decision rests on the salvage
+	}
 	a.say(lost, "lose-majority", how, "away:", names(away))
 	a.killAll(slices.Concat(lost, away))
 	if how == "emptied" {
@@ -74,7 +78,7 @@ func (a action) loseMajority() {
 				n.write([]byte{0}, len(n.data)-1) // its footer
 			}
 		}
-		if a.random.IntN(2) == 0 {
+		if outage {
 			m.data.failReads(10*time.Second, func(f *file) bool { return strings.Contains(f.name, "damaged-") })
 		}
 	}
@@ -90,7 +94,7 @@ func (a action) loseMajority() {
 		a.startAll(lost)
 	}
 	named := away
-	if slow := a.allBut(slices.Concat(lost, away)); a.r.IntN(3) == 0 && a.awaitOpen(slow) {
+	if slow := a.allBut(slices.Concat(lost, away)); a.r.IntN(3) == 0 && len(slow) > 0 && a.awaitOpen(slow) {
 		// One that is in reach must be copied, however long its disk hangs, and though the operator gives it up.
 		named = append(slow[:1:1], away...)
 		a.strike("stall-disk", slow[0])
