@@ -394,6 +394,7 @@ func TestACommitThatWaitsForCompactionsEndsWhenTheStoreFails(t *testing.T) {
 func TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore(t *testing.T) {
 	n := agedNode(t)
 	stored := n.files(dataDir)
+	n.writeFile(path.Dir(n.largest(".sst"))+"/999999.sst", []byte("a table that was begun as the reads failed"))
 	n.inject(func(op errorfs.Op) error {
 		if (op.Kind == errorfs.OpFileRead || op.Kind == errorfs.OpFileReadAt) && slices.Contains(stored, op.Path) {
 			return syscall.EIO

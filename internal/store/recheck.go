@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -115,10 +116,13 @@ const (
 	probeBytes = 16 << 10
 	// probeName is a file in the live database that holds nothing of use.
 	probeName = "PROBE"
+	// probedTables is how many tables a probe reads.
+	probedTables = 8
 )
 
 // probe fails unless the disk works, apart from a suspect file. The page cache proves nothing, so it reads from the
-// device: a file that it has just written, and then an older one, since a device may cache what was written too.
+// device. A device too may cache what was written lately, so one file that can be read proves little. A file that
+// it has just written, both logs and the oldest tables must all be.
 func (d *directory) probe(suspect string) error {
 	fresh := d.fs.PathJoin(d.live(), probeName)
 	noise := make([]byte, probeBytes) // zeros may be stored as a hole
@@ -128,36 +132,41 @@ func (d *directory) probe(suspect string) error {
 	if err := d.overwrite(fresh, noise); err != nil {
 		return err
 	}
-	_, err := d.readUncached(fresh)
-	if err = errors.Join(err, d.fs.Remove(fresh)); err != nil {
+	if err := errors.Join(d.readUncached(fresh), d.fs.Remove(fresh)); err != nil {
 		return err
 	}
 	names, err := d.fs.List(d.live())
-	for _, name := range names {
-		if path := d.fs.PathJoin(d.live(), name); path != suspect && (isTable(name) || isLog(name)) {
-			n, failure := d.readUncached(path)
-			if n > 0 && failure == nil {
-				return nil
-			}
-			err = cmp.Or(err, failure)
+	tables := slices.Sorted(slices.Values(slices.DeleteFunc(names, func(name string) bool { return !isTable(name) })))
+	for _, name := range slices.Concat(walNames[:], tables[:min(len(tables), probedTables)]) {
+		if path := d.fs.PathJoin(d.live(), name); path != suspect && err == nil {
+			err = d.readUncached(path)
 		}
 	}
 	return err
 }
 
-// readUncached reads the start of a file from the device, and returns how many bytes that was.
-func (d *directory) readUncached(path string) (int, error) {
+// readUncached reads the first byte of a file from the device or, since that may be in a bad sector, the last.
+// A file that is missing or empty passes.
+func (d *directory) readUncached(path string) error {
 	file, err := d.fs.Open(path)
-	if err != nil {
-		return 0, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	defer file.Close()
-	dropCached(file)
-	n, err := file.ReadAt(make([]byte, probeBytes), 0)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
 	}
-	return n, err
+	dropCached(file)
+	for _, offset := range []int64{0, info.Size() - 1} {
+		var n int
+		if n, err = file.ReadAt(make([]byte, 1), offset); n == 1 {
+			return nil
+		}
+	}
+	return err
 }
 
 // readSectors reads a file around its bad sectors. It returns their offsets, and zeros in their place.

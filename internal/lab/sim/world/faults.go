@@ -489,6 +489,10 @@ func (a action) fillDisk() {
 	a.strike("fill-disk", a.nodes...)
 }
 
+func isLiveLog(path string) bool {
+	return strings.Contains(path, "/store-") && strings.HasSuffix(path, "/a.log")
+}
+
 // failCall has one of a node's next calls to a disk fail, or a run of them. The node may exit for that, but has lost nothing.
 func (a action) failCall() {
 	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
@@ -501,7 +505,7 @@ func (a action) failCall() {
 		if onCounter {
 			d = m.counter
 		}
-		if before := inodeClock; times == 20 && !onCounter && err == syscall.EIO {
+		if before := inodeClock; times == 20 && !onCounter && err == syscall.EIO && slices.ContainsFunc(d.root.files(""), isLiveLog) {
 			// The medium is out of reach, and only new files are read back, from a cache.
 			d.failReads(5*time.Second, func(f *file) bool { return f.inode.number <= before })
 			continue
