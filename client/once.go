@@ -146,9 +146,6 @@ func (c *Client) newOnce(name string, request []byte, action Action) (*once, err
 	if name == "" || len(name) > maxOnceName {
 		return nil, because(ErrInvalid, fmt.Errorf("the name has %d bytes; use 1 to %d", len(name), maxOnceName))
 	}
-	if action == nil {
-		return nil, because(ErrInvalid, errors.New("the action is nil"))
-	}
 	return &once{client: c, name: name, action: action, claim: fmt.Sprintf("%s%x", claimLine, sha256.Sum256(request))}, nil
 }
 
@@ -156,6 +153,15 @@ func (o *once) slot(n int) string { return o.name + "/once/" + strconv.Itoa(n) }
 
 // claimAndRun proposes a claim for slot n, and runs the action if that wins.
 func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
+	if o.action == nil { // it can replay a result, but must not claim
+		decided, err := o.client.Read(ctx, o.slot(n))
+		if errors.Is(err, ErrUndecided) {
+			return Result{}, because(ErrInvalid, errors.New("the action is nil"))
+		} else if err != nil {
+			return Result{}, err
+		}
+		return o.follow(ctx, n, decided)
+	}
 	decision, err := o.client.Propose(ctx, o.slot(n), record(o.claim, ownerText()))
 	if err != nil {
 		return Result{}, err

@@ -128,7 +128,9 @@ func TestOnceRefusesAnotherRequestARunThatNeverWasAndForeignSlots(t *testing.T) 
 		}
 	}
 	refused(client.ErrInvalid)(c.TakeOver(ctx, name, request, 1, mustNotRun(t)))
+	refused(client.ErrInvalid)(c.Once(ctx, name, request, nil))
 	expectRun(t, 1, true)(c.Once(ctx, name, request, numbered))
+	expectRun(t, 1, false)(c.Once(ctx, name, request, nil))
 	refused(client.ErrMismatch)(c.Once(ctx, name, []byte("charge 99 EUR"), mustNotRun(t)))
 	refused(client.ErrMismatch)(c.TakeOver(ctx, name, nil, 1, mustNotRun(t)))
 	for _, fence := range []int{0, 2, 3} {

@@ -4,7 +4,8 @@
 
 **Cause.** `True` passed for 1, and was written into the slot's name as `once/True`. So was `1.0`.
 
-**Fix.** The fence must be an `int`. In every language an action that cannot be called is refused before the claim.
+**Fix.** The fence must be an `int`. In every language an action that cannot be called claims nothing, and can
+only replay.
 
 **Test.** `TestAnArgumentOfTheWrongTypeIsRefusedAndDecidesNothing`.
 

@@ -30,6 +30,7 @@ func TestAnArgumentOfTheWrongTypeIsRefusedAndDecidesNothing(t *testing.T) {
 client = verdict.Client()
 async def later(fence): pass
 client.once("done", "", lambda fence: "first")
+assert client.once("done", "", None).value == b"first"
 for i, mistake in enumerate([
     *(lambda fence=fence: client.once("done", "", lambda _: "second", take_over=fence) for fence in (True, 1.0, "1")),
     *(lambda key=key: client.propose("slot", "v", key=key) for key in (0, 7, b"key", False)),
@@ -44,6 +45,7 @@ for i, mistake in enumerate([
 	c.runProgram(t, "node", `
 import assert from 'node:assert';
 const client = new verdict.Client();
+assert.equal(String((await client.once('done', '', null)).value), 'first');
 for (const mistake of [
   ...[Promise.resolve('key'), {}, 7, 0, true, ['key']].flatMap(key => [
     () => client.propose('slot', 'v', {key}),

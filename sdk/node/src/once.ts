@@ -33,7 +33,6 @@ export async function once(
   if (typeof name !== 'string' || !name || Buffer.byteLength(name) > MAX_NAME) {
     throw new InvalidError(`the name must be a string of 1 to ${MAX_NAME} bytes`);
   }
-  if (typeof action !== 'function') throw new InvalidError('the action must be a function, which is given the fence');
   if (takeOver !== undefined && !(Number.isSafeInteger(takeOver) && takeOver >= 1)) {
     throw new InvalidError('takeOver must be the fence of a run in progress, which is at least 1');
   }
@@ -53,7 +52,12 @@ export async function once(
     checkClaim(split(previous).line);
   }
   const owner = `${hostname()} pid ${process.pid} at ${new Date().toISOString()}`;
-  let {value, won} = await client.propose(slot(number), claim + cut(owner, MAX_OWNER), left());
+  // Without an action it can replay a result, but must not claim.
+  let {value, won} = typeof action === 'function'
+    ? await client.propose(slot(number), claim + cut(owner, MAX_OWNER), left())
+    : await client.read(slot(number), left()).then(value => ({value, won: false}), error => {
+      throw error instanceof UndecidedError ? new InvalidError('the action must be a function, which is given the fence') : error;
+    });
   const ownFence = won ? ++number : undefined;
   let ownError: unknown;
   if (ownFence) {

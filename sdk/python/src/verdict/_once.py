@@ -25,11 +25,9 @@ class Once:
     def __init__(self, client: "AsyncClient", name: str, request: bytes, action: object, take_over: int | None, timeout: float) -> None:
         if not isinstance(name, str) or not 1 <= len(name.encode(errors="replace")) <= _MAX_NAME:
             raise Invalid(f"the name must be text of 1 to {_MAX_NAME} bytes")
-        if not callable(action):
-            raise Invalid("the action must be a function, which is given the fence")
         if take_over is not None and (type(take_over) is not int or take_over < 1):  # True is an int too
             raise Invalid("take_over must be the fence of a run in progress, which is at least 1")
-        self._client, self._name = client, name
+        self._client, self._name, self._can_run = client, name, callable(action)
         self._claim_line = _CLAIM + hashlib.sha256(request).hexdigest().encode() + b"\n"
         self._deadline = time.monotonic() + timeout
         self._number, self._value = take_over or 0, b""  # the last slot that was reached, and its decision
@@ -57,6 +55,12 @@ class Once:
                 self._check_claim(await self._client.read(self._slot(self._number - 1), timeout=self._left()))
             except Undecided:
                 raise Invalid(f"{self._name!r} has no run {self._number} to take over") from None
+        if not self._can_run:  # it can replay a result, but must not claim
+            try:
+                self._value = await self._client.read(self._slot(self._number), timeout=self._left())
+            except Undecided:
+                raise Invalid("the action must be a function, which is given the fence") from None
+            return 0
         owner = f"{socket.gethostname()} pid {os.getpid()} at {time.strftime('%Y-%m-%dT%H:%M:%SZ', time.gmtime())}"
         claim = self._claim_line + _cut(owner, _MAX_OWNER)
         self._value, won = await self._client.propose(self._slot(self._number), claim, timeout=self._left())

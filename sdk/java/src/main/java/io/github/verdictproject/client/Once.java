@@ -89,14 +89,18 @@ final class Once {
 
   /** Claims the slot with this number, which is 0 or the fence to take over from. */
   Outcome claim(long number, Action action) {
-    if (action == null) {
-      throw new Invalid("the action is null");
-    }
     if (number > 0) {
       try {
         checkClaim(Entry.parse(client.withTimeout(left()).read(slot(number - 1))));
       } catch (Undecided e) {
         throw new Invalid("\"%s\" has no run %d to take over".formatted(name, number));
+      }
+    }
+    if (action == null) { // it can replay a result, but must not claim
+      try {
+        return follow(number, Entry.parse(client.withTimeout(left()).read(slot(number))));
+      } catch (Undecided e) {
+        throw new Invalid("the action is null");
       }
     }
     String owner = System.getenv().getOrDefault("HOSTNAME", "a JVM") + " pid " + ProcessHandle.current().pid() + " at " + Instant.now();
