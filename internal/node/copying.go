@@ -58,6 +58,8 @@ type source struct {
 	// accepting is set if an operator has accepted a loss there, and that is taking effect.
 	accepting bool
 	heir      bool // it has claimed the seat from an earlier holder, and has yet to vote
+	// succession says what an heir has inherited.
+	succession replica.Succession
 }
 
 func (s *source) voting() bool { return s.joined && s.standing == replica.Current }
@@ -267,7 +269,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	s := &c.seats[m.Seat]
 	voted := s.voting()
 	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
-	s.accepting, s.heir = m.Page.Accepting, m.Page.Heir
+	s.accepting, s.heir, s.succession = m.Page.Accepting, m.Page.Heir, m.Page.Succession
 	if !voted && s.voting() {
 		g.solicitAgain() // it has dropped what it was asked until now
 	}

@@ -133,3 +133,19 @@ func TestNodesThatRestartOnFullDisksCountAsNoVotersAnywhere(t *testing.T) {
 		t.Error("a node says that it is ready, with two voters")
 	}
 }
+
+// The old holder has rebooted and another disk is lost, so only a word for what the new holder has inherited helps.
+func TestAVouchIsAdvisedAtTheNewHolderOfARebootedNodesSeat(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.stop(0, 1)
+	c.reboot(0)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.start(0, 1, 3)
+	heir, _ := c.members[3].Map().NodeNamed("n3")
+	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+heir.Address)
+	c.eventually(func() error {
+		c.members[3].Replicas().Vouch()
+		return c.members[3].Replicas().Ready()
+	})
+	c.challenge(3, "s", 20)
+}

@@ -30,6 +30,7 @@ func TestKnownIssueARebootNeedsANewcomerThatWasRemovedAfterItsClaim(t *testing.T
 			break
 		}
 	}
+	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+c.layout.Nodes[1].Address)
 	c.members[1].Replicas().Vouch()
 	c.ready(1, 2, 4)
 	c.challenge(4, "s", 20)

@@ -92,16 +92,23 @@ const (
 	// arriving has claimed the seat from an earlier holder, who is in reach. If that one is not, it is orphaned.
 	arriving ReplicaState = "arriving"
 	orphaned ReplicaState = "orphaned"
+	// entitled has also copied that holder's disk, which was current. It votes once a majority is known to be.
+	entitled ReplicaState = "entitled"
 )
+
+// current counts the disks that are known to be current.
+func (c census) current() int { return len(c[Voting]) + len(c[entitled]) }
 
 func (g *group) census() census {
 	header, layout, reach := g.replica.Header(), g.node.Map(), census{}
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
 		s, own, handOver := &g.copying.seats[seat], paxos.Seat(seat) == header.Seat, layout.Groups[g.id][seat]
 		state, heir, former := stateOf(s.joined, s.standing), s.heir, g.formerHolder(paxos.Seat(seat))
+		succession := &s.succession
 		if own {
-			state, heir = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.id
+			state, heir, succession = g.state(), !header.Joined && handOver.Moving() && handOver.Node == g.node.id, &header.Succession
 		}
+		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
 		switch {
 		case own && g.replica.Accepting():
 			state = accepting
@@ -109,6 +116,8 @@ func (g *group) census() census {
 			continue
 		case !own && s.accepting:
 			state = accepting
+		case heir && inherited: // it counts as the old holder's disk would
+			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
 		case heir && former != 0 && g.node.reaches(former):
 			state = arriving
 		case heir:
@@ -131,15 +140,37 @@ func (g *group) formerHolder(seat paxos.Seat) uint32 {
 func (g *group) formersAway() (names []string) {
 	header := g.replica.Header()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		heir := g.copying.seats[seat].heir && g.heardFrom(seat)
-		if seat == header.Seat {
-			heir = g.replica.Inheriting() && !g.heir()
-		}
-		if former := g.formerHolder(seat); heir && former != 0 && !g.node.reaches(former) {
+		if former := g.formerHolder(seat); g.claimedByHeir(seat) && former != 0 && !g.node.reaches(former) {
 			names = append(names, g.node.nameOf(former))
 		}
 	}
 	return names
+}
+
+// claimedByHeir reports whether a seat's holder is known to have claimed it, and not to vote yet.
+func (g *group) claimedByHeir(seat paxos.Seat) bool {
+	if seat == g.replica.Header().Seat {
+		return g.replica.Inheriting() && !g.heir()
+	}
+	return g.copying.seats[seat].heir && g.heardFrom(seat)
+}
+
+// lastClaimant returns the node whose disk stands for a seat: its holder, or the former one until an heir has copied that.
+func (g *group) lastClaimant(seat paxos.Seat) uint32 {
+	header, succession := g.replica.Header(), &g.copying.seats[seat].succession
+	if seat == header.Seat {
+		succession = &header.Succession
+	}
+	if _, inherited := succession.Inheritance(seat); g.claimedByHeir(seat) && !inherited {
+		return g.formerHolder(seat)
+	}
+	return header.Epoch[seat].Holder
+}
+
+// dismissed reports whether a node has no part in a seat, by a map that is no older than the replica's epoch.
+func (g *group) dismissed(seat paxos.Seat, node uint32) bool {
+	mapped := g.node.Map().Groups[g.id][seat]
+	return node != 0 && node != mapped.Node && node != mapped.From && mapped.Term >= g.replica.Header().Epoch[seat].Term
 }
 
 func (n *Node) reaches(id uint32) bool { return id == n.id || n.up(id) }
@@ -161,6 +192,8 @@ func (g *group) awaitsFounder() bool {
 type missing struct {
 	away  []string // out of this node's reach
 	stuck []string // in reach, but their disks are full, have hung or are not open
+	// removed had claimed their seats, but the map has given those to others, so they run no replica to copy.
+	removed []string
 	// A replica which cannot vote has yet to copy these to their end.
 	inReach []string
 	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
@@ -169,13 +202,18 @@ type missing struct {
 func (g *group) missing() (m missing) {
 	header := g.replica.Header()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if holder := header.Epoch[seat].Holder; !g.node.reaches(holder) {
-			m.away = append(m.away, g.holderName(seat))
-		} else if g.node.abstains(holder) {
-			m.stuck = append(m.stuck, g.holderName(seat))
+		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
+			switch name := g.node.nameOf(node); {
+			case node == 0:
+			case g.dismissed(seat, node):
+				m.removed = append(m.removed, name)
+			case !g.node.reaches(node):
+				m.away = append(m.away, name)
+			case g.node.abstains(node):
+				m.stuck = append(m.stuck, name)
+			}
 		}
 	}
-	m.away = append(m.away, g.formersAway()...)
 	if g.replica.Voting() || g.replica.Retired() {
 		return m
 	}
@@ -195,13 +233,13 @@ func (g *group) missing() (m missing) {
 // inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
 // back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.Settle.
 func inDoubt(c census, m missing, size int) bool {
-	voting, majority := len(c[Voting]), paxos.Majority(size)
-	return voting < majority && voting+len(c[Unknown]) >= majority && len(c[accepting]) == 0 && len(m.away)+len(m.stuck) > 0
+	majority := paxos.Majority(size)
+	return c.current() < majority && c.current()+len(c[Unknown]) >= majority && len(c[accepting]) == 0 && len(m.away)+len(m.stuck)+len(m.removed) > 0
 }
 
 // cures says what ends the wait of a group that is in doubt, the safest first.
 func cures(c census, m missing, size int) string {
-	majority, awaited := paxos.Majority(size), slices.Concat(m.away, m.stuck)
+	majority, awaited := paxos.Majority(size), slices.Concat(m.away, m.stuck, m.removed)
 	text := fmt.Sprintf("the disk of %s may have been rolled back, as after any reboot, so the group waits for %s.", commas(c[Unknown]), commas(awaited))
 	if len(m.away) > 0 {
 		text += " Start or reconnect " + commas(m.away) + "."
@@ -209,10 +247,12 @@ func cures(c census, m missing, size int) string {
 	if len(m.stuck) > 0 {
 		text += " Mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open."
 	}
-	if len(c[Voting])+len(c[Unknown]) > majority {
+	if len(m.removed) > 0 {
+		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait will not end."
+	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
 	}
-	enough := c[Unknown][:majority-len(c[Voting])]
+	enough := c[Unknown][:majority-c.current()]
 	if len(enough) == 1 {
 		text += " Or, if one of those in doubt is certainly current, run for it:"
 	} else {
@@ -228,8 +268,8 @@ func commas(names []string) string { return strings.Join(names, ", ") }
 func (g *group) explain(c census, m missing) string {
 	epoch := g.replica.Header().Epoch
 	size, majority := epoch.Size(), paxos.Majority(epoch.Size())
-	voting, unknown, lost := len(c[Voting]), len(c[Unknown]), append(c[Behind], c[Blank]...)
-	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", voting, size, majority)
+	voting, unknown, lost := c.current(), len(c[Unknown]), append(c[Behind], c[Blank]...)
+	text := fmt.Sprintf("%d of %d replicas vote and are in reach, and %d are needed", len(c[Voting]), size, majority)
 	if len(lost) > 0 { // hand-overs alone have lost nothing
 		lost = append(lost, c[orphaned]...)
 	}
@@ -264,7 +304,7 @@ func (g *group) explain(c census, m missing) string {
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
 			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
 			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
-	case voting+unknown > majority:
+	case voting >= majority, voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+

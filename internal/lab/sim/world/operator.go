@@ -170,7 +170,7 @@ func (w *world) awaitReady() bool {
 			if why != "" && !w.leaving(m) {
 				trouble = "node " + m.name + " is not ready: " + why
 			}
-			if why != "" && needsWord && m.harm.rebooted && !m.harm.lossy {
+			if why != "" && needsWord && w.mayVouchFor(m) {
 				w.vouchFor(m)
 			}
 		}
@@ -210,9 +210,25 @@ func (w *world) notReady(m *machine) string {
 	return ""
 }
 
+// mayVouchFor reports whether a word for a machine would be honest, and might be needed. For a new holder it covers the old holder's disk too.
+func (w *world) mayVouchFor(m *machine) bool {
+	rebooted := m.harm.rebooted
+	for _, s := range m.replicas {
+		if h := &s.header; h.Term > 0 && !h.Joined {
+			for _, old := range []uint32{h.Succession.Former[h.Seat].Holder, h.Succession.Inherited.Holder} {
+				if old != 0 && w.machines[old-1].harm.lossy {
+					return false
+				}
+				rebooted = rebooted || old != 0 && w.machines[old-1].harm.rebooted
+			}
+		}
+	}
+	return rebooted && !m.harm.lossy
+}
+
 // vouch is honest: it names only disks that have lost nothing.
 func (a action) vouch() {
-	nodes := those(a.nodes, func(m *machine) bool { return m.harm.rebooted && !m.harm.lossy })
+	nodes := those(a.nodes, a.mayVouchFor)
 	a.say(nodes, "vouch")
 	for _, m := range nodes {
 		a.vouchFor(m)
