@@ -6,8 +6,8 @@ a thousand HTTP/2 requests.
 **Cause.** The watch on memory counted bytes beneath TLS, so forty bytes began all that work with no check. The last byte of a
 request's headers, or of a certificate, can do the same.
 
-**Fix.** Input is also metered above TLS, in every protocol (`server/input.go`). Each read has a least weight, and each read of a
-handshake is checked. A connection may begin 16 requests in HTTP/2 until it has shown a credential or is idle again. Large
+**Fix.** Input is also metered above TLS, in every protocol (`server/input.go`). Each read has a least weight, one that may end a request's
+headers weighs as much as they do, and each read of a handshake is checked. A connection may begin 16 requests in HTTP/2 until it has shown a credential or is idle again. Large
 headers count against the budget. When memory is short every stranger is closed before any caller, and at the limit on
 connections a newcomer displaces the oldest stranger.
 

@@ -25,8 +25,11 @@ func (c *servedConn) meter(input []byte) error {
 		return net.ErrClosed
 	default:
 	}
-	c.base.received.Add(readWeight)
-	return c.base.noteArrival(readWeight + len(input))
+	weight, pending := readWeight+len(input), c.base.received.Add(readWeight)
+	if !c.answering.Load() { // this may be the end of a request's headers, all of which net/http then takes apart
+		weight = max(weight, int(min(pending, checkBytes)))
+	}
+	return c.base.noteArrival(weight)
 }
 
 // maxStrangerRequests is how many requests an HTTP/2 connection may begin before it has shown a credential, counted
