@@ -17,7 +17,7 @@ type Ending struct {
 	Name string
 	// Nodes, if set, are the only ones that Play looks at. To it, the others are nil.
 	Nodes []int
-	// Play must depend on nothing but the states of the nodes, so its run has no
+	// Play must depend on nothing but the states of the nodes and the monitor, so its run has no
 	// budget and no message that was sent before it began. It takes steps with [Run.Do], in
 	// an order that its network would allow, tells a reader what they need to know, and
 	// returns the promise that was broken, if any.
@@ -52,7 +52,7 @@ func (r *Run) end(name string) (effects Effects, err error) {
 }
 
 // forEnding returns the run as an ending may see it. A search plays an ending once for all
-// the runs that leave its nodes in the same states, so nothing else of this run may show.
+// the runs that leave its nodes and the monitor in the same states, so nothing else of this run may show.
 func (r *Run) forEnding(nodes []int) *Run {
 	rest := &Run{Nodes: slices.Clone(r.Nodes), Monitor: r.Monitor, sent: map[Step]Message{}, inEnding: true, sys: r.sys, scope: r.scope, twins: r.twins}
 	for id := range rest.Nodes {
@@ -73,6 +73,19 @@ func (r *Run) requireOwnName(earlier, m Message) {
 	if field := keys.Difference(keys.Key(earlier.Body), m.Body); field != "" {
 		r.invalid = &Violation{Property: Checkable, Detail: fmt.Sprintf(
 			"two messages of an ending both print as %q, but they differ in %s; give them a String method that tells them apart", m.Delivery().Message, field)}
+	}
+}
+
+// requireFaithfulTwin notes if an ending has changed a node so that its twin gives other effects. The twin
+// then cannot show whether a pointer in them is shared, and a sentinel might be copied.
+func (r *Run) requireFaithfulTwin(effects, again Effects) {
+	if !r.inEnding || r.invalid != nil || !r.scope.HasUnknown(effects) {
+		return
+	}
+	keys := r.scope.NewEncoder()
+	if field := keys.Difference(keys.Key(again), effects); field != "" {
+		r.invalid = &Violation{Property: Checkable, Detail: fmt.Sprintf(
+			"an ending has changed a node by hand, so the pointers that come with %s cannot be copied faithfully; make the change in an action", field)}
 	}
 }
 

@@ -202,6 +202,7 @@ func (r *Run) detach(step Step, effects *Effects) {
 		}
 		t.behind = nil
 		r.scope.Learn(*effects, again)
+		r.requireFaithfulTwin(*effects, again)
 	}
 	for i := range effects.Sent {
 		effects.Sent[i].Body = r.copyOf(effects.Sent[i].Body)

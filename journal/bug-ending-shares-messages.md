@@ -9,7 +9,12 @@ had a violation that did not replay.
 earlier message and no node but its own. Two of its messages that print alike are an error. And every method replays
 what it has found from the text of its trace before it reports it (`search/supervise.go`).
 
-**Test.** `TestAnEndingIsSearchedAsItIsReplayed`, `TestNoMethodReportsAViolationThatDoesNotReplayFromItsText`.
+Two more ways to a false "safe" were found after that. An ending was played for only one state of the monitor, which it
+can see; it is now played for each. And a sentinel that an ending had put into a node by hand was copied when sent; that
+is now an error.
+
+**Test.** `TestAnEndingIsSearchedAsItIsReplayed`, `TestAnEndingIsPlayedForEachStateOfTheMonitor`,
+`TestAnEndingThatChangesANodeByHandCannotHaveASentinelCopied`, `TestNoMethodReportsAViolationThatDoesNotReplayFromItsText`.
 
 **Cost.** Each ending begins with a run from the start. `TestAMajorityMakesProgressFromEveryState` took 3.0 s against
-2.7, in one run on a busy machine.
+2.7, in one run on a busy machine. Its scenarios play 1 to 15% more endings.

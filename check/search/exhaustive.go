@@ -29,7 +29,7 @@ type enumerator struct {
 
 	// known holds, for each state of the nodes and the monitor, the states that no other covers.
 	known local.Index[string, equalNodes]
-	// played holds, for each ending, the states of its nodes from which it was played.
+	// played holds, for each ending, the states of its nodes and the monitor from which it was played.
 	played []local.Index[string, struct{}]
 
 	states, expanded, endings atomic.Int64
@@ -72,7 +72,7 @@ func searchExhaustively(ctx context.Context, sys *check.System, opts Options) (c
 	return conclude(ctx, s.report())
 }
 
-// playEndings plays those that have not been played from the same states of their nodes.
+// playEndings plays those that have not been played from the same states of their nodes and the monitor.
 func (s *enumerator) playEndings(w *globalState) {
 	for i, ending := range s.sys.Endings {
 		states := w.states
@@ -82,8 +82,8 @@ func (s *enumerator) playEndings(w *globalState) {
 				states[j] = w.states[id]
 			}
 		}
-		first := false
-		if s.played[i].Intern(string(local.AppendKey(nil, states)), func(uint32, *struct{}) { first = true }); !first {
+		first, key := false, local.AppendKey(local.AppendKey(nil, states), []local.Monitor{w.monitor})
+		if s.played[i].Intern(string(key), func(uint32, *struct{}) { first = true }); !first {
 			continue
 		}
 		s.endings.Add(1)

@@ -184,6 +184,40 @@ func TestAnEndingIsSearchedAsItIsReplayed(t *testing.T) {
 		sends(func(*memory) any { return terse{1, 0} }), sends(func(*memory) any { return terse{1, 1} })), `terse\.secret`)
 }
 
+// The twin that tells shared pointers from new ones repeats a node's steps, and nothing else.
+func TestAnEndingThatChangesANodeByHandCannotHaveASentinelCopied(t *testing.T) {
+	sys := withEnding(func(m *memory, body any) { m.x = map[bool]int{false: 1}[body == errSecond] }, sends(func(m *memory) any { return m.err }))
+	play := sys.Endings[0].Play
+	sys.Endings[0].Play = func(run *check.Run, tell func(string)) *check.Violation {
+		run.Nodes[0].(*onlyInEnding).err = errSecond
+		return play(run, tell)
+	}
+	expect(t, sys, `by hand.*Body`)
+}
+
+type afterBad struct{ seen any }
+
+func (m *afterBad) Observe(_ int, event any) error {
+	if m.seen == "bad" && event == "ending" {
+		return errors.New("the ending follows the bad step")
+	}
+	m.seen = event
+	return nil
+}
+
+// Both first steps leave the nodes alike, and only the monitor knows which it was.
+func TestAnEndingIsPlayedForEachStateOfTheMonitor(t *testing.T) {
+	say := func(event string) handler { return func(_ *memory, env *check.Env) { env.Observe(event) } }
+	for _, first := range [][2]string{{"good", "bad"}, {"bad", "good"}} {
+		sys := (&valueTrap{good: say(first[0]), bad: say(first[1]), monitor: func() check.Monitor { return new(afterBad) }}).system()
+		sys.Budgets = map[string]int{}
+		sys.Endings = []check.Ending{{Name: "calm", Play: func(run *check.Run, _ func(string)) *check.Violation {
+			return check.Judge(run.Monitor, 0, []any{"ending"})
+		}}}
+		expect(t, sys, check.Violated)
+	}
+}
+
 type (
 	toCommit      struct{}
 	toAbort       struct{}
