@@ -97,10 +97,12 @@ func (c *Client) admit(address, cluster string, err error) error {
 		return errUnnamed
 	}
 	for err == nil && b.Cluster() == "" && b.err == nil {
+		_ = c.checkEndpoints() // which asks again those that have failed; its error is b.err
 		changed := b.changed
 		c.mu.Unlock()
 		select {
 		case <-changed:
+		case <-time.After(retryInterval):
 		case <-c.open.Done():
 			err = ErrClosed
 		}

@@ -188,7 +188,12 @@ func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
 		// The cause is kept as text, because ErrUnavailable would say that nothing has run.
 		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), o.actionErr)}
 	}
-	return o.follow(ctx, o.fence, decision.Value)
+	result, err := o.follow(ctx, o.fence, decision.Value)
+	if _, failed := errors.AsType[*FailedError](err); !failed && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrMismatch)) {
+		// Somebody has written to the name's slots by hand. These errors too would say that nothing has run.
+		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), o.actionErr)}
+	}
+	return result, err
 }
 
 // hasEnded also reads the clock, since a socket or a server may meet the deadline before the context's timer fires.
@@ -238,7 +243,7 @@ func (e abandoned) Error() string {
 }
 
 func (e abandoned) Is(target error) bool {
-	nothingRan := target == ErrUnavailable || target == ErrClosed || target == ErrDenied || target == ErrInvalid || target == ErrMismatch
+	nothingRan := slices.Contains([]error{ErrUnavailable, ErrClosed, ErrDenied, ErrInvalid, ErrWrongCluster, ErrMismatch, ErrConflict, ErrUndecided}, target)
 	return target == ErrAbandoned || !nothingRan && errors.Is(e.cause, target)
 }
 

@@ -163,6 +163,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Java returned part of a value](bug-part-of-a-value.md)
 - [One stale endpoint gave two winners](bug-two-clusters-one-client.md)
 - [A web server's page passed for a decision](bug-foreign-200.md)
+- [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
+- [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
 - [A batch stayed with a node that refused its calls](bug-batch-stays.md)

@@ -5,8 +5,8 @@
 **Cause.** An attempt had 3 s in all, and its hedges shared the link with it.
 
 **Fix.** The 3 s count from the last part that arrived, and a large request gets a second more for each 128 kB. An
-answer that is arriving is not hedged.
+answer that is arriving is not hedged. In Java, a probe that waits behind it no longer ends the connection.
 
-**Test.** `TestABatchWhoseAnswerIsStillArrivingIsNotGivenUp`.
+**Test.** `TestABatchWhoseAnswerIsStillArrivingIsNotGivenUp`, `TestABatchIsNotGivenUpBecauseAProbeWaitsBehindIt`.
 
 **Cost.** A node that trickles an answer keeps the call until its deadline.

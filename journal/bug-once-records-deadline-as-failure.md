@@ -6,7 +6,7 @@ although the bank had paid.
 **Cause.** `Once` asked only `ctx.Err()`, which is still nil when a socket or gRPC meets the same deadline first.
 
 **Fix.** It reads the clock too. And in all four languages a timeout anywhere in the action's error abandons the run,
-also one of the action's own.
+also one of the action's own, or of its wait for a slot.
 
 **Test.** `TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing`,
 `TestOnceRecordsAFailureOnlyIfTheActionFailed`.

@@ -6,7 +6,8 @@ was null in Java, and in every language a result of over 65,000 bytes.
 **Cause.** The result was encoded inside the block that caught the action's errors.
 
 **Fix.** Nothing is the empty result. What cannot be recorded abandons the run, and says that the action succeeded.
-`AsyncClient` takes a plain function too.
+`AsyncClient` takes a plain function too. An owner that finds a foreign value in its slot is told "not recorded", where
+"invalid" said that nothing had run.
 
 **Test.** `TestOnceRecordsAFailureOnlyIfTheActionFailed`. The two cases that expected a failure for too large a result
 now expect that nothing is recorded.

@@ -177,6 +177,13 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			} else if unreachable != nil {
 				continue
 			}
+			if c.Cluster == "" { // none had answered, and the first that is back must not choose
+				if err := c.bind(ctx); err != nil {
+					return nil, err
+				} else if c.Cluster != "" {
+					continue
+				}
+			}
 			c.chosen = address
 		}
 		answer, err = c.call(ctx, method, c.chosen, path, body)

@@ -127,6 +127,10 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 		switch {
 		case how == "return":
 			return []byte(value), nil
+		case how == "wait in vain":
+			limited, cancel := context.WithTimeout(ctx, time.Second)
+			defer cancel()
+			return g.client.Wait(limited, "never")
 		case how == "nothing":
 			return nil, nil
 		case value == "wrapped":

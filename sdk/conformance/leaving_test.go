@@ -137,6 +137,48 @@ func TestABatchWhoseAnswerIsStillArrivingIsNotGivenUp(t *testing.T) {
 	})
 }
 
+// On a slow link with a long queue, the answers to probes wait behind the batch's.
+func TestABatchIsNotGivenUpBecauseAProbeWaitsBehindIt(t *testing.T) {
+	const calls, size, length = 40, 60_000, 6 * time.Second
+	c, value := startCluster(t, local.Config{Nodes: 3}), strings.Repeat("x", size)
+	var slots []string
+	for i := range calls {
+		slots = append(slots, fmt.Sprint(i))
+		_, err := c.direct.Propose(t.Context(), slots[i], []byte(value))
+		must(t, err)
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	go func() {
+		for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+			far, err := net.Dial("tcp", c.Nodes[0].Addr)
+			if err != nil {
+				near.Close()
+				continue
+			}
+			go func() {
+				defer far.Close()
+				_, _ = io.Copy(far, near) // either way, the connection has ended
+			}()
+			go func() {
+				defer near.Close()
+				part := make([]byte, 32<<10)
+				for n, err := far.Read(part); err == nil; n, err = far.Read(part) {
+					time.Sleep(time.Duration(n) * length / (calls * size))
+					near.Write(part[:n])
+				}
+			}()
+		}
+	}()
+	forEach(t, packages, func(t *testing.T, name string) {
+		results := c.driver(t, name, endpoints(listener.Addr().String())).begin("readMany", patience, slots...).all()
+		for i := range calls {
+			results[i].is(t, "value", value)
+		}
+	})
+}
+
 // Some editors begin a file with a byte order mark.
 func TestAnOddTokenFileLetsNoCallOutliveItsTimeout(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})

@@ -93,7 +93,7 @@ func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
 	c := startCluster(t, local.Config{})
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
-		endings := [][2]string{{"return", strings.Repeat("x", 65_001)}}
+		endings := [][2]string{{"return", strings.Repeat("x", 65_001)}, {"wait in vain"}}
 		if name != "go" && name != "java" { // whose types allow neither
 			endings = append(endings, [2]string{"object"}, [2]string{"surrogate"})
 		}
@@ -113,6 +113,13 @@ func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
 			if recorded := c.holds(job + "/once/1"); got.kind() != want || recorded.kind() != "Undecided" {
 				t.Errorf("%s: the owner was told %.200q, and the record is %.200q", job, []string(got), []string(recorded))
 			}
+		}
+
+		// To a caller who has run nothing, these would be Invalid and Mismatch.
+		for i, foreign := range []string{"no record", "once/1 claim " + strings.Repeat("0", 64) + "\n"} {
+			job := fmt.Sprint(name, " is overwritten ", i)
+			d.propose(job+"/once/1", foreign).is(t, "won")
+			d.once(job, 0, patience).running(t, 1).end("return", "paid").result().is(t, "NotRecorded", "1")
 		}
 
 		owner := d.once(name+" closes", 0, patience).running(t, 1)

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -174,6 +175,83 @@ func TestAClientThatFoundOnlyTheStrangerStopsOnceItHearsOfAnotherCluster(t *test
 		drivers[name].propose(name, "v").blamesAnEndpoint(t)
 	})
 	stranger.expectEmpty(t)
+}
+
+// That an endpoint failed during an outage does not show that it is still out of reach.
+func TestAClientThatBeganInAnOutageAsksAllItsEndpointsAgain(t *testing.T) {
+	ours, stranger := startTwo(t)
+	forEach(t, clients, func(t *testing.T, name string) {
+		var back atomic.Bool
+		var failures [2]atomic.Int64
+		var addresses []string
+		for i, c := range []*cluster{stranger, ours} {
+			node := passTo(func() string { return c.Nodes[0].Addr })
+			addresses = append(addresses, servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if !back.Load() {
+					failures[i].Add(1)
+					w.WriteHeader(http.StatusBadGateway)
+					return
+				}
+				time.Sleep(time.Duration(i) * 300 * time.Millisecond)
+				node.ServeHTTP(w, r)
+			})))
+		}
+		d := startDriver(t, name, endpoints(addresses...))
+		eventually(t, "both have failed", func() bool {
+			return d.begin("read", brief, name).result().kind() == "Unavailable" && min(failures[0].Load(), failures[1].Load()) > 2
+		})
+		back.Store(true)
+		d.propose(name, "v").blamesAnEndpoint(t)
+	})
+	stranger.expectEmpty(t)
+}
+
+// A node of 0.1.0 names its cluster only on the Go client's stream, and in a listing.
+func TestAStrangerIsNoticedAmongNodesOfTheFirstRelease(t *testing.T) {
+	ours, stranger := startTwo(t)
+	old := passTo(func() string { return ours.Nodes[0].Addr })
+	old.ModifyResponse = func(r *http.Response) error {
+		if path := r.Request.URL.Path; path != "/v1/stream" && path != "/v1/decisions" {
+			r.Header.Del("Verdict-Cluster")
+		}
+		return nil
+	}
+	stale := endpoints(servePlain(t, old), stranger.Nodes[0].Addr)
+	forEach(t, clients, func(t *testing.T, name string) { startDriver(t, name, stale).propose(name, "v").blamesAnEndpoint(t) })
+	stranger.expectEmpty(t)
+}
+
+// nginx says 404 or 302 for an answer that it has lost, if its error_page is missing or elsewhere.
+func TestAProxysOwnRejectionDoesNotSayThatNothingWasProposed(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := startPlain(t, 3)
+	node := passTo(func() string { return c.Nodes[0].Addr })
+	forEach(t, clients, func(t *testing.T, name string) {
+		var status atomic.Int64
+		d := c.only(t, name, endpoints(servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			body, _ := io.ReadAll(r.Body) // the client notices a failure
+			if r.Body = io.NopCloser(bytes.NewReader(body)); !strings.Contains(r.URL.Path+string(body), "unheard") {
+				node.ServeHTTP(w, r)
+				return
+			}
+			node.ServeHTTP(httptest.NewRecorder(), r)
+			w.WriteHeader(int(status.Load()))
+		}))))
+		for _, code := range []int64{http.StatusNotFound, http.StatusFound, http.StatusForbidden} {
+			status.Store(code)
+			for _, args := range [][]string{{"propose", "v", ""}, {"proposeMany", "v"}} {
+				slot := fmt.Sprint("unheard ", name, code, args[0])
+				eventually(t, "the proposal is sent", func() bool {
+					r := d.begin(args[0], 2*brief, append([]string{slot}, args[1:]...)...).result()
+					if r.kind() != "Unavailable" {
+						r.is(t, "OutcomeUnknown")
+					}
+					return r.kind() != "Unavailable"
+				})
+			}
+		}
+	})
 }
 
 func TestABalancerThatTurnsToAnotherClusterGetsNothingDecidedThere(t *testing.T) {

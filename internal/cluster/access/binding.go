@@ -56,6 +56,10 @@ func (b *Binding) Cluster() string { return b.cluster }
 
 // Note records the cluster that an endpoint has named, or with "" that it has failed to name one.
 func (b *Binding) Note(endpoint, cluster string) {
+	if last, known := b.named[endpoint]; known && last == "" && cluster != "" && b.cluster == "" {
+		// An outage has ended, perhaps for the others too, so they must be asked again.
+		maps.DeleteFunc(b.named, func(_, named string) bool { return named == "" })
+	}
 	if cluster != "" || b.named[endpoint] == "" {
 		b.named[endpoint] = cluster
 	}

@@ -80,6 +80,9 @@ public class Driver {
     if (how.equals("return") || how.equals("nothing")) {
       return how.equals("return") ? value : null;
     }
+    if (how.equals("wait in vain")) {
+      return VerdictClient.fromEnvironment().await("never", Duration.ofSeconds(1));
+    }
     Exception error = switch (how) {
       case "abandon" -> new VerdictException.Abandoned("", null);
       case "time out" -> new HttpTimeoutException("");

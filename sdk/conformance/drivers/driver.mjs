@@ -27,6 +27,7 @@ async function act(number, fence) {
   const [how, value] = await ending;
   const results = {return: value, nothing: undefined, object: {receipt: 7}, surrogate: '\ud800'};
   if (`${how}` in results) return results[how];
+  if (`${how}` === 'wait in vain') return client.wait('never', {timeout: 1000});
   const error = {
     'abandon': new verdict.AbandonError(),
     'time out': new DOMException('', 'TimeoutError'),

@@ -72,6 +72,9 @@ def end_action(how: bytes, value: bytes) -> Any:
     results = {b"return": value, b"nothing": None, b"object": {"receipt": 7}, b"surrogate": "\ud800"}
     if how in results:
         return results[how]
+    if how == b"wait in vain":
+        with verdict.Client() as client:
+            return client.wait("never", timeout=1)
     errors = {
         b"abandon": verdict.Abandon(), b"time out": TimeoutError(), b"cancel": CancelledError(), b"interrupt": InterruptedError(),
         b"no answer": verdict.Unavailable("the client is closed"),

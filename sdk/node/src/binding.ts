@@ -28,6 +28,9 @@ export class Binding {
   /** Records the cluster that an endpoint has named, or with '' that it has failed to name one. */
   note(endpoint: string, cluster: string): void {
     if (this.#named.has(endpoint) && (!cluster || cluster === this.#named.get(endpoint))) return;
+    if (!this.cluster && this.#named.get(endpoint) === '') { // an outage has ended, perhaps for the others too
+      for (const [other, id] of this.#named) if (!id) this.#named.delete(other);
+    }
     this.#named.set(endpoint, cluster);
     const named = [...this.#named].filter(([, id]) => id);
     if (!named.length) return;

@@ -116,10 +116,11 @@ export class Client {
     let value = await this.#read(slot, 0, limit);
     try {
       while (!value) value = await this.#read(slot, LONG_POLL, limit);
-    } catch (error) {
-      if (!(error instanceof UnavailableError) || this.#cluster.closed) throw error;
+    } catch (cause) {
+      if (!(cause instanceof UnavailableError) || this.#cluster.closed) throw cause;
+      throw new UndecidedError(`"${slot}" is undecided`, {cause}); // which `once` takes for no failure
     }
-    return value ?? undecided(slot);
+    return value;
   }
 
   async #read(slot: string, hold: number, limit: Limit): Promise<Buffer | undefined> {

@@ -231,7 +231,7 @@ class Call {
       this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
     } else {
       this.#rejection = error;
-      this.request.inDoubt--;
+      if (response.cluster) this.request.inDoubt--; // a proxy may say anything about an answer that it has lost
     }
     this.#step();
   }

@@ -79,7 +79,11 @@ export class Node {
     this.send({method: 'GET', path: '/readyz', inDoubt: 0}, Infinity, response => {
       if (!response || response.cluster) return this.#probed(began, response, true);
       // A proxy may keep /readyz to itself, but a node names its cluster on any path.
-      this.send({method: 'GET', path: '/v1/', inDoubt: 0}, Infinity, second => this.#probed(began, second && response, !!second?.cluster));
+      this.send({method: 'GET', path: '/v1/', inDoubt: 0}, Infinity, second => {
+        if (!second || second.cluster) return this.#probed(began, second && response, true);
+        // Only here does 0.1.0 name its cluster, which may disagree.
+        this.send({method: 'GET', path: '/v1/decisions?limit=0', inDoubt: 0}, Infinity, () => this.#probed(began, response, false));
+      });
     });
   }
 

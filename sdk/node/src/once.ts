@@ -60,6 +60,7 @@ export async function once(
     });
   const ownFence = won ? ++number : undefined;
   let ownError: unknown;
+  let result: Buffer | undefined;
   if (ownFence) {
     let returned: unknown;
     let failure: string | undefined;
@@ -73,7 +74,7 @@ export async function once(
       ownError = error;
       failure = FAILURE + cut(error instanceof Error ? error.message || error.name : String(error), MAX_BODY);
     }
-    const result = failure ? undefined : resultOf(returned);
+    result = failure ? undefined : resultOf(returned);
     const end = failure ?? Buffer.concat([Buffer.from(RESULT), result!]);
     ({value} = await client.propose(slot(ownFence), end).catch(error => {
       throw new NotRecordedError(ownFence, result, error);
@@ -85,7 +86,11 @@ export async function once(
     const ran = number === ownFence;
     if (number && line === RESULT) return {value: body, fence: number, ran};
     if (number && line === FAILURE) throw new FailedError(number, body.toString(), ran ? ownError : undefined);
-    checkClaim(line);
+    try {
+      checkClaim(line);
+    } catch (error) { // to an owner, it would say that nothing has run
+      throw ownFence ? new NotRecordedError(ownFence, result, error) : error;
+    }
     value = await client.wait(slot(++number), left()).catch(error => {
       const late = error instanceof UndecidedError || error instanceof UnavailableError;
       // To an owner, DeniedError would say that nothing has run.

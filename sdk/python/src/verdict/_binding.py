@@ -27,6 +27,8 @@ class Binding:
         """Record the cluster that an endpoint has named, or with "" that it has failed to name one."""
         if endpoint in self._named and cluster in ("", self._named[endpoint]):
             return
+        if not self.cluster and self._named.get(endpoint) == "":  # an outage has ended, perhaps for the others too
+            self._named = {other: named for other, named in self._named.items() if named}
         self._named[endpoint] = cluster
         named = {endpoint: cluster for endpoint, cluster in self._named.items() if cluster}
         if named:

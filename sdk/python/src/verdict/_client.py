@@ -93,7 +93,7 @@ class AsyncClient:
             except Unavailable:
                 if not hold or self._cluster.closed:
                     raise
-        raise Undecided(f"{slot!r} is undecided")
+        raise Undecided(f"{slot!r} is undecided") from TimeoutError()  # which `once` takes for no failure
 
     async def _read(self, slot: str, hold: float, deadline: float) -> bytes:
         response = await self._cluster.ask(_request("GET", slot, hold), deadline)

@@ -174,6 +174,7 @@ class _Node:
             response = await self.send(Request("GET", "/readyz"))
             # A proxy may keep /readyz to itself, but a node names its cluster on any path.
             if not response.cluster and not (await self.send(Request("GET", "/v1/"))).cluster:
+                await self.send(Request("GET", LIST_PATH + "?limit=0"))  # only here does 0.1.0 name its cluster, which may disagree
                 raise ConnectionError(f"status {response.status}, and {_UNNAMED}")
             if response.status == 200:
                 self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
@@ -323,7 +324,7 @@ class _Call:
             self._refused(error, node)
         else:
             self._rejection = error
-            self._request.in_doubt -= 1
+            self._request.in_doubt -= bool(response.cluster)  # a proxy may say anything about an answer that it has lost
 
     def _refused(self, error: VerdictError, node: _Node) -> None:
         now = monotonic()

@@ -106,7 +106,12 @@ class Once:
         if self._number and self._value.startswith(_FAILURE):
             message = self._value.removeprefix(_FAILURE).decode(errors="replace")
             raise Failed(self._number, message) from (self._own_error if ran else None)
-        self._check_claim(self._value)
+        try:
+            self._check_claim(self._value)
+        except VerdictError as error:
+            if self._own_fence:  # Invalid or Mismatch would say that nothing has run
+                raise self.not_recorded() from error
+            raise
         return None
 
     def in_progress(self) -> InProgress:

@@ -40,6 +40,9 @@ final class Binding {
     if (named.containsKey(endpoint) && (id.isEmpty() || id.equals(named.get(endpoint)))) {
       return;
     }
+    if (cluster.isEmpty() && "".equals(named.get(endpoint))) { // an outage has ended, perhaps for the others too
+      named.values().removeIf(String::isEmpty);
+    }
     named.put(endpoint, id);
     List<String> answered = answered();
     if (!answered.isEmpty()) {

@@ -312,7 +312,7 @@ final class Cluster {
         free = Math.min(free, now() + 1000 * (1 + Math.random()));
       } else {
         rejection = error;
-        inDoubt--;
+        inDoubt -= named.isEmpty() ? 0 : 1; // a proxy may say anything about an answer that it has lost
       }
     }
 

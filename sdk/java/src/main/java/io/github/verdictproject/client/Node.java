@@ -52,6 +52,7 @@ final class Node {
   private int probes; // that were answered on this HttpClient
   private double distance = Double.POSITIVE_INFINITY;
   private boolean unreachable; // the last exchange found nobody to connect to
+  private volatile double lastHeardAt; // when part of any reply last arrived
   private double nextProbe;
   private double redialAt = NEVER;
   private double redialAfter = FIRST_REDIAL;
@@ -85,7 +86,13 @@ final class Node {
       if (response == null || !clusterOf(response).isEmpty()) {
         probed(began, response, true);
       } else { // a proxy may keep /readyz to itself, but a node names its cluster on any path
-        probe("/v1/", second -> probed(began, second == null ? null : response, second != null && !clusterOf(second).isEmpty()));
+        probe("/v1/", second -> {
+          if (second == null || !clusterOf(second).isEmpty()) {
+            probed(began, second == null ? null : response, true);
+          } else { // only here does 0.1.0 name its cluster, which may disagree
+            probe(Cluster.LIST_PATH + "?limit=0", third -> probed(began, response, false));
+          }
+        });
       }
     });
   }
@@ -154,7 +161,7 @@ final class Node {
    */
   Runnable send(Request request, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
     long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
-    var exchange = new Exchange(heard);
+    var exchange = new Exchange(heard, request.path.equals("/readyz"));
     try {
       exchange.response = http().sendAsync(build(request, timeLeft < timeout ? timeLeft : NEVER), head -> exchange.body());
     } catch (RuntimeException | Error e) { // such as when no file descriptor is free
@@ -226,23 +233,28 @@ final class Node {
     CompletableFuture<HttpResponse<byte[]>> response;
     Future<?> timer;
     private final Runnable heard;
+    private final boolean isProbe;
     private volatile double heardAt = now();
 
-    Exchange(Runnable heard) {
+    Exchange(Runnable heard, boolean isProbe) {
       this.heard = heard;
+      this.isProbe = isProbe;
     }
 
     BodySubscriber<byte[]> body() {
       var bytes = new ByteArrayOutputStream();
       return BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
         bytes.writeBytes(some);
-        heardAt = now();
+        lastHeardAt = heardAt = now();
         heard.run();
       })), done -> bytes.toByteArray());
     }
 
     void cancelAfterSilence(long timeout) { // the JDK's own timeout does not cover the body
       timer = cluster.after(heardAt + timeout - now(), () -> {
+        if (isProbe) { // it may wait behind a long reply, which its failure would end
+          heardAt = Math.max(heardAt, lastHeardAt);
+        }
         if (now() >= heardAt + timeout) {
           response.cancel(true);
         } else {

@@ -71,6 +71,7 @@ final class Once {
   private final String claim;
   private final double deadline;
   private long ownFence = -1;
+  private byte[] result;
   private Exception ownError;
 
   Once(VerdictClient client, String name, byte[] request, double deadline) {
@@ -109,11 +110,15 @@ final class Once {
       return follow(number, Entry.parse(decision.value()));
     }
     ownFence = number + 1;
-    return follow(ownFence, Entry.parse(runAndRecord(action)));
+    Entry end = Entry.parse(runAndRecord(action));
+    try {
+      return follow(ownFence, end);
+    } catch (Invalid | Mismatch e) { // which would say that nothing has run
+      throw new NotRecorded(ownFence, result, e);
+    }
   }
 
   private byte[] runAndRecord(Action action) {
-    byte[] result = null;
     Entry end;
     try {
       result = Objects.requireNonNullElse(action.run(ownFence), new byte[0]);

@@ -175,7 +175,7 @@ public final class VerdictClient implements AutoCloseable {
   private CompletableFuture<byte[]> poll(String slot, long hold, Limit limit) {
     return read(slot, hold, limit).thenCompose(reply -> {
       if (hold > 0 && reply.error() instanceof Unavailable && !cluster.closed) {
-        throw new Undecided(slot);
+        throw new Undecided(slot, reply.error()); // which once takes for no failure
       }
       boolean undecided = reply.response() == null && reply.error() == null;
       return undecided ? poll(slot, LONG_POLL_MILLIS, limit) : CompletableFuture.completedFuture(reply.body(VALUE_TYPE));

@@ -24,7 +24,11 @@ public abstract sealed class VerdictException extends RuntimeException {
   /** The slot has no decision. That is no licence to act, since a proposal in flight may still win. */
   public static final class Undecided extends VerdictException {
     Undecided(String slot) {
-      super('"' + slot + "\" is undecided", null);
+      this(slot, null);
+    }
+
+    Undecided(String slot, Throwable cause) {
+      super('"' + slot + "\" is undecided", cause);
     }
   }
 
