@@ -13,3 +13,7 @@ and not 256: after a stall it closed the rest, and their new handshakes stalled 
 
 **Cost.** A flooder's request holds its 16 KiB, and a connection of the balancer, for up to 10 s. A balancer that
 is itself short of processor or connections still delays everybody.
+
+**Not settled.** On cores that other work kept full, 2,000 flooding connections through HAProxy still cost the neighbour a
+quarter of its calls, in each of several runs. HAProxy was short of processor, its checks timed out, and it took nodes for
+dead. Keeping more of its connections did not help. This has not been repeated on a quiet machine.
