@@ -17,13 +17,23 @@ one that is written over. The time of change would, but `chown` moves it too. So
 | `cp -a` over the files, `tar --overwrite` | the space reserved beyond the seal's end, which truncating frees and `chown` does not |
 | `rsync -a --inplace` | a log whose times were set while the seal's were not |
 | any of these, after a restart | an earlier seal that is back |
+| any of these, after a clean stop | the seal's name, which that changes |
 | a snapshot of Btrfs | the number of its subvolume |
 | a new device | its serial number or WWID in sysfs, through partitions, LVM and RAID; tried on loop devices and a made-up sysfs only |
-| block for block, or the logs alone written over | only the [lasting counter](bug-empty-disks-founded-again.md), if that was not put back too |
+| block for block, or the logs alone written over after a kill | only the [lasting counter](bug-empty-disks-founded-again.md), if that was not put back too |
 
 **Tests.** `TestAStoreThatIsRestoredWithItsCounterIsBehind` and the rest of `store/seal_linux_test.go`; `test/copies_test.go`;
 `TestACounterDirectoryThatIsChangedAndChangedBackDoesNotVouchForABackup`. The simulator draws backups of every file, and finds
 `copy-passes-for-original`. Tests of an unnoticed rollback now keep the inodes of the seal and the logs (`local.TakeImage`), or they would test only this.
+
+**Three more ways** each gave a second `201` on five real nodes after the first fix.
+
+- A backup of 0.1.0 has no seal. It does have an inventory of inodes and times of change, which a copy and `chown` both upset;
+  the times of two files tell those apart. `TestAStoreFromBeforeSealsIsToldFromItsBackups`, `TestABackupOfAnyReleaseNeedsAWordAndKeepsItsWinners`.
+- `rsync -a --inplace` followed by `chown -R`, as Kubernetes does to each volume, looked like `chown` alone. A clean stop now renames the seal.
+  `TestAfterACleanStopNoRestoreInPlacePasses`.
+- A cluster that had moved to other directories was rebooted on its originals. The lasting counter now says whether the other directory has voted.
+  `TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory`.
 
 **Cost.** Up to three more syncs at a start, and 128 KiB. A node that was moved catches up before it votes, and a majority that was moved at once needs
 `accept-loss`. So does a majority whose disks all get other serial numbers, or whose seals are all touched.

@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -56,8 +57,19 @@ func sampleMessages() (samples []replica.Message) {
 	return samples
 }
 
-// forEachRelease lays out a cluster on each release's files, and starts nothing.
+// forEachRelease lays out a cluster on each release's files, and starts nothing. They pass for the originals after a
+// change of owner, which leaves the format marker changed later than it was written.
 func forEachRelease(t *testing.T, test func(*cluster, recording)) {
+	forEachCopiedRelease(t, func(c *cluster, r recording) {
+		for _, n := range c.Nodes {
+			markers, _ := filepath.Glob(n.Data + "/*/marker.format-version.*")
+			c.check(os.Chtimes(markers[0], time.Time{}, time.Now().Add(-time.Hour)))
+		}
+		test(c, r)
+	})
+}
+
+func forEachCopiedRelease(t *testing.T, test func(*cluster, recording)) {
 	fixtures, _ := filepath.Glob("testdata/releases/*.zip")
 	if len(fixtures) == 0 {
 		t.Fatal("no release is recorded")
@@ -108,6 +120,23 @@ func TestTheDataOfEveryReleaseOpensAndKeepsItsWinners(t *testing.T) {
 			if aside, _ := filepath.Glob(n.Data + "/damaged-*"); len(aside) > 0 {
 				c.t.Errorf("node %s took its data for damaged", n.Name)
 			}
+		}
+	})
+}
+
+func TestABackupOfAnyReleaseNeedsAWordAndKeepsItsWinners(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only on Linux does a node tell copies")
+	}
+	t.Parallel()
+	forEachCopiedRelease(t, func(c *cluster, r recording) {
+		c.do("start", 0, 1, 2)
+		for node := range c.Nodes {
+			c.awaitRefusal(node, "verdict node accept-loss")
+		}
+		c.followAdvice()
+		for i, d := range r.Decisions {
+			c.expect(i%3, proposal(d.Slot, "a late rival"), http.StatusOK, string(d.Value))
 		}
 	})
 }

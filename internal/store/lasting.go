@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // The lasting counter is a second rollback counter, on the machine's own disk, so that it outlasts a reboot. It shows
@@ -22,6 +24,9 @@ import (
 
 // lastingPause is the least time between two writes of the lasting counter.
 const lastingPause = 50 * time.Millisecond
+
+// hasVoted takes the place of a rollback counter's boot, once the store may have voted.
+const hasVoted = 1
 
 // sharedState is for users who have no home.
 const sharedState = "/var/tmp/verdict-"
@@ -47,6 +52,7 @@ type lastingCounter struct {
 	log   *slog.Logger
 
 	flushes          atomic.Uint64
+	voted            atomic.Bool
 	moved, stop, end chan struct{} // nil until begin
 }
 
@@ -85,11 +91,14 @@ func (c *lastingCounter) signOfLoss(p position, blank bool) string {
 		if found == nil {
 			continue
 		}
-		// The count of another directory is not compared: it may be that of a copy which was started beside this one.
-		here := found.dataDir == c.own.dataDir
-		if short := here && p.flushes < found.flushes; blank && (short || !here) {
+		// A copy that was started in another directory says nothing against this one, unless it came to vote.
+		here, same := found.dataDir == c.own.dataDir, found.lineage == p.lineage
+		switch short := (here || same) && p.flushes < found.flushes; {
+		case blank && (short || !here):
 			return fmt.Sprintf("it is empty, and %s shows that this node has run before: check --data, and that its volume is mounted", path)
-		} else if short {
+		case !here && !same && found.boot == hasVoted:
+			return fmt.Sprintf("%s shows that this node has since voted in another directory: check --data", path)
+		case short:
 			return fmt.Sprintf("it ends at flush %d, and %s says %d", p.flushes, path, found.flushes)
 		}
 	}
@@ -132,8 +141,18 @@ func (c *lastingCounter) create(path string) (vfs.File, error) {
 }
 
 func (c *lastingCounter) write(file vfs.File) error {
+	if c.voted.Load() {
+		c.own.boot = hasVoted
+	}
 	_, err := file.WriteAt(c.own.append(nil), 0)
 	return err
+}
+
+// noteHeader is told of each header that is found or saved, and of the evidence about it.
+func (c *lastingCounter) noteHeader(h replica.Header, evidence replica.Standing) {
+	if c != nil && h.Joined && max(h.Standing, evidence) != replica.Behind {
+		c.voted.Store(true)
+	}
 }
 
 func (c *lastingCounter) warn(err error) {

@@ -21,6 +21,7 @@ import (
 //     has lost the space that was reserved beyond its end.
 //   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the seal alone.
 //   - Files that are laid over those of a later Open bring back a seal that was removed.
+//   - A clean stop renames the seal, so a backup of the running store brings back a name that was gone.
 //   - A volume that is restored as a new device has another serial number.
 //
 // A rename, a reboot and a remount change none of this. chown -R and its kin change the time of change, and only that,
@@ -28,9 +29,10 @@ import (
 // passes is left to the rollback counter and to the other replicas. journal/bug-a-copy-was-current.md has the trials.
 
 const (
-	sealPrefix = "SEAL-" // and the number of the commit that first records it
-	sealKey    = "seal"
-	sealText   = "Verdict tells its own files from copies by this one. Do not change or remove it.\n"
+	sealPrefix    = "SEAL-" // and the number of the commit that first records it
+	stoppedSuffix = ".stopped"
+	sealKey       = "seal"
+	sealText      = "Verdict tells its own files from copies by this one. Do not change or remove it.\n"
 	// sealReserve is more than any file system gives to a file of that length unasked.
 	sealReserve = 128 << 10
 )
@@ -59,6 +61,8 @@ type seal struct {
 	Devices []string
 	// Earlier has the seals with lower numbers that were still there. A crash may keep them from being removed.
 	Earlier map[uint64]fileFacts
+
+	stopped bool // File was found under the name that Close gives it
 }
 
 func (s *Store) sealPath(number uint64) string {
@@ -76,17 +80,26 @@ func (d *directory) factsAbout(path string) (fileFacts, error) {
 	return factsOf(path, info), nil
 }
 
+// factsAboutSeal prefers the name that a seal has while its store runs.
+func (s *Store) factsAboutSeal(number uint64) (facts fileFacts, stopped bool, err error) {
+	if facts, err = s.dir.factsAbout(s.sealPath(number)); facts.Inode != 0 || err != nil {
+		return facts, false, err
+	}
+	facts, err = s.dir.factsAbout(s.sealPath(number) + stoppedSuffix)
+	return facts, true, err
+}
+
 // lookAtSeal describes the files as they are now.
 func (s *Store) lookAtSeal(number uint64) (now seal, err error) {
 	now = seal{Number: number, Devices: devicesOf(s.path), Earlier: map[uint64]fileFacts{}}
 	others, err := s.otherSeals(number)
 	for _, other := range others {
-		if other < number && err == nil {
-			now.Earlier[other], err = s.dir.factsAbout(s.sealPath(other))
+		if other.number < number && err == nil {
+			now.Earlier[other.number], _, err = s.factsAboutSeal(other.number)
 		}
 	}
 	if err == nil {
-		now.File, err = s.dir.factsAbout(s.sealPath(number))
+		now.File, now.stopped, err = s.factsAboutSeal(number)
 	}
 	for i := 0; i < len(walNames) && err == nil; i++ {
 		now.Logs[i], err = s.dir.factsAbout(s.dir.fs.PathJoin(s.path, walNames[i]))
@@ -94,24 +107,30 @@ func (s *Store) lookAtSeal(number uint64) (now seal, err error) {
 	return now, err
 }
 
-// otherSeals returns the numbers of the seals in the directory, but for one.
-func (s *Store) otherSeals(but uint64) (numbers []uint64, err error) {
-	names, err := s.dir.fs.List(s.path)
-	for _, name := range names {
-		digits, isSeal := strings.CutPrefix(name, sealPrefix)
-		if number, err := strconv.ParseUint(digits, 10, 64); isSeal && err == nil && number != but {
-			numbers = append(numbers, number)
-		}
-	}
-	return numbers, explainUnreadable(err)
+type sealFile struct {
+	name   string
+	number uint64
 }
 
-// signOfCopy says what shows the files to be a copy, if anything does. Nothing does in a store that has no
-// record yet, such as one of release 0.1.0.
+// otherSeals returns the seals in the directory, but for one.
+func (s *Store) otherSeals(but uint64) (others []sealFile, err error) {
+	names, err := s.dir.fs.List(s.path)
+	for _, name := range names {
+		digits, isSeal := strings.CutPrefix(strings.TrimSuffix(name, stoppedSuffix), sealPrefix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isSeal && err == nil && number != but {
+			others = append(others, sealFile{name, number})
+		}
+	}
+	return others, explainUnreadable(err)
+}
+
+// signOfCopy says what shows the files to be a copy, if anything does.
 func (s *Store) signOfCopy() (string, error) {
 	stored, err := s.Meta(sealKey)
-	if stored == nil || err != nil {
+	if err != nil {
 		return "", err
+	} else if stored == nil {
+		return s.signOfUnsealedCopy()
 	}
 	var was seal
 	if err := json.Unmarshal(stored, &was); err != nil {
@@ -124,12 +143,46 @@ func (s *Store) signOfCopy() (string, error) {
 	return was.differs(now), nil
 }
 
+// signOfUnsealedCopy is for a store of release 0.1.0, which has no seal. But its inventory (adopt.go) has Pebble's format
+// marker, which is written once. If that no longer matches, it was either copied or met chown or its kin. It was copied if
+// nothing has changed it since it was written, or if the options, which each Open writes, are dated before their birth.
+func (s *Store) signOfUnsealedCopy() (sign string, err error) {
+	var known map[fileIdentity]bool
+	if err := s.use(func() (err error) { known, err = s.loadInventory(); return err }); err != nil || len(known) == 0 {
+		return "", err // it has just been built
+	}
+	names, err := s.dir.fs.List(s.path)
+	if err != nil {
+		return "", explainUnreadable(err)
+	}
+	var changed, madeAnew bool
+	for _, name := range names {
+		isMarker, path := strings.HasPrefix(name, "marker.format-version."), s.dir.fs.PathJoin(s.path, name)
+		if !isMarker && !strings.HasPrefix(name, "OPTIONS-") {
+			continue
+		}
+		switch file, err := s.dir.factsAbout(path); {
+		case err != nil:
+			return "", err
+		case file.Changed == 0: // this file system's times are not used
+		case isMarker:
+			changed, madeAnew = !known[identify(s.dir.fs, path)], madeAnew || file.Changed == file.Modified
+		default:
+			madeAnew = madeAnew || file.Born > file.Modified
+		}
+	}
+	if changed && madeAnew {
+		sign = "its files are not the ones that release 0.1.0 wrote"
+	}
+	return sign, nil
+}
+
 func (was seal) differs(now seal) string {
 	touched := now.File.Changed != was.File.Changed
 	switch {
 	case !was.File.sameFile(now.File):
 		return "its files are not the ones that it wrote"
-	case now.File.Modified != was.File.Modified, touched && was.File.Reserved && !now.File.Reserved:
+	case now.File.Modified != was.File.Modified, touched && !now.stopped && was.File.Reserved && !now.File.Reserved:
 		return "its files have been written over"
 	case otherDevices(was.Devices, now.Devices):
 		return fmt.Sprintf("it was on the device %v, and is on %v", was.Devices, now.Devices)
@@ -184,14 +237,22 @@ func (s *Store) makeSeal(number uint64) error {
 	if err = errors.Join(err, file.Close(), syncDir(s.dir.fs, s.path)); err != nil {
 		return err
 	}
+	s.sealNumber = number
 	return s.recordSeal(number)
+}
+
+// markStopped renames the seal. Either name is right for the next Open, so that needs no sync, and may fail.
+func (s *Store) markStopped() {
+	if path := s.sealPath(s.sealNumber); s.sealNumber != 0 && s.fuse.Err() == nil {
+		_ = s.dir.fs.Rename(path, path+stoppedSuffix)
+	}
 }
 
 // removeOtherSeals follows the commit that first records a seal. The next record omits them, so it is durable.
 func (s *Store) removeOtherSeals(number uint64) error {
 	others, err := s.otherSeals(number)
 	for _, other := range others {
-		err = errors.Join(err, s.dir.fs.Remove(s.sealPath(other)))
+		err = errors.Join(err, s.dir.fs.Remove(s.dir.fs.PathJoin(s.path, other.name)))
 	}
 	if len(others) == 0 || err != nil {
 		return err

@@ -78,7 +78,7 @@ func TestAStoreThatIsRestoredWithItsCounterIsBehind(t *testing.T) {
 					m.open()
 				}
 				m.decide(10, 11)
-				m.stop()
+				must(t, m.CloseAsIfKilled())
 				m.sh(restore)
 				m.open().expectEvidence(0, replica.Behind)
 				m.stop()
@@ -100,9 +100,95 @@ func TestLogsThatAreWrittenOverAloneAndWithoutTheirTimesAreLeftToTheLastingCount
 	m.open()
 	m.backUp()
 	m.decide(10, 11)
-	m.stop()
+	must(t, m.CloseAsIfKilled())
 	m.sh("rsync -rc --inplace --delete backup/ live")
 	m.open().expectEvidence(0, replica.Behind)
+}
+
+func TestAfterACleanStopNoRestoreInPlacePasses(t *testing.T) {
+	for _, restore := range []string{
+		"cp -a backup/. live",
+		"rsync -rc --inplace --delete backup/ live",
+		"rsync -ac --inplace --delete backup/ live; chown -R $(id -u) live",
+		"rsync -ac --inplace backup/ live; chown -R $(id -u) live",
+	} {
+		t.Run(restore, func(t *testing.T) {
+			t.Parallel()
+			m := newMachine(t, t.TempDir())
+			m.backUp()
+			m.decide(10, 11)
+			m.stop()
+			m.sh(restore)
+			m.open().expectEvidence(0, replica.Behind)
+			m.expectOneSeal()
+		})
+	}
+}
+
+func (m *machine) expectOneSeal() {
+	m.t.Helper()
+	if seals, _ := filepath.Glob(m.opts.Dir + "/*/SEAL-*"); len(seals) != 1 {
+		m.t.Errorf("the seals are %v", seals)
+	}
+}
+
+func TestAStoreFromBeforeSealsIsToldFromItsBackups(t *testing.T) {
+	const chown = "chown -R $(id -u) live"
+	for script, want := range map[string]replica.Standing{
+		"true":                                      replica.Current,
+		chown:                                       replica.Current,
+		"chmod -R g+rwX live":                       replica.Current,
+		"mv live other; ln -s other live":           replica.Current,
+		"cp -al live links; rm -r links":            replica.Current,
+		"mv live old; cp -r old live":               replica.Behind,
+		"cp -r live old; cp -r old/. live":          replica.Behind,
+		"mv live old; cp -a old live":               replica.Behind,
+		"mv live old; cp -a old live; " + chown:     replica.Behind,
+		"tar -cf old live; rm -r live; tar -xf old": replica.Behind,
+	} {
+		t.Run(script, func(t *testing.T) {
+			t.Parallel()
+			m := newMachine(t, t.TempDir())
+			if !store.TellsBirths(m.opts.Dir) {
+				t.Skip("the file system keeps no times of birth")
+			}
+			must(t, m.CloseUnsealed())
+			m.sh(script)
+			m.open().expectEvidence(0, want)
+		})
+	}
+}
+
+func TestAStoreThatWasMovedAndThenRanWithoutSealsIsNoCopy(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	m.sh("mv live old; cp -a old live")
+	m.open().join(0)
+	must(t, m.CloseUnsealed())
+	m.sh("chown -R $(id -u) live")
+	m.open().expectEvidence(0, replica.Current)
+}
+
+// Each start has a new rollback counter, as after a reboot.
+func TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.opts.StateDirs = []string{t.TempDir()}
+	openIn := func(dir string) *node {
+		m.stop()
+		m.opts.Dir, m.opts.CounterDir = filepath.Join(m.base, dir), t.TempDir()
+		return m.open()
+	}
+	openIn("live/data").stop()
+	m.sh("mv live/data first; cp -a first second")
+	openIn("first").expectEvidence(0, replica.Unknown)
+	openIn("second").expectEvidence(0, replica.Behind)
+	openIn("first").expectEvidence(0, replica.Unknown)
+	openIn("second").join(0)
+	openIn("second").expectEvidence(0, replica.Unknown)
+	openIn("first").expectEvidence(0, replica.Behind)
+	openIn("second").expectEvidence(0, replica.Unknown)
+	openIn("empty").join(0)
+	openIn("second").expectEvidence(0, replica.Behind)
 }
 
 func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
@@ -137,23 +223,27 @@ func TestWhatIsDoneToTheOriginalDoesNotMakeItACopy(t *testing.T) {
 		scripts = append(scripts, "chown -R 7400:7400 live")
 	}
 	for _, script := range scripts {
-		t.Run(script, func(t *testing.T) {
-			t.Parallel()
-			m := newMachine(t, t.TempDir())
-			for i := 10; i < 12; i++ {
-				m.stop()
-				if i == 10 {
-					m.sh(script)
+		for _, killed := range []bool{false, true} {
+			t.Run(fmt.Sprint(script, ", killed: ", killed), func(t *testing.T) {
+				t.Parallel()
+				m := newMachine(t, t.TempDir())
+				stop := m.stop
+				if killed {
+					stop = func() { must(t, m.CloseAsIfKilled()) }
 				}
-				m.open().expectEvidence(0, replica.Current)
-				m.stop()
-				m.open().expectEvidence(0, replica.Current) // with no commit between
-				m.decide(i, i+1)
-			}
-			if seals, _ := filepath.Glob(m.opts.Dir + "/*/SEAL-*"); len(seals) != 1 {
-				t.Errorf("the seals are %v", seals)
-			}
-		})
+				for i := 10; i < 12; i++ {
+					stop()
+					if i == 10 {
+						m.sh(script)
+					}
+					m.open().expectEvidence(0, replica.Current)
+					stop()
+					m.open().expectEvidence(0, replica.Current) // with no commit between
+					m.decide(i, i+1)
+				}
+				m.expectOneSeal()
+			})
+		}
 	}
 }
 
@@ -182,7 +272,7 @@ func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(
 	for _, mkfs := range []string{"mkfs.ext4", "mkfs.xfs"} {
 		t.Run(mkfs, func(t *testing.T) {
 			m := onVolume(t, mkfs)
-			m.stop()
+			must(t, m.CloseAsIfKilled())
 			m.sh("umount live; cp first.img second.img; mv first.img renamed.img; mount -o loop renamed.img live; chown -R 1:1 live")
 			m.open().expectEvidence(0, replica.Current)
 			m.decide(10, 11)
@@ -195,7 +285,7 @@ func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(
 
 func TestASnapshotOfBtrfsIsBehind(t *testing.T) {
 	m := onVolume(t, "mkfs.btrfs")
-	m.stop()
+	must(t, m.CloseAsIfKilled())
 	if !store.TellsSubvolumes(m.opts.Dir) {
 		t.Skip("the kernel is too old")
 	}

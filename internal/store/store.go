@@ -62,6 +62,7 @@ type Store struct {
 	stager   stager
 	// unrecorded is a description of the seal that the next commit is to store.
 	unrecorded []byte
+	sealNumber uint64 // fixed once Open has returned; 0 if there is no seal
 
 	pending pending
 
@@ -97,6 +98,7 @@ func (s *Store) shutDown() error {
 	defer s.inUse.Unlock()
 	if s.lock != nil {
 		s.flushLog()
+		s.markStopped()
 	}
 	err := s.db.Close()
 	if s.log != nil {
