@@ -13,7 +13,9 @@ runs no replica again, and answers every request at once with `503` and the reas
 It does not pass requests on, as it does without TLS. A forwarded request carries any identity that the node cares to name, and removing
 a machine must end that power.
 
-**Tests.** `TestWithTLSARemovedNodeOnAnEmptyDiskLearnsThatItWasRemoved` and `TestWithTLSTheOpenLinksOfARemovedNodeAreClosed`.
+That fix at first left a read that waits hanging at the removed node until its wait was over, as through an outage. It is now refused too.
+
+**Tests.** `TestWithTLSARemovedNodeKeepsNoReadWaiting`, `TestWithTLSARemovedNodeOnAnEmptyDiskLearnsThatItWasRemoved` and `TestWithTLSTheOpenLinksOfARemovedNodeAreClosed`.
 
 **Cost.** A new kind of first message on a peer connection, which 0.1.0 takes for garbage: a removed node of that release is still not told.
 Nor is one whose certificate is revoked, or that reaches nobody who knows. Callers who stay with a removed node are refused from the moment

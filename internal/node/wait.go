@@ -57,9 +57,9 @@ type waiter struct {
 }
 
 // endsWith reports whether a read with this result ends the wait. A caller that
-// chose this node would rather try another than wait here for a majority.
+// chose this node would rather try another than wait here for a majority, and a node that is shut out never gets one.
 func (w waiter) endsWith(r Result) bool {
-	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && w.direct
+	return r.Outcome == Decided || r.Outcome == Conflict || r.Outcome == Unavailable && (w.direct || r.Reason == errShutOut.Error())
 }
 
 // remind is called once in each pollInterval for each slot that reads wait for. slots is how many such slots there

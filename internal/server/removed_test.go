@@ -3,6 +3,7 @@ package server_test
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -10,13 +11,16 @@ import (
 )
 
 // replaceFirst starts the cluster, and has a new node, d, take the place of a. The command is run at a itself, to its end.
-func (l *locked) replaceFirst() (d *member) {
+func (l *locked) replaceFirst() (d *member) { return l.replaceFirstAfter(func() {}) }
+
+func (l *locked) replaceFirstAfter(started func()) (d *member) {
 	t, a := l.t, l.members[0]
 	ports, err := local.Reserve(2)
 	must(t, err)
 	t.Cleanup(ports.Release)
 	command := &admin.Client{Addresses: []string{a.addr}, Access: l.certificate("admin", almighty, tomorrow), Timeout: patience}
 	l.start()
+	started()
 	change := topology.ChangeRequest{Remove: "a", Add: "d=" + ports.Addr()}
 	_, err = command.ChangeMembers(t.Context(), change)
 	must(t, err)
@@ -78,4 +82,19 @@ func TestAMapThatMayBeStaleIsNotGivenAsCurrent(t *testing.T) {
 	c.stop()
 	a.get("/v1/cluster?current=true").isProblem(http.StatusServiceUnavailable, "unavailable")
 	a.get("/v1/cluster").is(http.StatusOK, file)
+}
+
+// A wait outlasts an outage, but this node will never hear of a decision again.
+func TestWithTLSARemovedNodeKeepsNoReadWaiting(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	a, wait := l.members[0].as(l.certificate("app", almighty, tomorrow)), head("GET", "/v1/slots/never?wait=1h")
+	var early *conn
+	l.replaceFirstAfter(func() { early = a.dial().send(wait) })
+	early.SetDeadline(time.Now().Add(patience))
+	for _, c := range []*conn{early, a.dial().send(wait)} {
+		refused := c.receive()
+		refused.isProblem(http.StatusServiceUnavailable, "unavailable")
+		refused.has("has been removed")
+	}
 }
