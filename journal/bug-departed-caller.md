@@ -9,6 +9,8 @@ connection ended no request. Health watches, waits and a posted `Cancel` then he
 checks its credential; the proxy's waits do the first. A posted `Cancel` is refused. Closing no longer relies on a write
 deadline, which net/http could clear at that moment, and so block whatever was making room.
 
+A stream of gRPC's reflection was missed at first, and outlived its credential by up to five minutes.
+
 **Test.** `TestARequestEndsWithItsConnectionThoughInputFollowsIt`, `TestARequestEndsWithItsCredential`,
 `TestAPostedCancelDoesNotWaitForEver`, `TestClosingDoesNotWaitForAClientThatReadsNothing`.
 

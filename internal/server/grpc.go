@@ -47,7 +47,7 @@ func (a *api) grpcHandler() http.Handler {
 	unary(methods, health.Health_Check_FullMethodName, maxQuestionBytes, a.checkHealth)
 	methods[health.Health_Watch_FullMethodName] = connect.NewServerStreamHandlerSimple(health.Health_Watch_FullMethodName, a.watchHealth, grpcOptions(maxQuestionBytes))
 	for _, method := range []string{reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName, alphaReflectionMethod} {
-		methods[method] = connect.NewBidiStreamHandler(method, serveReflection, grpcOptions(maxQuestionBytes))
+		methods[method] = connect.NewBidiStreamHandler(method, a.serveReflection, grpcOptions(maxQuestionBytes))
 	}
 
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -283,10 +283,23 @@ func (reflectionStream) GetServiceInfo() map[string]grpc.ServiceInfo {
 	}
 }
 
-func serveReflection(ctx context.Context, bidi *connect.BidiStream[reflectionv1.ServerReflectionRequest, reflectionv1.ServerReflectionResponse]) error {
+func (a *api) serveReflection(ctx context.Context, bidi *connect.BidiStream[reflectionv1.ServerReflectionRequest, reflectionv1.ServerReflectionResponse]) error {
 	x := exchangeOf(ctx)
 	x.allowMoreTime(idleTimeout) // a tool may keep the stream open while its user thinks
 	_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now().Add(idleTimeout))
+	ctx, cancel := a.gate.whileWanted(ctx)
+	defer cancel()
+	// A stream's writer must not be touched once its handler has returned.
+	interrupted := make(chan struct{})
+	keep := context.AfterFunc(ctx, func() {
+		defer close(interrupted)
+		_ = http.NewResponseController(x.writer).SetReadDeadline(time.Now())
+	})
+	defer func() {
+		if !keep() {
+			<-interrupted
+		}
+	}()
 	s := reflectionStream{BidiStream: bidi}
 	return reflection.NewServerV1(reflection.ServerOptions{Services: s}).ServerReflectionInfo(s)
 }

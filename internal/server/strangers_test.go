@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
@@ -112,7 +113,12 @@ func TestARequestEndsWithItsCredential(t *testing.T) {
 	calls, _, err := stream.Dialer{TLS: former.client.TLS, Token: former.client.Token}.Dial(t.Context(), former.addr)
 	must(t, err)
 	defer calls.Close()
-	eventually(t, "the requests have begun", func() bool { return root.reserved() >= float64(len(lastingRequests)*(16<<10)) })
+	questions, err := reflection.NewServerReflectionClient(former.dialSecureGRPC()).ServerReflectionInfo(t.Context())
+	must(t, err)
+	must(t, questions.Send(&reflection.ServerReflectionRequest{MessageRequest: &reflection.ServerReflectionRequest_ListServices{}}))
+	_, err = questions.Recv()
+	must(t, err)
+	eventually(t, "the requests have begun", func() bool { return root.reserved() >= float64((len(lastingRequests)+1)*(16<<10)) })
 
 	must(t, os.WriteFile(path, without, 0o644))
 	eventually(t, "they have ended", func() bool { return root.reserved() == 0 })
