@@ -21,5 +21,6 @@ operator would have to vouch for the file in the worst hour.
 `TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap` and `TestAMapWithOtherGroupsIsNotLearned`. The simulator gives some new nodes such a file, and finds the planted bug `unchecked-file-believed`.
 
 **Cost.** A line in the file. With a later file that lacks it, a node on an empty disk waits for one other node; if every disk is lost,
-the operator adds the line that the log gives. One who computes a new checksum for an edited file is still believed, like any node that lies,
+the operator adds the line that the log gives after 30 s. At first it gave that at once, and so also for a file that the others were about to refute.
+One who computes a new checksum for an edited file is still believed (`TestKnownIssueAnEditedFileWithANewChecksumIsBelieved`),
 and so is a node of 0.1.0 that spreads an edited map with the right groups.

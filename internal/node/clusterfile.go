@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
@@ -57,20 +58,27 @@ func (n *Node) confirm(decided *topology.Map) (bool, error) {
 	return false, nil
 }
 
+// adviseChecksumAfter lets the others refute a file, before the log gives the line with which it would be believed.
+const adviseChecksumAfter = 30 * time.Second
+
 // awaitConfirmation returns once the node has a map that it believes, or is stopping.
 func (n *Node) awaitConfirmation() error {
 	if n.Unconfirmed() == nil {
 		return nil
 	}
-	n.log.Warn("the cluster file has no checksum, so this node waits for another to send the map. "+
-		"Only if every node has lost its disk, and the file is certainly as it was printed, add this line to it", "line", n.cfg.Map.ChecksumLine())
+	n.log.Warn("the cluster file has no checksum, so this node waits for another to send the map")
 	close(n.gossip.asking)
-	select {
-	case <-n.gossip.confirmed:
-		return nil
-	case err := <-n.gossip.refuted:
-		return err
-	case <-n.ctx.Done():
-		return n.ctx.Err()
+	for alone := time.After(adviseChecksumAfter); ; {
+		select {
+		case <-alone:
+			n.log.Warn("no node has sent the map. Only if every node has lost its disk, and the cluster file is certainly as it was printed, "+
+				"add this line to it", "line", n.cfg.Map.ChecksumLine())
+		case <-n.gossip.confirmed:
+			return nil
+		case err := <-n.gossip.refuted:
+			return err
+		case <-n.ctx.Done():
+			return n.ctx.Err()
+		}
 	}
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"log/slog"
 	"net"
 	"regexp"
 	"strings"
@@ -55,7 +56,11 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 		if err != nil {
 			t.Fatal(err)
 		}
-		n, err := node.Start(node.Config{Map: file, Name: "n3", Dir: "/data", PeerListener: listener, FS: c.members[3].fs, CounterDir: c.members[3].counterDir})
+		var log strings.Builder
+		n, err := node.Start(node.Config{
+			Map: file, Name: "n3", Dir: "/data", PeerListener: listener, FS: c.members[3].fs, CounterDir: c.members[3].counterDir,
+			Logger: slog.New(slog.NewTextHandler(&log, nil)),
+		})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -70,6 +75,9 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 		}
 		if n.Close(); err == nil || !strings.Contains(err.Error(), "restore the file") {
 			t.Fatalf("with %s: %v", what, err)
+		}
+		if strings.Contains(log.String(), file.ChecksumLine()) {
+			t.Errorf("with %s, the log gives the line that would have the edited file believed", what)
 		}
 	}
 
