@@ -14,6 +14,7 @@ and not 256: after a stall it closed the rest, and their new handshakes stalled 
 **Cost.** A flooder's request holds its 16 KiB, and a connection of the balancer, for up to 10 s. A balancer that
 is itself short of processor or connections still delays everybody.
 
-**Not settled.** On cores that other work kept full, 2,000 flooding connections through HAProxy still cost the neighbour a
-quarter of its calls, in each of several runs. HAProxy was short of processor, its checks timed out, and it took nodes for
-dead. Keeping more of its connections did not help. This has not been repeated on a quiet machine.
+**Behind HAProxy** 2,000 flooding connections still cost the neighbour up to a quarter of its calls. HAProxy keeps no idle connection to a node once a fifth of its
+descriptors are in use, and drops half of the rest every 5 s. So it made 750 handshakes a second, its checks timed out, and it took the nodes for dead.
+The shipped file now keeps them (`TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen`), at the cost of more idle connections. Held to one thread on
+a core that it shared, HAProxy still fell behind on the flooder's own handshakes, and then failed everybody.

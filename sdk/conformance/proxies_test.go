@@ -278,3 +278,54 @@ func (c *cluster) put(t *testing.T, address, slot string) (status int) {
 	defer response.Body.Close()
 	return response.StatusCode
 }
+
+// A node holds a flooder's refusals, so thousands of requests are open. If each needed a new handshake, HAProxy's
+// checks would time out, and it would take the nodes for dead.
+func TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen(t *testing.T) {
+	const callers, rounds = 900, 3 // of the 2,000 connections that startProxy allows
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	// No check may end a connection on a busy machine. One thread, since each has a pool of its own.
+	replacements := []string{"fall 2", "fall 1000", "timeout connect 1s", "timeout connect 1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+	for i, server := range f.servers {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
+	}
+	address, _ := c.startProxy(t, "haproxy.cfg", replacements...)
+	var mu sync.Mutex
+	seen, arrived, full := map[string]bool{}, 0, make(chan struct{})
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		mu.Lock()
+		seen[r.RemoteAddr] = true
+		if arrived++; arrived == callers {
+			close(full)
+		}
+		mu.Unlock()
+		select {
+		case <-full:
+		case <-t.Context().Done():
+		}
+		return true
+	})
+	var calling sync.WaitGroup
+	for range callers {
+		conn, err := tls.Dial("tcp", address, &tls.Config{RootCAs: c.Client.TLS.RootCAs})
+		must(t, err)
+		defer conn.Close()
+		conn.SetDeadline(time.Now().Add(4 * patience))
+		calling.Go(func() {
+			for answers, left := bufio.NewReader(conn), rounds; left > 0; left-- {
+				io.WriteString(conn, "GET /v1/slots/s HTTP/1.1\r\nHost: verdict\r\n\r\n")
+				if got, err := http.ReadResponse(answers, nil); err != nil || got.StatusCode != http.StatusOK {
+					t.Errorf("a caller got %v, %v", got, err)
+					return
+				}
+			}
+		})
+	}
+	calling.Wait()
+	mu.Lock()
+	defer mu.Unlock()
+	if len(seen) > callers*5/4 {
+		t.Errorf("HAProxy made %d connections for %d callers", len(seen), callers)
+	}
+}
