@@ -146,6 +146,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [An export lacked decisions, and exited 0](bug-two-exports-one-file.md)
 - [A store without its logs passed for sound](bug-a-lost-log-passed-for-sound.md)
 - [Ten seconds of failed reads condemned five sound stores](bug-failed-reads-condemned-stores.md)
+- [A salvage passed over seats that its node had yet to learn of](bug-salvage-passed-over-seats.md)
 - [A salvage skipped records that were readable](bug-salvage-skipped-readable-blocks.md)
 - [A salvage of large values took 1.5 GiB](bug-salvage-took-gigabytes.md)
 - [A node hung when its store failed, or its disk hung](bug-failed-store-hung.md)

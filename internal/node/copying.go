@@ -102,7 +102,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
 	g.replica.SetHeirs(g.heirs(now))
-	if g.host.salvaged.Load() {
+	if g.salvaged.Load() {
 		g.replica.EndSalvage()
 	}
 	g.replica.Settle()

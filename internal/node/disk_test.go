@@ -49,6 +49,38 @@ func TestAnAcceptedLossWaitsUntilDamagedFilesCanBeRead(t *testing.T) {
 	c.challenge(0, "slot/", 50)
 }
 
+// The node's map was in its damaged store, so at first it has only the seats that its cluster file gives it.
+func TestASeatThatANodeLearnsOfAfterASalvageIsSalvagedToo(t *testing.T) {
+	c := startCluster(t, 4, 8)
+	c.changeUntil(0, topology.Change{Remove: "n3"}, done)
+	version := c.members[0].Map().Version
+	c.follow(version, 0, 1, 2)
+	c.stop(0, 3)
+	c.decide(1, "slot/", 100)
+	c.stop(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.loseManifests(2)
+
+	c.start(1, 2)
+	c.eventually(func() error {
+		if !slices.ContainsFunc(c.members[2].Replicas().Status().Replicas, func(s node.ReplicaStatus) bool { return s.Records > 0 }) {
+			return errors.New("nothing has been salvaged")
+		}
+		return nil
+	})
+	c.start(0)
+	c.eventually(func() error {
+		for _, m := range c.members[:3] {
+			if m.Map().Version != version {
+				return errors.New("the map has not spread")
+			}
+		}
+		c.members[1].Replicas().AcceptLoss(nil)
+		return errors.Join(c.members[0].Replicas().Ready(), c.members[1].Replicas().Ready(), c.members[2].Replicas().Ready())
+	})
+	c.challenge(0, "slot/", 100)
+}
+
 func TestANodeStopsThoughItsDiskHangs(t *testing.T) {
 	c := newCluster(t, 3, 2)
 	var hung atomic.Bool

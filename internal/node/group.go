@@ -20,6 +20,8 @@ type group struct {
 	disk *store.Group
 
 	refusal atomic.Pointer[refusal]
+	// salvaged is set once the replica has been given all that the node's damaged files hold for it.
+	salvaged atomic.Bool
 
 	mu      sync.Mutex
 	replica *replica.Replica

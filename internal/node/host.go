@@ -156,8 +156,8 @@ type host struct {
 	tasks          sync.WaitGroup
 	// filtered is closed once the store's filter is filled.
 	filtered chan struct{}
-	// salvaged is set once nothing more is to be had from damaged files.
-	salvaged atomic.Bool
+	// damaged is set if there were damaged files when the store opened.
+	damaged bool
 	// fault receives the first error that requires the store to be closed.
 	fault chan error
 }
@@ -174,7 +174,7 @@ func openHost(n *Node, m *metrics) (*host, error) {
 	layout := n.Map()
 	h := &host{node: n, metrics: m, store: s, began: began, groups: make([]atomic.Pointer[group], len(layout.Groups)), fault: make(chan error, 1)}
 	h.filtered = make(chan struct{})
-	h.salvaged.Store(!s.HasDamagedFiles())
+	h.damaged = s.HasDamagedFiles()
 	h.flusher, h.repair = newFlusher(h), newRepair(h)
 	h.records, h.pages = newReader(h, recordReaders, recordPatience), newReader(h, pageReaders, pullTimeout)
 	for _, id := range layout.GroupsOf(n.id) {
@@ -210,7 +210,7 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	disk := h.store.Group(id)
 	cfg, _ := seating(layout, id, h.node.id)
 	cfg.Boot = rand.Uint64() | 1
-	cfg.Unsalvaged = !h.salvaged.Load()
+	cfg.Unsalvaged = h.damaged
 	if len(layout.Groups) > 1 {
 		cfg.NodePast = replica.Unheard
 	}

@@ -208,23 +208,30 @@ const (
 // salvageIfNeeded reads what is left in the damaged files that were set aside, if a group has lost so many disks
 // that those files may hold the last copy of a vote, or if an accepted loss waits for them. Otherwise they are not
 // read, since copying from the other replicas is quicker and complete.
+//
+// A replica that starts later needs a salvage of its own. The node's map was in those files, so it may learn of
+// some of its seats only when another node returns.
 func (h *host) salvageIfNeeded(ctx context.Context) {
-	if h.salvaged.Load() {
-		return
-	}
-	for !slices.ContainsFunc(h.all(), (*group).needsSalvage) {
+	for h.damaged {
+		waiting := slices.DeleteFunc(h.all(), func(g *group) bool { return g.salvaged.Load() })
+		if slices.ContainsFunc(waiting, (*group).needsSalvage) {
+			h.salvage(ctx, waiting)
+		}
 		if !sleep(ctx, salvageCheck) {
 			return
 		}
 	}
+}
+
+// salvage gives some replicas all that the damaged files hold for them.
+func (h *host) salvage(ctx context.Context, groups []*group) {
 	records := 0
 	take := func(id uint32, entries []replica.Entry) error {
 		for ctx.Err() == nil {
 			g := h.group(id)
-			if g == nil {
+			if !slices.Contains(groups, g) {
 				break
 			}
-			// A replica that is being replaced takes nothing, and the next one must.
 			if h.repair.mayFetch(true) && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
 				for _, e := range entries {
 					h.flusher.backlog.Add(int64(writeOverhead + len(e.Record.Proposal.Value) + len(e.Record.Dispute)))
@@ -252,7 +259,9 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 		}
 		h.node.log.Warn("salvaged records from damaged files", "records", records) // an operator may now remove them
 	}
-	h.salvaged.Store(true)
+	for _, g := range groups {
+		g.salvaged.Store(true)
+	}
 }
 
 func (g *group) needsSalvage() bool {
@@ -269,7 +278,7 @@ func (g *group) needsSalvage() bool {
 
 // makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them.
 func (h *host) makeRoomIfFull(ctx context.Context) {
-	for damaged := h.store.HasDamagedFiles(); damaged && sleep(ctx, salvageCheck); {
+	for h.damaged && sleep(ctx, salvageCheck) {
 		if h.flusher.full.Load() {
 			h.node.removeDamagedFiles(ctx)
 		}

@@ -18,9 +18,14 @@ import (
 // salvageBatchBytes is how much Salvage hands over at once.
 const salvageBatchBytes = 256 << 10
 
-// badSectorPatience is how long a part of a file must stay unreadable, on a disk that works, before a salvage does
-// without it.
-const badSectorPatience = 20 * time.Second
+const (
+	// badSectorPatience is how long a part of a file must stay unreadable, on a disk that works, before a salvage
+	// does without it.
+	badSectorPatience = 20 * time.Second
+	// mostBadBytes is the most of a file that it does without. More may be an outage, in which the rest comes from
+	// the page cache or from another disk of the volume.
+	mostBadBytes = 16 << 10
+)
 
 // Salvage hands over the records that can still be read from the files that were
 // set aside. It is for when other replicas have been damaged too: it takes longer
@@ -136,7 +141,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 }
 
 // readFile returns what can be read of a file, with zeros for the rest. It fails unless the rest is lost for good:
-// the same sectors have failed for badSectorPatience, while the file's others and the disk could be read.
+// the same few sectors have failed for badSectorPatience, while the file's others and the disk could be read.
 func (sv *salvager) readFile(path string) (content []byte, err error) {
 	dir, was := sv.store.dir, sv.failing[path]
 	delete(sv.failing, path)
@@ -152,7 +157,7 @@ func (sv *salvager) readFile(path string) (content []byte, err error) {
 	switch {
 	case failure == nil && len(bad) == 0:
 		return content, nil
-	case failure != nil || len(bad)*sectorBytes >= len(content) || dir.probe(path) != nil:
+	case failure != nil || len(bad)*sectorBytes > min(len(content)-1, mostBadBytes) || dir.probe(path) != nil:
 		return content, err
 	case !slices.Equal(bad, was.offsets):
 		was = badSectors{bad, time.Now()}

@@ -141,7 +141,7 @@ func TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest(t *testing.T) {
 	table := n.largest(".sst")
 	bad := int64(len(n.readFile(table))*3/4) &^ 511
 	n.writeFile(n.largest("MANIFEST-0"), nil)
-	n.wrap = func(disk vfs.FS) vfs.FS { return badSector{disk, n.disk.PathBase(table), bad} }
+	n.wrap = func(disk vfs.FS) vfs.FS { return badSectors{disk, n.disk.PathBase(table), bad, bad + 1} }
 	n.open()
 	for range 2 {
 		if err := n.trySalvage(); !errors.Is(err, store.ErrUnreadable) {
@@ -154,30 +154,53 @@ func TestASalvageDoesWithoutASectorThatStaysBadAndReadsTheRest(t *testing.T) {
 	}
 }
 
-// badSector is a disk on which a file that was set aside cannot be read at an offset.
-type badSector struct {
-	vfs.FS
-	name string
-	at   int64
+// The rest of such a file may come from the page cache, or from another disk of the volume.
+func TestASalvageWaitsForALargePartOfAFileHoweverLongItIsOutOfReach(t *testing.T) {
+	const slots = 20_000
+	n := newNode(t)
+	n.decide(0, slots)
+	n.stop()
+	table := n.largest(".sst")
+	for _, log := range n.logs() {
+		must(t, n.disk.Remove(log))
+	}
+	disk := &badSectors{n.disk, n.disk.PathBase(table), 4096, int64(len(n.readFile(table)))}
+	n.wrap = func(vfs.FS) vfs.FS { return disk }
+	n.open()
+	for range 3 {
+		if err := n.trySalvage(); !errors.Is(err, store.ErrUnreadable) {
+			t.Fatalf("with all but the first page of a table unreadable, Salvage returns %v", err)
+		}
+		n.OutwaitBadSectors()
+	}
+	disk.to = disk.from
+	n.salvage().expectDecided(0, slots)
 }
 
-func (d badSector) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
+// badSectors is a disk on which a part of a file that was set aside cannot be read.
+type badSectors struct {
+	vfs.FS
+	name     string
+	from, to int64
+}
+
+func (d badSectors) Open(path string, opts ...vfs.OpenOption) (vfs.File, error) {
 	file, err := d.FS.Open(path, opts...)
-	if err == nil && strings.Contains(path, "damaged-") && strings.HasSuffix(path, d.name) {
-		file = badFile{file, d.at}
+	if err == nil && strings.Contains(path, "damaged-") && strings.HasSuffix(path, d.name) && d.from < d.to {
+		file = badFile{file, d.from, d.to}
 	}
 	return file, err
 }
 
 type badFile struct {
 	vfs.File
-	at int64
+	from, to int64
 }
 
 func (f badFile) Read([]byte) (int, error) { return 0, syscall.EIO }
 
 func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
-	if offset <= f.at && f.at < offset+int64(len(b)) {
+	if offset < f.to && f.from < offset+int64(len(b)) {
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(b, offset)
