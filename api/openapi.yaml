@@ -501,6 +501,11 @@ paths:
       operationId: vouch
       summary: Let a rebooted node vote without proof that its disk is current
       description: If the disk was rolled back, a slot may be decided twice. See `verdict node vouch --help`.
+      parameters:
+        - name: also
+          in: query
+          description: Nodes whose seats this one is taking over, and whose disks were not rolled back either.
+          schema: {type: array, items: {type: string}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}

@@ -108,6 +108,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 
 - [A pause of three seconds changed an answer](bug-a-pause-changed-an-answer.md)
 - [A hand-over stalled groups, and could hide a vote](bug-hand-over-stalled-groups.md)
+- [A true word for one disk covered another](bug-vouch-covered-another-disk.md)
+- [`accept-loss` waited for ever for a node that had no seat](bug-accepted-loss-waited-for-ever.md)
 - [`accept-loss` during a change of members depended on the order of nodes](bug-accepted-loss-depended-on-order.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
 - [`verdict check` exited 0 without searching its bounds](bug-check-exited-0-unsearched.md)

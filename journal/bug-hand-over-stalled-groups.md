@@ -13,7 +13,7 @@ It would also miss an old holder that is rolled back after the copy. So each rep
 catch-up takes the greatest that its sources remember.
 
 The simulator then found a group that no `vouch` could cure: the rebooted disk was an old holder's, which no longer heeds one. A word for the new
-holder now covers both disks.
+holder now covers both disks, [if it names both](bug-vouch-covered-another-disk.md).
 
 **Tests.** `TestARebootWhileASeatChangesHandsNeedsNoOperator`, and the stories `an_heir_...`. The checker requires that a change ends with every
 machine up, also with `--redirect` and `--crossing`, and finds six planted bugs named `heir-...`. Two rollbacks during a change, at five replicas, are only sampled.

@@ -12,8 +12,9 @@ func newVouchCommand() *cobra.Command {
 	return newOverruleCommand("vouch", "Let a rebooted node vote without proof that its disk is current",
 		`After a reboot, a node cannot tell its own disk from an older copy of it. It
 votes again once it has compared notes with enough others, and waits if too many
-of them are down. This command ends the wait. For a seat that the node is just
-taking over, it vouches for the old holder's disk too.
+of them are down. This command ends the wait. A seat that the node is just
+taking over rests on the old holder's disk too, so there the command acts only if
+--also names that node.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
 writes, a slot may be decided twice. Bringing the other nodes back is always safe.`)
@@ -44,20 +45,24 @@ be decided again, differently. Bringing the disks back is always safe.`)
 func newOverruleCommand(verb, short, warning string) *cobra.Command {
 	var nodes endpoints
 	var yes bool
+	var also []string
 	cmd := &cobra.Command{
 		Use:               verb + " --endpoints HOST:PORT",
 		Short:             short,
 		Long:              warning,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
-		RunE:              func(cmd *cobra.Command, _ []string) error { return overrule(cmd, &nodes, verb, yes) },
+		RunE:              func(cmd *cobra.Command, _ []string) error { return overrule(cmd, &nodes, verb, also, yes) },
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
+	if verb != acceptLoss {
+		cmd.Flags().StringSliceVar(&also, "also", nil, "vouch for the disks of these `nodes` too, whose seats the node is taking over")
+	}
 	nodes.addFlags(cmd)
 	return cmd
 }
 
-func overrule(cmd *cobra.Command, nodes *endpoints, verb string, confirmed bool) error {
+func overrule(cmd *cobra.Command, nodes *endpoints, verb string, others []string, confirmed bool) error {
 	cluster, err := nodes.admin()
 	if err != nil {
 		return err
@@ -73,18 +78,18 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, confirmed bool)
 	if len(status.Replicas) == 0 {
 		return fmt.Errorf("node %s runs no replica, so nothing was done; if it has just started, wait until it has opened its store", status.Node)
 	}
-	name, without := status.Node, []string(nil)
+	name := status.Node
 	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
 	if verb == acceptLoss {
-		without = status.OutOfReach
-		cmd.PrintErrln(describeLoss(without))
+		others = status.OutOfReach
+		cmd.PrintErrln(describeLoss(others))
 	}
 	if !confirmed {
 		if err := confirm(cmd, name); err != nil {
 			return err
 		}
 	}
-	waiting, err := cluster.Overrule(cmd.Context(), address, name, verb, without)
+	waiting, err := cluster.Overrule(cmd.Context(), address, name, verb, others)
 	if err == nil {
 		fmt.Fprintf(cmd.OutOrStdout(), "%d replicas of node %s were waiting for this.\n", waiting, name)
 	}

@@ -110,9 +110,13 @@ func (c *Client) StatusOf(ctx context.Context, address string) (node.Status, err
 }
 
 // Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how many of its
-// replicas were waiting for that. For "accept-loss", without names the nodes whose data may be given up.
-func (c *Client) Overrule(ctx context.Context, address, name, verb string, without []string) (int, error) {
-	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{"without": without}.Encode()}
+// replicas were waiting for that. Others names the nodes that a vouch covers too, or whose data an accepted loss may give up.
+func (c *Client) Overrule(ctx context.Context, address, name, verb string, others []string) (int, error) {
+	parameter := "without"
+	if verb == "vouch" {
+		parameter = "also"
+	}
+	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{parameter: others}.Encode()}
 	done, err := decode[node.Overruled](c.call(ctx, http.MethodPost, address, path.String(), nil))
 	return done.Replicas, err
 }

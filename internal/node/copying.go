@@ -127,6 +127,9 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 		if holder := g.replica.Holder(seat); g.node.links.Down(holder) && now.Sub(g.node.links.LastUp(holder)) >= unreachableAfter {
 			seats = seats.With(seat)
 		}
+		if g.node.hasLeft(g.replica.Holder(seat)) {
+			seats = seats.With(seat)
+		}
 	}
 	return seats
 }

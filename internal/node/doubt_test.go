@@ -142,9 +142,9 @@ func TestAVouchIsAdvisedAtTheNewHolderOfARebootedNodesSeat(t *testing.T) {
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.start(0, 1, 3)
 	heir, _ := c.members[3].Map().NodeNamed("n3")
-	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+heir.Address)
+	c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+heir.Address+" --also n0")
 	c.eventually(func() error {
-		c.members[3].Replicas().Vouch()
+		c.members[3].Replicas().Vouch("n0")
 		return c.members[3].Replicas().Ready()
 	})
 	c.challenge(3, "s", 20)

@@ -112,7 +112,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		switch {
 		case g != nil && !running:
 			return nil // the host is stopping
-		case running && wanted && has.Term >= want.Term:
+		case running && wanted && has.Term >= want.Term && !g.inheritsInVain(want):
 			h.rehome(g, want.Homes)
 			continue
 		case running && wanted && has.State == Voting && !g.dispensable(answering()):
@@ -139,6 +139,16 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	h.flusher.Wake()
 	h.repair.wake()
 	return err
+}
+
+// inheritsInVain reports whether the replica began as an heir, under an old map, although that hand-over has ended
+// and its disk has since forgotten. It must start afresh, or it would wait for a former holder that runs no replica.
+func (g *group) inheritsInVain(want replica.Config) bool {
+	if !g.enter() {
+		return false
+	}
+	defer g.mu.Unlock()
+	return g.replica.Inheriting() && g.replica.Header().Term == want.Holders[want.Seat].Term
 }
 
 func (h *host) rehome(g *group, homes paxos.Homes) {

@@ -113,7 +113,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 	saved, evidence := g.disk.Saved()
 	s.durable = saved.Term == header.Term && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
 	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		if s.State != Voting && s.State != Retired && incarnation.Holder != g.node.id && !g.node.up(incarnation.Holder) {
+		if s.State != Voting && s.State != Retired && !g.node.reaches(incarnation.Holder) {
 			s.outOfReach = append(s.outOfReach, g.holderName(paxos.Seat(seat)))
 		}
 	}

@@ -94,6 +94,8 @@ const (
 	orphaned ReplicaState = "orphaned"
 	// entitled has also copied that holder's disk, which was current. It votes once a majority is known to be.
 	entitled ReplicaState = "entitled"
+	// These two list the Unknown ones again: by the disks that are in doubt, and as the arguments of a vouch.
+	suspects, vouches ReplicaState = "suspects", "vouches"
 )
 
 // current counts the disks that are known to be current.
@@ -127,6 +129,13 @@ func (g *group) census() census {
 		}
 		holder, _ := layout.Node(incarnation.Holder)
 		reach[state] = append(reach[state], holder.Address)
+		if other := succession.Inherited.Holder; state == Unknown && heir && other != incarnation.Holder {
+			name := g.node.nameOf(other)
+			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+name+", whose seat it is taking over)")
+			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.Replace(name, "#", `\#`, 1))
+		} else if state == Unknown {
+			reach[suspects], reach[vouches] = append(reach[suspects], holder.Address), append(reach[vouches], holder.Address)
+		}
 	}
 	return reach
 }
@@ -173,7 +182,15 @@ func (g *group) dismissed(seat paxos.Seat, node uint32) bool {
 	return node != 0 && node != mapped.Node && node != mapped.From && mapped.Term >= g.replica.Header().Epoch[seat].Term
 }
 
-func (n *Node) reaches(id uint32) bool { return id == n.id || n.up(id) }
+func (n *Node) reaches(id uint32) bool { return id == n.id || n.up(id) && !n.hasLeft(id) }
+
+// hasLeft reports whether a node has been removed, and so runs no replica. An epoch may still name it, but this
+// node may never have had a link to it that could be down. Ids are given out in order, and never twice.
+func (n *Node) hasLeft(id uint32) bool {
+	layout := n.Map()
+	_, member := layout.Node(id)
+	return !member && int(id) <= len(layout.Nodes)+len(layout.Removed)
+}
 
 // awaitsFounder reports whether a seat in reach was blank when last heard, and is still in the
 // incarnation in which the group formed. It has lost nothing, and joins as soon as it hears of that.
@@ -221,7 +238,7 @@ func (g *group) missing() (m missing) {
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		switch {
 		case !seats.Has(seat), gone.Has(seat):
-		case !g.node.up(g.replica.Holder(seat)):
+		case !g.node.reaches(g.replica.Holder(seat)):
 			m.cutOff = append(m.cutOff, g.holderName(seat))
 		case g.replica.Copies(seat):
 			m.inReach = append(m.inReach, g.holderName(seat))
@@ -240,7 +257,7 @@ func inDoubt(c census, m missing, size int) bool {
 // cures says what ends the wait of a group that is in doubt, the safest first.
 func cures(c census, m missing, size int) string {
 	majority, awaited := paxos.Majority(size), slices.Concat(m.away, m.stuck, m.removed)
-	text := fmt.Sprintf("the disk of %s may have been rolled back, as after any reboot, so the group waits for %s.", commas(c[Unknown]), commas(awaited))
+	text := fmt.Sprintf("the disk of %s may have been rolled back, as after any reboot, so the group waits for %s.", commas(c[suspects]), commas(awaited))
 	if len(m.away) > 0 {
 		text += " Start or reconnect " + commas(m.away) + "."
 	}
@@ -252,7 +269,7 @@ func cures(c census, m missing, size int) string {
 	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
 	}
-	enough := c[Unknown][:majority-c.current()]
+	enough := c[vouches][:majority-c.current()]
 	if len(enough) == 1 {
 		text += " Or, if one of those in doubt is certainly current, run for it:"
 	} else {
@@ -308,7 +325,7 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
-			"If that disk is certainly current, run: verdict node vouch --endpoints %[1]s", c[Unknown][0])
+			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], c[vouches][0])
 	case len(m.stuck) > 0:
 		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
 	case len(c[orphaned]) > 0:
@@ -326,9 +343,13 @@ type Overruled struct {
 
 // Vouch takes an operator's word that this node's disk is current, where
 // nothing else shows it. It returns the number of replicas that were in doubt.
-func (rs *Replicas) Vouch() int {
-	count := rs.eachGroup(func(g *group) bool { return g.replica.Vouch() })
-	rs.node.log.Warn("an operator vouched for the disk", "replicas", count)
+// An heir stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
+func (rs *Replicas) Vouch(also ...string) int {
+	count := rs.eachGroup(func(g *group) bool {
+		other := g.replica.Header().Succession.Inherited.Holder
+		return (other == 0 || other == rs.node.id || slices.Contains(also, rs.node.nameOf(other))) && g.replica.Vouch()
+	})
+	rs.node.log.Warn("an operator vouched for the disk", "replicas", count, "also", also)
 	return count
 }
 
@@ -358,7 +379,7 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 func (g *group) oldHolderUp() bool {
 	header := g.replica.Header()
 	holder := header.Epoch[header.Seat].Holder
-	return holder != g.node.id && g.node.up(holder)
+	return holder != g.node.id && g.node.reaches(holder)
 }
 
 func (g *group) holderName(seat paxos.Seat) string { return g.node.nameOf(g.replica.Holder(seat)) }

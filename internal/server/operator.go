@@ -178,7 +178,7 @@ func (a *api) overrule(command func(*node.Replicas, *http.Request) int) http.Han
 	}
 }
 
-func vouch(rs *node.Replicas, _ *http.Request) int { return rs.Vouch() }
+func vouch(rs *node.Replicas, r *http.Request) int { return rs.Vouch(r.URL.Query()["also"]...) }
 
 func acceptLoss(rs *node.Replicas, r *http.Request) int {
 	return rs.AcceptLoss(r.URL.Query()["without"])

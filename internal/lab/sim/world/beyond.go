@@ -101,11 +101,11 @@ func (a action) loseMajority() {
 		time.AfterFunc(8*time.Second, func() { a.strike("mend-disk", slow[0]) })
 	}
 	a.goOnWithout(away, func(m *machine) {
-		verb := "accept-loss"
 		if !m.harm.lossy {
-			verb = "vouch"
+			a.vouchFor(m)
+			return
 		}
-		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, verb, names(named)) // it is repeated
+		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, "accept-loss", names(named)) // it is repeated
 	})
 }
 

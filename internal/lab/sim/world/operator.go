@@ -210,15 +210,12 @@ func (w *world) notReady(m *machine) string {
 	return ""
 }
 
-// mayVouchFor reports whether a word for a machine would be honest, and might be needed. For a new holder it covers the old holder's disk too.
+// mayVouchFor reports whether a word for a machine would be honest, and might be needed. A new holder may need it for an old holder's reboot.
 func (w *world) mayVouchFor(m *machine) bool {
 	rebooted := m.harm.rebooted
 	for _, s := range m.replicas {
 		if h := &s.header; h.Term > 0 && !h.Joined {
 			for _, old := range []uint32{h.Succession.Former[h.Seat].Holder, h.Succession.Inherited.Holder} {
-				if old != 0 && w.machines[old-1].harm.lossy {
-					return false
-				}
 				rebooted = rebooted || old != 0 && w.machines[old-1].harm.rebooted
 			}
 		}
@@ -236,7 +233,13 @@ func (a action) vouch() {
 }
 
 func (w *world) vouchFor(m *machine) {
-	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", nil) // the node may be down
+	var also []string
+	for _, other := range w.machines {
+		if !other.harm.lossy {
+			also = append(also, other.name)
+		}
+	}
+	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", also) // the node may be down
 }
 
 // operator stands for the caller of an export or import, or one in a hurry, in the record of requests. No deadline is owed to it.
