@@ -1,5 +1,5 @@
 """A cluster of node processes in the working directory, with mutual TLS and a core for each, and the log of what is done to it."""
-import contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time
+import contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time, urllib.request
 from pathlib import Path
 
 AUDIT = Path(__file__).resolve().parent
@@ -19,10 +19,10 @@ def address(node):
     return f"127.0.0.1:{17400 + 2 * node}"
 
 
-def within(seconds, holds):
+def within(seconds, holds, pause=0.1):
     end = time.time() + seconds
     while not (held := holds()) and time.time() < end:
-        time.sleep(0.1)
+        time.sleep(pause)
     return held
 
 
@@ -44,11 +44,11 @@ class Cluster:
         verdict("certs", "--host", "verdict.example.com", check=True)
 
     @contextlib.contextmanager
-    def fault(self, do, *nodes):
+    def fault(self, do, *nodes, **more):
         began = time.time()
         yield
         with open("faults.json", "a") as log:
-            print(json.dumps({"at_s": began, "until_s": time.time(), "do": do, "nodes": nodes}), file=log)
+            print(json.dumps({"at_s": began, "until_s": time.time(), "do": do, "nodes": nodes, **more}), file=log)
 
     def start(self, *nodes, log=True):
         with self.fault("start", *nodes) if log else contextlib.nullcontext():
@@ -104,6 +104,24 @@ class Cluster:
             return 0, repr(error).encode()
         finally:
             connection.close()
+
+    def status(self, node):
+        context = ssl.create_default_context(cafile="certs/ca.pem")
+        context.load_cert_chain("certs/client-admin.pem")
+        try:
+            with urllib.request.urlopen(f"https://{address(node)}/v1/status", timeout=5, context=context) as answer:
+                return json.load(answer)
+        except OSError:
+            return {}
+
+    def begin_change(self, node, zone, *change):
+        """Adds a node, or has it replace another, and starts it. Returns what waits for the end of that."""
+        command = "node", *change, f"n{node}={address(node)}{zone}"
+        verdict(*command, "--detach", check=True)
+        Path("cluster.yaml").write_text(verdict("node", "map", check=True).stdout)
+        self.certify()
+        self.start(node, log=False)
+        return lambda: verdict(*command, "--timeout", "1m").returncode == 0
 
     def ready(self, *nodes):
         return all(self.ask(i, "GET", "/readyz")[0] == 200 for i in nodes or self.members)

@@ -84,6 +84,36 @@ def all_five_without_their_disks(backup):
     c.judge()
 
 
+def reboot_during_a_change(size):
+    """Node 2 reboots once some seats have changed hands and others are about to. Of three nodes, one is being
+    replaced and is still up. Of five, one is down and a sixth is being added."""
+    c, new = Cluster(zones=("",) * size), size
+    verdict("bench", "fill", "--endpoints", c.endpoints, "--slots", 150_000, check=True)
+    c.endpoints += "," + address(new)
+    c.record(rate=1000, recorders=2)
+    time.sleep(3)
+    if size == 5:
+        c.kill(1)
+    with c.fault("add", new) if size == 5 else c.fault("replace", 0, to=[new]):
+        ended = c.begin_change(new, "", *(["add"] if size == 5 else ["replace", "n0"]))
+        assert within(30, lambda: c.status(new))
+    voting = lambda: sum(replica["state"] == "voting" for replica in c.status(new).get("replicas") or [])
+    moved = within(60, voting, pause=0.005)
+    c.reboot(2)
+    assert moved, "no seat changes hands"
+    print(f"{moved} seats had changed hands before the reboot", file=sys.stderr)
+    time.sleep(1)
+    c.start(2)
+    with c.fault("settle"):
+        probe("a change of members ends unaided through one reboot", ended())
+    if size == 5:
+        c.start(1)
+    c.members = [1, 2, new] if size == 3 else [*c.members, new]
+    os.environ["VERDICT_ENDPOINTS"] = address(2)
+    c.wind_down()
+    c.judge()
+
+
 def packages(balancer=None):
     """The Python, Node and Java packages, and behind a balancer the Go client too, beside the load. The balancers know nodes 0 to 2."""
     c, sdks = Cluster(), os.environ["VERDICT_SDKS"]
@@ -158,22 +188,13 @@ def conflict():
     probe("a conflict stays settled", settled and within(30, c.ready) and answers() == {(200, b"first")})
 
 
-def join(c, member, *change):
-    verdict("node", *change, member, "--detach", check=True)
-    Path("cluster.yaml").write_text(verdict("node", "map", check=True).stdout)
-    c.certify()
-    c.start(int(member[1]), log=False)
-    verdict("node", *change, member, "--timeout", "1m", check=True)
-
-
 def spare_records():
     """P54: seats are handed to a sixth node while the fifth is down."""
     c = Cluster()
     verdict("bench", "fill", "--endpoints", c.endpoints, "--slots", 5000, check=True)
     c.kill(4)
-    join(c, f"n5={address(5)}", "add")
-    spare = lambda: sum(json.loads(subprocess.check_output(
-        ["curl", "-s", "--cacert", "certs/ca.pem", "--cert", "certs/client-admin.pem", f"https://{address(i)}/v1/status"]))["spare_records"] for i in range(4))
+    assert c.begin_change(5, "", "add")()
+    spare = lambda: sum(c.status(i)["spare_records"] for i in range(4))
     time.sleep(3)
     before = spare()
     time.sleep(20)
@@ -193,9 +214,9 @@ def zones():
         probe("no zone holds a majority of a group", groups and all(group.total() == 5 and max(group.values()) <= 2 for group in groups))
 
     check()
-    join(c, f"n6={address(6)}@x", "add")
+    assert c.begin_change(6, "@x", "add")()
     check()
-    join(c, f"n7={address(7)}@x", "replace", "n4")
+    assert c.begin_change(7, "@x", "replace", "n4")()
     check()
     verdict("node", "remove", "n0", "--timeout", "1m", check=True)
     check()
@@ -209,7 +230,9 @@ SCENES = {
     "restored-with-its-counter.all": ("safety", restored_with_its_counter),
     "all-five-restored.all": ("safety", partial(all_five_without_their_disks, backup=True)),
     "all-five-unmounted.all": ("safety", partial(all_five_without_their_disks, backup=False)),
-    **{f"{path.stem}.all": ("safety", partial(chaos, path, *ALL)) for path in sorted(AUDIT.glob("workloads/*.json"))},
+    "two-rollbacks-long-pause.all": ("safety", partial(chaos, AUDIT / "two-rollbacks-long-pause.json", *ALL)),
+    "reboot-during-add.all": ("safety", partial(reboot_during_a_change, 5)),
+    "reboot-during-replace.all": ("safety", partial(reboot_during_a_change, 3)),
     **{f"{name}.all": ("safety", partial(chaos, name, *ALL)) for name in ("old-disk", "rolled-back-machine", "blackout", "bad-blocks")},
     "fresh-seed.all": ("safety", lambda: chaos("--seed", os.environ["FRESH_SEED"], "--rate", 3000, *ALL)),
     "packages": ("clients", packages),
