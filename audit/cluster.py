@@ -115,13 +115,13 @@ class Cluster:
             return {}
 
     def begin_change(self, node, zone, *change):
-        """Adds a node, or has it replace another, and starts it. Returns what waits for the end of that."""
+        """Adds a node, or has it replace another, and starts it. Returns what waits a minute for the end of that."""
         command = "node", *change, f"n{node}={address(node)}{zone}"
         verdict(*command, "--detach", check=True)
         Path("cluster.yaml").write_text(verdict("node", "map", check=True).stdout)
         self.certify()
         self.start(node, log=False)
-        return lambda: verdict(*command, "--timeout", "1m").returncode == 0
+        return lambda: subprocess.run(["timeout", "60", os.environ["VERDICT_BIN"], *command], stdout=sys.stderr).returncode == 0
 
     def ready(self, *nodes):
         return all(self.ask(i, "GET", "/readyz")[0] == 200 for i in nodes or self.members)
