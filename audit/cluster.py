@@ -105,6 +105,10 @@ class Cluster:
         finally:
             connection.close()
 
+    def fill(self, slots):
+        filled = verdict("bench", "fill", "--endpoints", self.endpoints, "--credential", "certs/client-audit.pem", "--slots", slots, "--json", check=True)
+        assert json.loads(filled.stdout)["decisions"] > 0.9 * slots, filled.stdout
+
     def status(self, node):
         context = ssl.create_default_context(cafile="certs/ca.pem")
         context.load_cert_chain("certs/client-admin.pem")

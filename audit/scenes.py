@@ -88,7 +88,7 @@ def reboot_during_a_change(size):
     """Node 2 reboots once some seats have changed hands and others are about to. Of three nodes, one is being
     replaced and is still up. Of five, one is down and a sixth is being added."""
     c, new = Cluster(zones=("",) * size), size
-    verdict("bench", "fill", "--endpoints", c.endpoints, "--slots", 150_000, check=True)
+    c.fill(150_000)
     c.endpoints += "," + address(new)
     c.record(rate=1000, recorders=2)
     time.sleep(3)
@@ -191,14 +191,14 @@ def conflict():
 def spare_records():
     """P54: seats are handed to a sixth node while the fifth is down."""
     c = Cluster()
-    verdict("bench", "fill", "--endpoints", c.endpoints, "--slots", 5000, check=True)
+    c.fill(5000)
     c.kill(4)
     assert c.begin_change(5, "", "add")()
     spare = lambda: sum(c.status(i)["spare_records"] for i in range(4))
     time.sleep(3)
     before = spare()
     time.sleep(20)
-    probe("records that were handed over are kept while a replica is down", spare() == before > 0, before)
+    probe("records that were handed over are kept while a replica is down", spare() == before > 1000, before)
     c.start(4)
     probe("and are deleted once all hold everything", within(90, lambda: spare() == 0))
 
