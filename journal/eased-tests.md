@@ -1,8 +1,8 @@
 # Tests that had been eased, and what became of each
 
-A review of the history up to `21d62ee` found 22 places where a test, the judge or a job had been made easier. This is where each stands. Those of
-the simulator (7 to 10) and the judge's rule for rebooted nodes (3) belong to [waiting after reboots](bug-waiting-after-reboots.md) and
-[the simulation](simulating-whole-nodes.md), and were not taken up here.
+A review of the history up to `21d62ee` found 22 places where a test, the judge or a job had been made easier. This is where each stands. The
+judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-waiting-after-reboots.md). Those of [the simulator](simulating-whole-nodes.md) (7 to 10) were not
+taken up here: it still owes no deadline behind tiny memtables, and none for a catch-up whose pages it has made slow.
 
 ## Undone
 
