@@ -127,8 +127,10 @@ func (a action) startShakily(machines []*machine) {
 	if a.r.IntN(4) == 0 && a.awaitOpen(first) {
 		a.crowd(3, 0, a.propose)
 		time.Sleep(time.Duration(a.r.IntN(500)) * time.Millisecond)
+	} else if calls := a.r.IntN(60); calls%4 == 0 {
+		a.catchFirstFlush(first[0])
 	} else {
-		a.catchCall(first[0], a.r.IntN(60))
+		a.catchCall(first[0], calls)
 	}
 	if a.r.IntN(2) == 0 && len(a.harming(first, harm{rebooted: true})) > 0 {
 		how = "power-loss"
@@ -149,11 +151,21 @@ func (a action) awaitCall(machines []*machine) {
 }
 
 func (a action) catchCall(m *machine, after int) {
+	a.catch(m, after, func(kind call) bool { return kind != reading })
+}
+
+// catchFirstFlush stops a node whose store has opened, before its replicas have stored what they make of it.
+func (a action) catchFirstFlush(m *machine) {
+	p := m.process
+	a.catch(m, 0, func(kind call) bool { return kind != reading && p != nil && p.starting != nil })
+}
+
+func (a action) catch(m *machine, after int, counts func(call) bool) {
 	d, p, caught := m.data, m.process, make(chan bool, 1)
 	if d.trap != nil {
 		return
 	}
-	d.trapAfter, d.trapped = after, func(kind call) bool { return kind != reading }
+	d.trapAfter, d.trapped = after, counts
 	d.trap = func() error {
 		if caught <- true; a.caller() == p {
 			select {}
@@ -410,6 +422,9 @@ func (a action) rot() {
 	a.damage("rot", a.harming(a.nodes, harm{lossy: true, silently: true, rotten: true}), func(m *machine, path string) {
 		n := m.data.find(path)
 		at, bit, sector := a.r.IntN(len(n.data)), byte(1)<<a.r.IntN(8), a.r.IntN(4) == 0
+		if strings.HasSuffix(path, ".log") && n.data[at] == 0 {
+			at %= 2 * sectorBytes // most of a log is zeros, ahead of its commits
+		}
 		if a.r.IntN(4) == 0 && !sector {
 			n.badSector = extent{at - at%sectorBytes, at - at%sectorBytes + sectorBytes}
 			return

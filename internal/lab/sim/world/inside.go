@@ -34,6 +34,7 @@ type shadow struct {
 	whole bool
 	// forgot is when it started without its past, until it has caught up.
 	forgot time.Time
+	root   *inode // of the data device, which is another once a step has put other files there
 
 	flushing     replica.Batch
 	savedAtFlush int // how many writes the disk had saved when that began
@@ -126,6 +127,10 @@ func (w *world) replicaStarts(s *shadow, cfg replica.Config, saved replica.Heade
 		for seat, incarnation := range old.header.Epoch {
 			w.judge(history.Remembers, !saved.Epoch[seat].Less(incarnation), "", "node %s starts group %d in epoch %v, and had flushed %v", m.name, s.group, saved.Epoch, old.header.Epoch)
 		}
+	}
+	if s.root = m.data.root; old != nil && old.root == s.root && !old.forgot.IsZero() && !m.harm.rotten {
+		catchingUp := old.flushing.Header == nil || old.flushing.Header.Standing != replica.Current
+		w.judge(history.Remembers, !catchingUp || !saved.Joined || standing != replica.Current, "", "node %s starts group %d as current, and had not caught up", m.name, s.group)
 	}
 	if m.harm.rotten {
 		return // to read the disk here would find the damage for the node
