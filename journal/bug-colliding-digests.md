@@ -1,20 +1,33 @@
-# Two sets of records can be made to have one digest (open)
+# Two sets of records could be made to have one digest
 
-**How it shows.** A group's digest is the sum, modulo 2^128, of the hashes of its records. Wagner's algorithm finds two sets of 128 records with equal sums
-in a few seconds. If one replica holds just the first beyond what they share, and another just the second, each takes the other's copy for complete, and sends nothing.
+**How it showed.** Wagner's algorithm finds two sets of 128 records with equal digests in a few seconds. If one replica held just the first beyond
+what they shared, and another just the second, each took the other's copy for complete, and sent nothing. To use that, one had to know each record to
+the byte, its time included, and decide which replicas missed which writes.
 
-**Who can use it.** Somebody who may propose, knows to the millisecond the time that a node will stamp on each record (or may import), and decides which
-replicas miss which writes, with no repair in between. Every record in the difference must be known to the byte, key and time included, so only such slots can
-be left out. A wrong answer also needs a catch-up that relies on that copy, after a lost or rolled-back disk. We know of no way to arrange this from a client's seat alone.
+**Cause.** Digests and sketches are short, unkeyed sums of hashes, and a copy believed them in three places: equal digests, the difference of two
+sketches, and the digest by which a cursor names a set.
 
-**What was tried.** Nothing was built; each way fails on paper, or is a change of format that wants its own review.
+**Fix.** They still find the difference, and none is believed alone.
 
-| way | why not |
-|---|---|
-| Compare sketches even when digests agree | They are sums too. It takes more work to cancel in each cell, and no other idea. |
-| A key made from the cluster's id | Every client can read the id. |
-| A secret key | Nodes share no secret. Every stored digest, sketch and change log would have to be made anew, and 0.1.0 could neither read them nor compare with them. |
-| Use no digest in a catch-up | Each reboot would copy the whole store, three times. |
-| A second, collision-resistant hash of the set (LtHash), sent beside the digest | This would work, and is the next step. It costs 2 KB of hashing for each write, and a scan of each old store. A cursor also names a set by its digest, so it needs that hash at points inside the change log. |
+- Each group also keeps an `iblt.SetHash`, which is LtHash with its published parameters: 2 KiB, no key. A summary carries its SHA-256, the *check*.
+  The source applies the difference that it has read, or none, to its own set hash, and leaves records out only if that gives the caller's check.
+  Otherwise it follows its log or scans, as it does for any difference that it cannot read.
+- A cursor also names a commit of its source, by the lineage that each Open draws at random. A store remembers where its last 64 lineages ended, and honours
+  the cursor only if it descends from that commit. So the change log needs no set hashes, and keeps its format.
 
-**Test.** `TestKnownIssueTwoSetsOfRecordsCanBeMadeToShareADigest`, on two real stores.
+A key would have to be shared and changed. A random part in each record would miss promises and imports. A catch-up without sums would copy the whole
+store at each reboot.
+
+**Beside 0.1.0.** Format and protocol are still 4. That release ignores the two new kinds of key, and a set hash that it has left behind is made again.
+It takes a summary with a check for that of an empty replica, which is safe, and the fetch that follows such a probe is sent as it knows it. Its own
+summaries get cursors that it can read. So a pair of replicas is protected once both are upgraded, and a cursor from before has moved, as it does at the end of the next copy.
+
+**Tests.** `TestACopyLeavesNothingOutThoughTwoSetsOfRecordsShareADigest` and `TestACursorIsNotHonouredByAnotherHistoryWithTheSameDigest` use the sets
+that the search found. `TestACopyLeavesNothingOutThoughTwoSetsOfRecordsShareASketch` forges the sums. The simulator draws no collisions.
+
+**Cost.** About 1.2 µs of a node's processor for each decision (`-bench FlatOut`: 10.8 against 9.7), where a node spends about 100 in all as deployed. Each group
+takes 2 KiB more, and each summary 33 bytes. The first start on data of 0.1.0 reads every record, which took 1.2 s for a million in memory. While a source
+is still of 0.1.0, each probe of a group that has been written leads to a fetch.
+
+**What it rests on.** A record's own hash still has 128 bits. Two single records with one hash would take some 2^64 runs of SHA-256, or 2^60 for
+hashes so near that their streams in the set hash overlap. The user of those would have to place them as above.

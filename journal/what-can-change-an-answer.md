@@ -41,8 +41,7 @@ stopped. Each now has a test.
 
 ## Left, and known
 
-- **A digest is a sum of 128-bit hashes.** That is safe against chance, but [colliding sets can be computed](bug-colliding-digests.md). An attacker
-  would have to know the times that nodes stamped on the records, and to choose which replicas miss which of them.
+- **A digest is a sum of 128-bit hashes.** That is safe against chance, but colliding sets can be computed. That is [mended](bug-colliding-digests.md).
 - **A cluster file with a later version was believed,** if its fingerprint and number of groups fit. That is [mended](bug-edited-cluster-file.md).
 - **Random ids repeat if a process is cloned,** as by a snapshot of a machine's memory. That is already listed as undetectable.
 

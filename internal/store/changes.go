@@ -19,13 +19,23 @@ import (
 //     so it also keeps every cursor fresh.
 //   - It follows the change log from the cursor.
 //   - It scans the group, and then follows the log from where the scan began.
+//
+// A client can choose records whose digests and sketches cancel, so no record is left out on their word alone. A
+// summary is believed if its check confirms it, and a cursor if its origin is in this store's ancestry. Version 0.1.0
+// has neither: its summaries, and the cursors that it gave or was given, are taken as that version takes them.
 func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe bool) (replica.Changes, error) {
 	return g.beginPage(after, summary).finish(probe)
 }
 
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 	p := &page{group: g, at: decodeCursor(after), have: decodeSummary(summary)}
-	p.log, p.lacks, p.compared = g.compare(p.have)
+	if p.at.hasOrigin() && !g.store.ancestry.includes(p.at.origin) {
+		p.at = cursor{width: p.at.width}
+	}
+	p.began = p.at
+	var state groupState
+	state, p.lacks, p.compared = g.compare(p.have)
+	p.log, p.origin = state.log, stamp{g.store.ancestry.lineage, state.flush}
 	if p.compared && len(p.lacks.Ours) == 0 {
 		p.at.moveTo(p.log.head.point)
 	}
@@ -43,21 +53,34 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 		return replica.Changes{}, err
 	}
 	p.at.lagging = p.have.count > p.log.head.count+uint64(iblt.Full.Capacity())
+	p.at.origin = p.nextOrigin()
 	return replica.Changes{Entries: p.entries, Next: p.at.encode(), End: p.done()}, nil
+}
+
+// nextOrigin returns the origin of the cursor that the page ends with.
+func (p *page) nextOrigin() stamp {
+	switch {
+	case p.have.check == "", p.at == noCursor: // a caller of 0.1.0 could not read it
+		return stamp{}
+	case p.at.point == p.began.point && p.began.hasOrigin(): // the caller stores each cursor that differs
+		return p.began.origin
+	}
+	return p.origin
 }
 
 // page is the state of one call of Changes.
 type page struct {
-	group *Group
-	log   changeLog
-	have  summary
+	group  *Group
+	log    changeLog
+	origin stamp // a commit by which the log had its head
+	have   summary
 	// If compared is set, the caller holds every record at the log's head but those in lacks.
 	compared bool
 	lacks    iblt.Difference
 
-	at      cursor
-	entries []replica.Entry
-	bytes   int
+	began, at cursor
+	entries   []replica.Entry
+	bytes     int
 }
 
 func (p *page) done() bool { return p.at.point == p.log.head.point && !p.at.scanning }
@@ -79,7 +102,7 @@ func (p *page) askForWider() bool {
 	gap := max(have.count, p.log.head.count) - min(have.count, p.log.head.count)
 	switch {
 	case p.compared:
-		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + p.lacks.Theirs)
+		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
 	case gap > uint64(iblt.Full.Capacity()):
 		p.at.width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest
 	default:
@@ -189,11 +212,13 @@ func (p *page) follow() error {
 // cursor stands for the records that a group held at a point or, while
 // scanning, for those of them that sort before the slot from.
 //
-// A cursor is honoured only if this disk's change log has that digest at that seq. The disk then held exactly that
-// set of records, and since records only grow (paxos.Record.Merge), its present records include them. So a cursor
-// need not name a disk or a boot, and a rollback of the disk invalidates just those cursors that it should.
+// A cursor is honoured only if this store descends from its origin, and the change log has that digest at that seq.
+// The disk then held exactly that set of records, and since records only grow (paxos.Record.Merge), its present
+// records include them. So a cursor outlasts a restart of its source, but not a rollback to before its origin.
 type cursor struct {
 	point
+	// origin is a commit by which the source had reached the point. It is zero if the source or the caller was of 0.1.0.
+	origin   stamp
 	scanning bool
 	from     string
 	// width is that of the sketch which the source would like next. It is only advice.
@@ -204,18 +229,26 @@ type cursor struct {
 
 var noCursor = cursor{width: iblt.Narrow}
 
+func (c cursor) hasOrigin() bool { return c.origin != stamp{} }
+
 func (c cursor) encode() replica.Cursor {
 	if c == noCursor {
 		return ""
 	}
 	b := wire.AppendString(wire.AppendBool(c.point.append(nil), c.scanning), c.from)
-	return replica.Cursor(wire.AppendBool(wire.AppendUint(b, uint64(c.width)), c.lagging))
+	if b = wire.AppendBool(wire.AppendUint(b, uint64(c.width)), c.lagging); c.hasOrigin() {
+		b = c.origin.append(b)
+	}
+	return replica.Cursor(b)
 }
 
 // decodeCursor takes what it cannot read to stand for nothing.
 func decodeCursor(encoded replica.Cursor) cursor {
 	r := wire.NewReader([]byte(encoded))
 	c := cursor{point: readPoint(&r), scanning: r.Bool(), from: r.Text(), width: iblt.ReadWidth(&r), lagging: r.Bool()}
+	if r.Len() > 0 {
+		c.origin = readStamp(&r)
+	}
 	if r.Finish() != nil {
 		return noCursor
 	}
@@ -235,24 +268,32 @@ func Scanning(encoded replica.Cursor) bool {
 // than a sketch can decode. Copying from that replica is mostly wasted until it has caught up.
 func Lagging(encoded replica.Cursor) bool { return decodeCursor(encoded).lagging }
 
-// Each group keeps a sketch of its synced records in memory. Now and then it is
-// stored, and Open brings it up to date from the change log.
+// Each group keeps a sketch and a set hash of its synced records in memory. Now and then they
+// are stored, and Open brings them up to date from the change log.
 
 // summary is what one replica tells another of its records.
 type summary struct {
 	digest iblt.Digest
 	count  uint64
 	sketch iblt.Sketch // nil in a probe
+	check  string      // of the set hash; empty from or for 0.1.0
 }
 
 // Summary implements replica.Disk. Its sketch is as wide as the source asked.
+//
+// A source of 0.1.0 takes a summary with a check for that of an empty replica, which is safe but wasteful. So a fetch
+// has no check if the cursor shows such a source. A probe always has one, and so finds out when that is upgraded.
 func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
+	at := decodeCursor(after)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	head := &g.synced.log.head
 	b := wire.AppendUint(head.digest.Append(nil), head.count)
 	if !probe {
-		b = g.sketch.Sketch().Fold(decodeCursor(after).width).Append(b)
+		b = g.sketch.Sketch().Fold(at.width).Append(b)
+	}
+	if probe || at == noCursor || at.hasOrigin() {
+		b = wire.AppendString(b, g.sketch.SetHash().Check())
 	}
 	return replica.Summary(b)
 }
@@ -261,8 +302,11 @@ func (g *Group) Summary(after replica.Cursor, probe bool) replica.Summary {
 func decodeSummary(encoded replica.Summary) summary {
 	r := wire.NewReader([]byte(encoded))
 	s := summary{digest: iblt.ReadDigest(&r), count: r.Uint()}
-	if r.Len() > 0 {
+	if r.Len() > 1+iblt.CheckBytes {
 		s.sketch = iblt.Read(&r)
+	}
+	if r.Len() > 0 {
+		s.check = r.Text()
 	}
 	if r.Finish() != nil {
 		return summary{}
@@ -270,55 +314,105 @@ func decodeSummary(encoded replica.Summary) summary {
 	return s
 }
 
-// compare returns the synced log, and how the records at its head differ from
-// the summary's if that can be told.
-func (g *Group) compare(have summary) (log changeLog, d iblt.Difference, known bool) {
+// compare returns the synced state, and how its records differ from the summary's if that can be told.
+func (g *Group) compare(have summary) (state groupState, d iblt.Difference, known bool) {
 	var ours iblt.Sketch
 	g.mu.Lock()
-	if log = g.synced.log; have.sketch != nil {
+	if state = g.synced; have.sketch != nil {
 		ours = g.sketch.Sketch().Fold(have.sketch.Width())
 	}
+	hash := *g.sketch.SetHash()
 	g.mu.Unlock()
-	if have.digest == log.head.digest && have.count == log.head.count {
-		return log, d, true
+	head := &state.log.head
+	if have.digest == head.digest && have.count == head.count && have.confirms(d, &hash) {
+		return state, d, true
 	}
 	if ours == nil {
-		return log, d, false
+		return state, d, false
 	}
 	d, known = ours.Against(have.sketch)
-	return log, d, known && have.count+uint64(len(d.Ours)) == log.head.count+uint64(d.Theirs)
+	return state, d, known && have.count+uint64(len(d.Ours)) == head.count+uint64(len(d.Theirs)) && have.confirms(d, &hash)
 }
 
-// storeSketch stores the sketch of a group's records at a point.
-func (st *stager) storeSketch(g *Group, at point, s iblt.Sketch) {
-	st.value = s.Append(at.append(st.value[:0]))
+// confirms reports whether the summary's check, if it has one, bears out a difference from the set with that hash.
+func (s *summary) confirms(d iblt.Difference, ours *iblt.SetHash) bool {
+	return s.check == "" || ours.Confirms(d, s.check)
+}
+
+// storeSketch stores the sketch and the set hash of a group's records at a point.
+func (st *stager) storeSketch(g *Group, at point, records *iblt.Live) {
+	st.value = records.Sketch().Append(at.append(st.value[:0]))
 	set(st.batch, groupKey(st.key[:0], sketchSpace, g.id), st.value)
+	st.value = records.SetHash().Append(at.append(st.value[:0]))
+	set(st.batch, groupKey(st.key[:0], setHashSpace, g.id), st.value)
 	g.sketched = at.seq
 }
 
-// loadSketch reads the stored sketch, if any, and applies the changes since to it and to the roll.
-func (g *Group) loadSketch() error {
+// storeRebuiltSetHash spares the next Open the work of loadSetHash.
+func (st *stager) storeRebuiltSetHash(g *Group) {
+	if g.rebuilt != nil {
+		set(st.batch, groupKey(st.key[:0], setHashSpace, g.id), g.rebuilt)
+		g.rebuilt = nil
+	}
+}
+
+// loadSetHash returns the set hash of the records at the point of the stored sketch, given the edits since. Version
+// 0.1.0 stores a sketch without one, and then it is made from the records.
+func (g *Group) loadSetHash(sketched point, since []iblt.Edit) (hash iblt.SetHash, err error) {
 	var at point
+	err = g.store.get(groupKey(nil, setHashSpace, g.id), func(b []byte) error {
+		r := wire.NewReader(b)
+		at, hash = readPoint(&r), iblt.ReadSetHash(&r)
+		return r.Finish()
+	})
+	if err != nil || at == sketched {
+		return hash, err
+	}
+	hash = iblt.SetHash{}
+	err = g.store.iterate(groupBounds(recordSpace, g.id), func(it *pebble.Iterator) error {
+		for ok := it.First(); ok; ok = it.Next() {
+			hash.Add(iblt.Hash(slotOf(it.Key()), it.Value()))
+		}
+		return nil
+	})
+	for _, e := range since {
+		hash.Undo(e)
+	}
+	g.rebuilt = hash.Append(sketched.append(nil))
+	return hash, err
+}
+
+// loadSketch reads the stored sketch and set hash, if any, and applies the changes since to them and to the roll.
+func (g *Group) loadSketch() error {
+	sketched, sketch := point{}, iblt.New(iblt.Full)
 	err := g.store.get(groupKey(nil, sketchSpace, g.id), func(b []byte) error {
 		r := wire.NewReader(b)
-		at, g.sketch = readPoint(&r), iblt.NewLive(iblt.Read(&r))
+		sketched, sketch = readPoint(&r), iblt.Read(&r)
 		return r.Finish()
 	})
 	if err != nil {
 		return err
 	}
 	log := &g.staged.log
-	changes, err := log.since(g.store, g.id, at.seq+1, int(log.head.seq))
+	changes, err := log.since(g.store, g.id, sketched.seq+1, int(log.head.seq))
 	if err != nil {
 		return err
 	}
-	g.sketched = at.seq
-	for _, c := range changes {
-		e := iblt.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash}
-		if g.sketch.Apply(e); e.Was == (iblt.Digest{}) {
+	g.sketched = sketched.seq
+	at, edits := sketched, make([]iblt.Edit, len(changes))
+	for i, c := range changes {
+		if edits[i] = (iblt.Edit{Was: at.digest.Plus(c.hash).Minus(c.digest), Now: c.hash}); edits[i].Was == (iblt.Digest{}) {
 			g.noteNewSlot(c.slot)
 		}
 		at = c.point
+	}
+	hash, err := g.loadSetHash(sketched, edits)
+	if err != nil {
+		return err
+	}
+	g.sketch = iblt.NewLive(sketch, hash)
+	for _, e := range edits {
+		g.sketch.Apply(e)
 	}
 	g.opened = slotListTotal{g.sketched, log.head.count - uint64(len(g.newSlots)/fingerprintBytes)}
 	if s := g.sketch.Sketch(); at != log.head.point || s.Width() != iblt.Full || !s.SumsTo(at.digest) {

@@ -99,13 +99,14 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	if head := g.synced.log.head.point; head.seq-g.sketched >= st.store.limits.logChanges {
 		st.storeSlotList(g, g.sketched, head.seq)
 		g.mu.Lock()
-		st.storeSketch(g, head, g.sketch.Sketch())
+		st.storeSketch(g, head, g.sketch)
 		g.mu.Unlock()
 	}
 	log := &g.staged.log
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
 			log.add(st.stageRecord(g, w, log.head))
+			g.staged.flush = st.store.position.flushes
 			st.stageConflict(g, w)
 			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
 				st.chunk(g)

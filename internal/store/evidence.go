@@ -70,7 +70,7 @@ func judge(p position, blank bool, counter *rollbackCounter) finding {
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
-	err := cmp.Or(s.use(s.replay), s.use(s.loadGroups))
+	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadGroups))
 	f := judge(s.position, len(s.groups) == 0, counter)
 	if sign := s.dir.lasting.signOfLoss(s.position, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
@@ -90,7 +90,9 @@ func (s *Store) checkOriginal(f finding) (finding, error) {
 // beginLineage makes the finding durable, and only then moves the rollback counter.
 func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	p := &s.position
+	found := p.stamp
 	p.lineage = rand.Uint64()
+	s.ancestry.begin(p.lineage, found)
 	p.judged = stamp{}
 	if counter.found != nil {
 		p.judged = counter.found.stamp
@@ -106,8 +108,10 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 		return err
 	}
 	err := s.write(func(st *stager) {
+		set(st.batch, ancestryKey, s.ancestry.append(nil))
 		for _, g := range s.groups {
 			st.chunk(g) // so that the journal can start afresh
+			st.storeRebuiltSetHash(g)
 		}
 	})
 	if err != nil {

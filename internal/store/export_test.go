@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -87,3 +88,28 @@ func (s *Store) OutwaitBadSectors() {
 
 // ScanTable visits what a salvage reads of a table.
 var ScanTable = scanTable
+
+// LoseSetHash leaves the group as if only 0.1.0 had written it.
+func (g *Group) LoseSetHash() error {
+	s := g.store
+	return errors.Join(s.applyPending(), s.db.Delete(groupKey(nil, setHashSpace, g.id), pebble.NoSync), s.db.Flush())
+}
+
+// OutdateSetHash leaves the group as if 0.1.0 had stored its last sketch.
+func (g *Group) OutdateSetHash() error {
+	s, old := g.store, new(iblt.SetHash).Append(point{seq: g.sketched + 1}.append(nil))
+	return errors.Join(s.applyPending(), s.db.Set(groupKey(nil, setHashSpace, g.id), old, pebble.NoSync), s.db.Flush())
+}
+
+// HasStoredSetHash reports whether there is a set hash at the point of the stored sketch.
+func (g *Group) HasStoredSetHash() (has bool) {
+	err := g.store.get(groupKey(nil, setHashSpace, g.id), func(b []byte) error {
+		r := wire.NewReader(b)
+		has = readPoint(&r).seq == g.sketched
+		return nil
+	})
+	return has && err == nil
+}
+
+// HasOrigin reports whether a cursor has a part that 0.1.0 cannot read.
+func HasOrigin(c replica.Cursor) bool { return decodeCursor(c).hasOrigin() }

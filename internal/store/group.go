@@ -32,6 +32,7 @@ type Group struct {
 	sketched  uint64      // the seq of the stored sketch
 	newSlots  []byte      // the fingerprints of the slots that are new since then
 	edits     []iblt.Edit // those staged
+	rebuilt   []byte      // a set hash that Open has made from the records, and has yet to store
 
 	mu      sync.Mutex
 	synced  groupState
@@ -43,6 +44,7 @@ var _ replica.Disk = (*Group)(nil)
 
 type groupState struct {
 	log       changeLog
+	flush     uint64       // the commit that wrote the log's head; 0 if that was before Open
 	saved     *savedHeader // never nil, never changed
 	conflicts int          // see commit.go
 }
@@ -74,7 +76,7 @@ func (s *Store) Group(id uint32) *Group {
 }
 
 func (s *Store) addGroup(id uint32, state groupState) *Group {
-	g := &Group{store: s, id: id, staged: state, sketch: iblt.NewLive(iblt.New(iblt.Full))}
+	g := &Group{store: s, id: id, staged: state, sketch: iblt.Empty()}
 	g.lastStaged.Store(state.log.head.seq)
 	g.filtered.Store(state.log.head.count == 0)
 	g.publish()
@@ -197,7 +199,7 @@ func (g *Group) Discard() error {
 	if err := s.checkRoom(openReserveBytes, 0); err != nil {
 		return err
 	}
-	empty := iblt.New(iblt.Full)
+	empty := iblt.Empty()
 	err := s.write(func(st *stager) {
 		for _, space := range []byte{recordSpace, logSpace, slotListSpace, conflictSpace} {
 			bounds := groupBounds(space, g.id)
@@ -208,7 +210,7 @@ func (g *Group) Discard() error {
 		log.tail = nil
 		log.add(change{point: point{seq: log.head.seq + 1}})
 		st.chunk(g)
-		g.newSlots, g.staged.conflicts = nil, 0
+		g.newSlots, g.staged.conflicts, g.staged.flush = nil, 0, s.position.flushes
 		st.storeSlotList(g, 0, log.head.seq)
 		st.storeSketch(g, log.head.point, empty)
 		g.lastStaged.Store(log.head.seq)
@@ -220,7 +222,7 @@ func (g *Group) Discard() error {
 		return err
 	}
 	g.mu.Lock()
-	g.synced, g.sketch, g.written = g.staged, iblt.NewLive(empty), writeCache{}
+	g.synced, g.sketch, g.written = g.staged, empty, writeCache{}
 	g.mu.Unlock()
 	go s.compact(groupBounds(recordSpace, g.id))
 	return nil

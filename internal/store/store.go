@@ -77,8 +77,9 @@ type Store struct {
 
 	salvager *salvager // nil unless a salvage has begun and not ended
 
-	// doubts is fixed once Open has returned.
-	doubts doubts
+	// These are fixed once Open has returned.
+	doubts   doubts
+	ancestry ancestry
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
@@ -143,6 +144,7 @@ const FormatVersion = 4
 
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
+	ancestrySpace = 'a' //              -> the last commit of each earlier lineage
 	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
 	markedSpace   = 'e' //              -> the last lineage whose logs have end markers
 	flushedSpace  = 'f' //              -> the identities of files that are flushed
@@ -152,6 +154,7 @@ const (
 	metaSpace     = 'm' // name         -> value
 	slotListSpace = 'n' // group, seq   -> the slots that are new up to seq
 	positionSpace = 'p' //              -> position
+	setHashSpace  = 'q' // group        -> a point, and the iblt.SetHash of the records there
 	recordSpace   = 'r' // group, slot  -> paxos.Record
 	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
 	tallySpace    = 't' //              -> sum of every commit's token
@@ -160,6 +163,7 @@ const (
 const groupKeyLen = 1 + 4
 
 var (
+	ancestryKey  = []byte{ancestrySpace}
 	inventoryKey = []byte{flushedSpace}
 	markedKey    = []byte{markedSpace}
 	positionKey  = []byte{positionSpace}

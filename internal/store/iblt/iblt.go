@@ -6,6 +6,9 @@
 // taken from another, all that the sets share cancels. A cell that is left with a
 // single hash shows it, and taking that hash out of its other cells bares more.
 //
+// Sketches and digests are short sums, and whoever chooses the records can make them cancel. So what they show is
+// confirmed with a SetHash before it is believed.
+//
 // Replicas exchange sketches, so all of this is part of the peer protocol.
 package iblt
 
@@ -116,7 +119,7 @@ func (s Sketch) SumsTo(digest Digest) bool {
 // Difference is how two sets differ.
 type Difference struct {
 	Ours   map[Digest]bool // the hashes that the other set lacks
-	Theirs int             // how many only the other set has
+	Theirs []Digest        // those that only the other set has
 }
 
 // Against subtracts a sketch of the same width from s, which it overwrites, and decodes the difference. It returns
@@ -135,7 +138,7 @@ func (s Sketch) Against(theirs Sketch) (Difference, bool) {
 				s.Remove(h)
 				steps++
 			} else if c = c.negated(); s.holdsOnly(i, c) {
-				d.Theirs++
+				d.Theirs = append(d.Theirs, c.sum)
 				s.Add(c.sum)
 				steps++
 			}
@@ -180,17 +183,21 @@ const (
 	lookBack = 16
 )
 
-// Live is the full sketch of a set that changes often and is seldom looked at.
+// Live is the full sketch, and the SetHash, of a set that changes often and is seldom looked at.
 //
 // A node has hundreds, so each cell that an edit touches is a miss in the processor's cache. Edits are therefore
 // buffered. Meanwhile most votes are replaced by their decisions, and need never touch a cell.
 type Live struct {
 	cells   Sketch
+	hash    SetHash
 	pending []Edit
 }
 
-// NewLive begins with a sketch, which it keeps.
-func NewLive(s Sketch) *Live { return &Live{cells: s} }
+// NewLive begins with a set's sketch, which it keeps, and its hash.
+func NewLive(s Sketch, hash SetHash) *Live { return &Live{cells: s, hash: hash} }
+
+// Empty returns the Live of the empty set.
+func Empty() *Live { return NewLive(New(Full), SetHash{}) }
 
 // Apply makes an edit.
 func (l *Live) Apply(e Edit) {
@@ -211,11 +218,19 @@ func (l *Live) Sketch() Sketch {
 	for _, e := range l.pending {
 		if e.Was != (Digest{}) {
 			l.cells.Remove(e.Was)
+			l.hash.Remove(e.Was)
 		}
 		l.cells.Add(e.Now)
+		l.hash.Add(e.Now)
 	}
 	l.pending = l.pending[:0]
 	return l.cells
+}
+
+// SetHash returns the hash of the set. It is valid until the next Apply.
+func (l *Live) SetHash() *SetHash {
+	l.Sketch()
+	return &l.hash
 }
 
 // Digest is the hash of a record, or the sum of the hashes of a set of them. A sum

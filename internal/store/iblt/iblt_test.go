@@ -33,8 +33,8 @@ func compare(t *testing.T, rng *rand.Rand, w iblt.Width, onlyOurs, onlyTheirs in
 	}
 	sent := wire.NewReader(theirs.Fold(w).Append(nil))
 	got, read := ours.Fold(w).Against(iblt.Read(&sent))
-	if read && (!maps.Equal(got.Ours, want) || got.Theirs != onlyTheirs) {
-		t.Fatalf("read a difference of %d and %d as one of %d and %d", onlyOurs, onlyTheirs, len(got.Ours), got.Theirs)
+	if read && (!maps.Equal(got.Ours, want) || len(got.Theirs) != onlyTheirs) {
+		t.Fatalf("read a difference of %d and %d as one of %d and %d", onlyOurs, onlyTheirs, len(got.Ours), len(got.Theirs))
 	}
 	return read
 }
@@ -64,7 +64,7 @@ func TestTheWidthForADifferenceNearlyAlwaysReadsIt(t *testing.T) {
 
 func TestEditsThatWaitGiveTheSketchOfTheSetThatTheyLeave(t *testing.T) {
 	rng := rand.New(rand.NewPCG(3, 3))
-	live := iblt.NewLive(iblt.New(iblt.Full))
+	live := iblt.Empty()
 	var held [300]iblt.Digest // by slot
 	for range 100 {
 		for range rng.IntN(200) {
@@ -73,13 +73,14 @@ func TestEditsThatWaitGiveTheSketchOfTheSetThatTheyLeave(t *testing.T) {
 			live.Apply(e)
 			*slot = e.Now
 		}
-		want := iblt.New(iblt.Full)
+		want, hash := iblt.New(iblt.Full), iblt.SetHash{}
 		for _, h := range held {
 			if h != (iblt.Digest{}) {
 				want.Add(h)
+				hash.Add(h)
 			}
 		}
-		if !slices.Equal(live.Sketch(), want) {
+		if *live.SetHash() != hash || !slices.Equal(live.Sketch(), want) {
 			t.Fatal("it differs from a sketch made afresh")
 		}
 	}
