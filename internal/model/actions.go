@@ -224,7 +224,7 @@ func (n *node) offerCopying(offer offer) {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
 		if n.group.AcceptLoss && !n.group.WrongData {
-			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats) })
+			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)

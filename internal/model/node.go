@@ -124,7 +124,7 @@ func (n *node) close(id replica.RequestID) request {
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
 	if message == operatorsWord {
-		n.handle(env, func() { n.replica.AcceptLoss(paxos.AllSeats) })
+		n.handle(env, func() { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
 		return
 	}
 	if message == copyMade {

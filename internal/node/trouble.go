@@ -362,13 +362,16 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
 		}
-		var named paxos.Seats
+		var named, formers paxos.Seats
 		for seat := range paxos.Seat(paxos.MaxSeats) {
 			if slices.Contains(without, g.holderName(seat)) {
 				named = named.With(seat)
 			}
+			if former := g.replica.Header().Succession.Former[seat].Holder; slices.Contains(without, g.node.nameOf(former)) {
+				formers = formers.With(seat)
+			}
 		}
-		g.replica.AcceptLoss(named)
+		g.replica.AcceptLoss(named, formers)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)

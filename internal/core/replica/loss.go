@@ -13,23 +13,27 @@ import (
 //   - no copy counts that ended before the word, since its source may have been given its real disk since;
 //   - no copy counts until its source has read its own damaged files;
 //   - an heir in reach must claim its seat first, since nobody copies from it before that;
-//   - an heir's copy does not count until it has copied the former holder, unless that is out of its reach;
+//   - an heir's copy does not count until it has copied the former holder, unless that is out of its reach and was named;
 //   - a seat is left out only if the operator named its holder, and it is gone (catchup.go).
 
 // acceptedLoss is an operator's word, from when it is given until the replica votes.
 type acceptedLoss struct {
 	given bool
-	// without has the holder of each seat that the operator named.
-	without [paxos.MaxSeats]NodeID
+	// without has the holder of each seat that the operator named, and formers its former holder.
+	without, formers [paxos.MaxSeats]NodeID
 }
 
 // AcceptLoss takes an operator's word that what a majority of seats hold, of whatever standing, is all that is
-// left. The present holders of the named seats may be left out. The word takes effect in Settle.
-func (r *Replica) AcceptLoss(named paxos.Seats) {
+// left. The present holders of the named seats may be left out, and the former holders of those in formers.
+// The word takes effect in Settle.
+func (r *Replica) AcceptLoss(named, formers paxos.Seats) {
 	loss := acceptedLoss{given: true}
 	for seat := range paxos.Seat(r.size()) {
 		if named.Has(seat) {
 			loss.without[seat] = r.Holder(seat)
+		}
+		if formers.Has(seat) && seat != r.header.Seat {
+			loss.formers[seat] = r.header.Succession.Former[seat].Holder
 		}
 	}
 	if r.Voting() || r.Retired() || r.loss == loss { // a repeated word must not hold the copy back
@@ -42,7 +46,7 @@ func (r *Replica) AcceptLoss(named paxos.Seats) {
 }
 
 // Accepting reports whether an accepted loss only has to be waited for. It is false once that cannot
-// take effect, because a seat is gone that was not named, or because too few are left.
+// take effect, because a node is gone that was not named, or because too few are left.
 func (r *Replica) Accepting() bool {
 	if !r.loss.given || r.Retired() {
 		return false
@@ -50,6 +54,10 @@ func (r *Replica) Accepting() bool {
 	_, gone := r.Missing()
 	for seat := range paxos.Seat(r.size()) {
 		if gone.Has(seat) && r.loss.without[seat] != r.Holder(seat) {
+			return false
+		}
+		s, former := &r.sources[seat], r.header.Succession.Former[seat].Holder
+		if s.orphan && former != s.inherited.Holder && former != r.loss.without[seat] && former != r.loss.formers[seat] {
 			return false
 		}
 	}

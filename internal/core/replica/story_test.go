@@ -131,7 +131,7 @@ func (g *group) event(verb string, i int, args []string) {
 	case "settle":
 		m.Settle()
 	case "accept-loss":
-		m.AcceptLoss(seats(args))
+		m.AcceptLoss(seats(args), seats(args))
 		m.Settle()
 	case "salvage":
 		m.Salvage([]replica.Entry{{Slot: slot, Record: m.backup.records[slot]}})
