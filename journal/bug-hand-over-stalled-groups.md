@@ -16,7 +16,7 @@ The simulator then found a group that no `vouch` could cure: the rebooted disk w
 holder now covers both disks, [if it names both](bug-vouch-covered-another-disk.md).
 
 **Tests.** `TestARebootWhileASeatChangesHandsNeedsNoOperator`, and the stories `an_heir_...`. The checker requires that a change ends with every
-machine up, also with `--redirect` and `--crossing`, and finds six planted bugs named `heir-...`. Two rollbacks during a change, at five replicas, are only sampled.
+machine up, also with `--redirect` and `--crossing`, and finds seven planted bugs named `heir-...`. Two rollbacks during a change, at five replicas, are only sampled.
 
 **Cost.** One more source in a new holder's last copy, and some 20 bytes in a header or a page for each seat that has changed hands. 0.1.0 reads both, but
 does not keep them up, so nothing is inherited in a group with such a node. A catch-up among rebooted disks now waits for a seat's old holder too.

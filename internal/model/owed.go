@@ -22,8 +22,11 @@ func (g *group) owesProgress(connected []*node) bool {
 		if !n.replica.Retired() && !n.replica.Inheriting() && !slices.ContainsFunc(connected, n.isSucceededIn) {
 			seats = seats.With(header.Seat)
 		}
-		if g.Vouches && !g.Redirect && !g.Crossing && n.mayInherit(connected) {
-			intact++
+		if standing := n.inheritance(connected); standing != replica.Behind {
+			seats = seats.With(header.Seat)
+			if intact++; standing == replica.Current {
+				voters++
+			}
 		}
 		if !header.Joined || header.Standing == replica.Behind || n.replica.Retired() || slices.ContainsFunc(connected, n.givesWayTo) {
 			continue
@@ -69,9 +72,22 @@ func (n *node) isLeftBehind(connected []*node) bool {
 	return n.disconnected().Len() > n.group.Replicas/2 && slices.ContainsFunc(connected, n.isSucceededIn)
 }
 
-// mayInherit reports whether n has claimed a seat whose old holder is connected, and is not getting it back.
-func (n *node) mayInherit(connected []*node) bool {
+// inheritance returns the standing in which n will count for a seat that it has claimed: that of what it has
+// inherited, or can inherit from the connected. It is Behind for any other node, and where another heir may have voted.
+func (n *node) inheritance(connected []*node) replica.Standing {
 	own := n.replica.Header()
-	isOldHolder := func(other *node) bool { return other.id == int(own.Seat) && other != n && !other.returned }
-	return n.replica.Inheriting() && own.Epoch[own.Seat].Term == own.Term && slices.ContainsFunc(connected, isOldHolder)
+	if !n.replica.Inheriting() || own.Epoch[own.Seat].Term != own.Term || n.group.Redirect || n.returned || slices.ContainsFunc(connected, n.givesWayTo) {
+		return replica.Behind
+	}
+	standing, inherited := own.Succession.Inheritance(own.Seat)
+	for _, other := range connected {
+		theirs := other.replica.Header()
+		if theirs.Succession.Former[own.Seat].Holder == 0 && theirs.Epoch[own.Seat].Term > 0 {
+			return replica.Behind // there is no telling who held the seat
+		}
+		if other.id == int(own.Seat) && !inherited && theirs.Joined {
+			standing = max(own.Succession.Standing, theirs.Standing)
+		}
+	}
+	return standing
 }

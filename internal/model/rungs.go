@@ -36,7 +36,7 @@ func standard() []rung {
 		byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
-		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[1:]),
+		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[1:]), []rung{{Scenario: slowInheritance, byCases: true}},
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
@@ -172,6 +172,9 @@ var inheritances = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Redirect: true, Prompt: true},               // another heir has voted
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Claimed: true, DiskLosses: 1, Prompt: true}, // either holder has forgotten
 })
+
+// slowInheritance lets an heir's page outrun the flush of what it has inherited. If hurried, the search does not end.
+var slowInheritance = Scenario{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Claimed: true, DiskLosses: 1, Wipes: true, NoJoins: true}
 
 // lossesOnTheMove are accepted while a seat changes hands.
 var lossesOnTheMove = withoutJoins([]Scenario{
