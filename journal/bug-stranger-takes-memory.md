@@ -16,3 +16,5 @@ connections a newcomer displaces the oldest stranger.
 
 **Cost.** A few atomic operations for each read, and a check of memory for about every twenty requests. The bound for many
 connections together is still the watch on the process, and all reading pauses while that makes room.
+Sixteen health checks without a credential, whose bodies come after a seventeenth request, stall their connection
+(`TestKnownIssueManyHealthChecksWithoutACredentialStallTheirConnection`). To read on would give up the bound, so that stays.
