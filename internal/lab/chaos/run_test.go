@@ -100,7 +100,7 @@ var plantedBugs = []struct {
 }{
 	{"never-redial", "long-cut", history.Progress},
 	{"trust-any-disk", "old-disk", history.OneDecision},
-	{"unknown-needs-only-majority", "rolled-back-machine", history.OneDecision},
+	{"bare-majority-of-unknown-disks", "rolled-back-machine", history.OneDecision},
 	{"log-not-synced", "blackout", history.Durable},
 	{"undecided-alone", "split", history.Linearizable},
 	{"equal-value-wins", "split", history.OneWinner},
