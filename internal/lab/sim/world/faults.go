@@ -512,15 +512,16 @@ func isLiveLog(path string) bool {
 func (a action) failCall() {
 	kinds := pick(a.r, []call{reading}, []call{syncing}, []call{writing, removing}, []call{reading, removing, writing, syncing})
 	after, onCounter, err := a.r.IntN(pick(a.r, 2, 10, 100)), a.r.IntN(6) == 0, pick(a.r, syscall.EIO, syscall.EIO, syscall.ENOSPC, syscall.EMFILE)
-	times := pick(a.r, 1, 1, 1, 2, 3, 20)
+	drawn := pick(a.r, 0, 1, 1, 2, 3, 20)
+	times, outage := max(drawn, 1), drawn == 0 && !onCounter && err == syscall.EIO
 	nodes := a.harming(a.nodes, harm{mayExit: true, rebooted: onCounter}) // a torn rollback counter is as good as none
-	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, times, "times, on the rollback counter's device:", onCounter, "with:", err)
+	a.say(nodes, "fail-call", "number", after, "of the kinds", kinds, times, "times, on the rollback counter's device:", onCounter, "with:", err, "as an outage of reads:", outage)
 	for _, m := range nodes {
 		d, left := m.data, times
 		if onCounter {
 			d = m.counter
 		}
-		if before := inodeClock; times == 20 && !onCounter && err == syscall.EIO && slices.ContainsFunc(d.root.files(""), isLiveLog) {
+		if before := inodeClock; outage && slices.ContainsFunc(d.root.files(""), isLiveLog) {
 			// The medium is out of reach, and only new files are read back, from a cache.
 			d.failReads(5*time.Second, func(f *file) bool { return f.inode.number <= before })
 			continue
