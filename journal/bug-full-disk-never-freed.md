@@ -10,8 +10,14 @@ and never came back. And a full node that had handed seats over to new nodes nev
 full copy are a majority; the files then hold the last copy of nothing (`node/repair.go`). The map and a discard need only
 32 MiB, and a flush that waits for room lets replicas stop.
 
-**Tests.** `TestDamagedFilesThatFillTheDiskAreRemovedOnlyOnceAMajorityHasFullCopies`,
+**What is left.** A compaction frees its input only once it has written all of its output. Discarding a quarter of 78 to
+322 MiB took 56 to 137 MiB more for a moment, and a node with 95 MiB free once filled its disk that way. So compactions now run
+side by side only with 256 MiB free for each, which brought the 137 down to 89. The first of them cannot be made smaller, since
+the newest tables span all groups: `TestKnownIssueADiscardNeedsRoomToMakeRoom`.
+
+**Tests.** `TestANearlyFullDiskHasOneCompactionAtATime`,
+`TestDamagedFilesThatFillTheDiskAreRemovedOnlyOnceAMajorityHasFullCopies`,
 `TestANodeWhoseDiskIsFullDiscardsTheSeatsThatItHasHandedOver`.
 
 **Cost.** On a full disk the damaged files are gone before the node has caught up. Without such a majority, or with under
-32 MiB free for a discard, an operator must still make room.
+32 MiB free for a discard, an operator must still make room. With under 512 MiB free, one compaction runs at a time.

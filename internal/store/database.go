@@ -41,7 +41,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 		filter:  make(slotFilter, filterWords),
 		groups:  map[uint32]*Group{},
 
-		compactions: newCompactions(),
+		compactions: newCompactions(dir),
 	}
 	s.fuse = newFuse(pacedTables{FS: s.deletes, committed: &s.committed}, path, s.noteFailure)
 	s.close = sync.OnceValue(s.shutDown)
@@ -215,6 +215,7 @@ const (
 // It is a [pebble.CompactionScheduler], and the handle of each compaction that it allows.
 type compactions struct {
 	db      pebble.DBForCompaction
+	dir     *directory
 	level0  atomic.Int32 // its depth while the pause lasts, and later an upper bound
 	resumed atomic.Bool
 	running atomic.Int32
@@ -224,8 +225,8 @@ type compactions struct {
 	granting      sync.WaitGroup
 }
 
-func newCompactions() *compactions {
-	return &compactions{changed: make(chan struct{}, 1), stop: make(chan struct{})}
+func newCompactions(dir *directory) *compactions {
+	return &compactions{dir: dir, changed: make(chan struct{}, 1), stop: make(chan struct{})}
 }
 
 // begin starts the pause of a database that has opened.
@@ -265,12 +266,23 @@ func (c *compactions) wake() {
 }
 
 func (c *compactions) grant() {
-	for c.resumed.Load() && int(c.running.Load()) < c.db.GetAllowedWithoutPermission() {
+	for c.resumed.Load() && int(c.running.Load()) < c.db.GetAllowedWithoutPermission() && c.roomForAnother() {
 		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(c) {
 			return
 		}
 		c.running.Add(1)
 	}
+}
+
+// roomForAnother reports whether one more compaction may run. Each frees its input only when it has written all of
+// its output. Several could fill the disk between them, and would then wait for room that only they can make.
+func (c *compactions) roomForAnother() bool {
+	running := c.running.Load()
+	if running <= 0 {
+		return true
+	}
+	usage, err := c.dir.fs.GetDiskUsage(c.dir.path)
+	return err != nil || usage.AvailBytes >= uint64(running+1)*reserveBytes
 }
 
 // end returns once no more compactions will be started.

@@ -390,6 +390,40 @@ func TestACommitThatWaitsForCompactionsEndsWhenTheStoreFails(t *testing.T) {
 	}
 }
 
+// countedCompactions is a disk that counts the tables that compactions begin.
+type countedCompactions struct {
+	vfs.FS
+	begun *atomic.Int32
+}
+
+func (fs countedCompactions) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if category == "pebble-compaction" {
+		fs.begun.Add(1)
+	}
+	return fs.FS.Create(name, category)
+}
+
+func TestANearlyFullDiskHasOneCompactionAtATime(t *testing.T) {
+	var free atomic.Uint64
+	var begun atomic.Int32
+	free.Store(300 << 20)
+	n, fail := newNodeIn(t, t.TempDir()), make(chan struct{})
+	defer close(fail)
+	n.wrap = func(fs vfs.FS) vfs.FS { return countedCompactions{stuckCompactions{roomFS{fs, &free}, fail}, &begun} }
+	n.open()
+	for i := range 50 {
+		n.decide(10*i, 10*i+10)
+		must(t, n.FlushTables())
+	}
+	for begun.Load() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	time.Sleep(100 * time.Millisecond) // enough for another to begin
+	if begun.Load() > 1 {
+		t.Errorf("%d compactions share the room for one", begun.Load())
+	}
+}
+
 // What was just written is read back from a cache, of the kernel or of the device.
 func TestADiskThatFailsEveryReadOfItsMediumCondemnsNoStore(t *testing.T) {
 	n := agedNode(t)
