@@ -14,7 +14,11 @@ counted as cut if it lost one packet. No deadline was judged from a stall of the
 - A run whose recorder stalled, ran out of files or left requests unsent is *inconclusive*, and exits 4, unless some breach is beyond doubt.
 
 CI lists an inconclusive run in its summary, does not count its job as passed, and does not run it again. Safety, and every deadline away from the stall, still fail it.
+So do a run that was cut short, which has read nothing back, and an unsent request that was owed an answer. A second reader found that these passed,
+as did a wrong answer in one run of many if another stalled and a third ended in an error. With TLS a node that is being removed was excused for the
+whole of its hand-over; it now owes answers up to the last one that shows that it still had its links.
 
-**Tests.** `TestOnlyWhatLeavesNoTimeForAnAnswerExcusesAMajority`, `TestARecorderThatFellShortGivesNoPassAndHidesNoBreach`.
+**Tests.** `TestOnlyWhatLeavesNoTimeForAnAnswerExcusesAMajority`, `TestARecorderThatFellShortGivesNoPassAndHidesNoBreach`,
+`TestCIPassesOverAStallAndTheKnownIssueAndNothingElse`, `TestARemovedNodeMayRefuseOnlyWithTLS`.
 
 **Cost.** A script that runs `verdict chaos` on a busy machine now meets exit 4. Nothing changes in a node.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -246,15 +247,48 @@ func TestARecorderThatFellShortGivesNoPassAndHidesNoBreach(t *testing.T) {
 	}
 }
 
+func TestCIPassesOverAStallAndTheKnownIssueAndNothingElse(t *testing.T) {
+	if _, err := exec.LookPath("bash"); err != nil {
+		t.Skip(err)
+	}
+	const stall, slow, refused = "20 20.3 * stall - -;", "10 40 slow-disk=450/mend-disk a,b,c", "30 30.5 a read 503 -"
+	const broke, inconclusive = "1 of 2 runs broke a promise: [x]", "1 of 2 runs were inconclusive: [x]"
+	said := func(faults, requests string) string {
+		return story{faults: faults, requests: requests}.report(t, 5).String()
+	}
+	stalled, wrong := said("", stall+"1 2 a k=x 201 x"), said("", win+"3 4 b read 200 y")
+	for name, c := range map[string]struct {
+		output, exit string
+		passes       bool
+	}{
+		"a stall":                           {stalled + inconclusive, "4", true},
+		"an impaired majority":              {said(slow, refused) + broke, "3", true},
+		"unsent, with no answer owed":       {said("10 40 kill/start c,d,e", "30 30 a read unsent -") + inconclusive, "4", true},
+		"unsent, with one owed":             {said("", "30 30 a read unsent -") + inconclusive, "4", false},
+		"a run that was cut short":          {(&Report{CutShort: "too many open files"}).String() + inconclusive, "4", false},
+		"a wrong answer beside a known one": {said(slow, refused) + wrong + broke, "3", false},
+		"an error beside a stall":           {stalled + "no node answered", "4", false},
+		"and a wrong answer beside both":    {stalled + wrong + "no node answered", "4", false},
+	} {
+		judged := exec.Command("bash", "../../../.ci/judged", "sh", "-c", `printf %s "$0"; exit $1`, c.output, c.exit)
+		judged.Env = append(os.Environ(), "VERDICT_CI_NOTES=")
+		if out, err := judged.CombinedOutput(); (err == nil) != c.passes {
+			t.Errorf("%s: %v\n%s", name, err, out)
+		}
+	}
+}
+
 func TestARemovedNodeMayRefuseOnlyWithTLS(t *testing.T) {
 	const removal, tls = "10 12 remove/settle a", "0 0 * tls - -;"
 	judgeAll(t, 5, map[string]story{
-		"without TLS":         {removal, "30 30.1 a read 503 -", history.Progress},
-		"with it":             {removal, tls + "30 30.1 a read 503 -", ""},
-		"but not late":        {removal, tls + "30 32.1 a read 503 -", history.Prompt},
-		"nor before its time": {removal, tls + "9 9.1 a read 503 -", history.Progress},
-		"nor may another":     {removal, tls + "30 30.1 b read 503 -", history.Progress},
-		"nor the Go client":   {removal, tls + "30 30.1 * read 503 -", history.Progress},
+		"without TLS":            {removal, "30 30.1 a read 503 -", history.Progress},
+		"with it":                {removal, tls + "30 30.1 a read 503 -", ""},
+		"but not late":           {removal, tls + "30 32.1 a read 503 -", history.Prompt},
+		"nor before its time":    {removal, tls + "9 9.1 a read 503 -", history.Progress},
+		"nor while it is linked": {"10 60 remove/settle a", tls + "30 30.1 a read 503 -; 40 40.1 a read 404 -", history.Progress},
+		"but once it is not":     {"10 60 remove/settle a", tls + "29 29.1 a read 404 -; 30 30.1 a read 503 -", ""},
+		"nor may another":        {removal, tls + "30 30.1 b read 503 -", history.Progress},
+		"nor the Go client":      {removal, tls + "30 30.1 * read 503 -", history.Progress},
 	})
 }
 

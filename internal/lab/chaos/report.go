@@ -59,6 +59,14 @@ func (r *Report) Kept() bool { return len(r.Findings.Broken()) == 0 && r.Doubts(
 // Broke reports whether a promise was broken beyond doubt. A run that is neither that nor a pass is inconclusive.
 func (r *Report) Broke() bool { return len(r.Findings.SurelyBroken()) > 0 }
 
+// OwedAndUnsent counts the requests that were not sent while a sound majority owed an answer, away from any stall.
+func (r *Report) OwedAndUnsent() int {
+	if f := r.Findings[history.Progress]; f != nil {
+		return f.Unsent
+	}
+	return 0
+}
+
 // Doubts says how the recorder fell short, or nothing if it did not.
 func (r *Report) Doubts() string {
 	var doubts []string
@@ -67,6 +75,9 @@ func (r *Report) Doubts() string {
 	}
 	if r.Unsent > 0 {
 		doubts = append(doubts, fmt.Sprintf("%d requests were not sent, for want of connections (share the load among more processes)", r.Unsent))
+	}
+	if owed := r.OwedAndUnsent(); owed > 0 {
+		doubts = append(doubts, fmt.Sprintf("%d of those were owed an answer", owed))
 	}
 	if r.CutShort != "" {
 		doubts = append(doubts, "the run was cut short: "+r.CutShort)

@@ -36,10 +36,10 @@ func run(t *testing.T, cfg chaos.Config) *chaos.Report {
 	return report
 }
 
-// expectAPass fails the test if a promise was broken, and skips it if the run was inconclusive. So call it last.
+// expectAPass fails the test if a promise was broken, and skips it if the machine stalled. So call it last.
 func expectAPass(t *testing.T, report *chaos.Report) {
 	t.Helper()
-	if report.Broke() {
+	if report.Broke() || report.CutShort != "" || report.OwedAndUnsent() > 0 {
 		t.Error(report)
 	} else if !report.Kept() {
 		known.Inconclusive(t, report.Doubts())

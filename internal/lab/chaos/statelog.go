@@ -23,6 +23,8 @@ type stateLog struct {
 	soundOnly bool
 	// tls says that a node which is removed loses its links, and so can only refuse, as a minority does.
 	tls bool
+	// linkedUntil is, for each node, the last time at which an answer of its own shows that it had not lost them.
+	linkedUntil map[int]time.Duration
 
 	mu         sync.Mutex
 	periods    []period
@@ -190,6 +192,7 @@ func (c *stateLog) withDeadlines(end time.Duration, holders []int) *stateLog {
 // reach returns the spans before end in which each node, and the Go client, had to answer or to refuse, for
 // the groups whose seats are among the given holders.
 func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach {
+	linkedUntil := c.linkedUntil
 	c = c.withDeadlines(end, holders)
 	first := c.periods[0].latest()
 	if len(holders) == 0 {
@@ -223,6 +226,9 @@ func (c *stateLog) reach(end time.Duration, holders []int) map[int]history.Reach
 			staying := c.surely(end, func(s situation) bool {
 				return s.faults[node].Role == local.Member || s.faults[node].Role == local.Joining
 			})
+			if last := len(staying) - 1; last >= 0 {
+				staying[last].To = max(staying[last].To, linkedUntil[node])
+			}
 			r.Served, r.Impaired = overlap(r.Served, staying), overlap(r.Impaired, staying)
 		}
 		if node != history.AnyNode {
@@ -316,6 +322,9 @@ func holdersIn(layout *topology.Map) [][]int {
 // judge adds to findings what each cohort's record shows, and returns when the Go client was owed answers.
 func (c *stateLog) judge(cohorts []cohort, end time.Duration, findings history.Findings) (served []history.Span) {
 	for _, cohort := range cohorts {
+		if c.tls {
+			c.linkedUntil = cohort.record.LastUndecided()
+		}
 		reach := c.reach(end, cohort.holders)
 		findings.Add(cohort.record.Check(reach))
 		served = append(served, reach[history.AnyNode].Served...)

@@ -53,16 +53,17 @@ func (s slotCheck) judge(p Promise, kept bool, culprit op) bool {
 		s.found.Kept(p)
 		return true
 	}
-	s.broke(p, culprit, false)
+	s.broke(p, culprit, Breach{})
 	return false
 }
 
-func (s slotCheck) broke(p Promise, culprit op, inDoubt bool) {
+func (s slotCheck) broke(p Promise, culprit op, b Breach) {
 	what := culprit.String()
 	if len(s.ops) > 1 {
 		what += "\nof these requests:\n" + story(s.ops)
 	}
-	s.found.Broke(p, Breach{At: culprit.end, Slot: s.name, What: what, InDoubt: inDoubt})
+	b.At, b.Slot, b.What = culprit.end, s.name, what
+	s.found.Broke(p, b)
 }
 
 // never judges that no request of the slot is wrong.

@@ -177,6 +177,19 @@ func (h *History) Confirmed() []string {
 	return slots
 }
 
+// LastUndecided returns, by node, when the last request began that it answered with "undecided", which takes a majority.
+func (h *History) LastUndecided() map[int]time.Duration {
+	last := map[int]time.Duration{}
+	for _, ops := range h.slots {
+		for _, o := range ops {
+			if o.outcome == Undecided {
+				last[int(o.node)] = max(last[int(o.node)], o.start)
+			}
+		}
+	}
+	return last
+}
+
 // Split divides the record by a number that each slot is given.
 func (h *History) Split(number func(slot string) int) map[int]*History {
 	parts := map[int]*History{}

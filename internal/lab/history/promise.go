@@ -70,6 +70,8 @@ type Breach struct {
 	What string        `json:"what"`
 	// InDoubt says that the recorder may be to blame: it stalled then, or did not send the request.
 	InDoubt bool `json:"in_doubt,omitempty"`
+	// Unsent says that no stall explains it, and it is in doubt only because the request was not sent.
+	Unsent bool `json:"unsent,omitempty"`
 }
 
 // Finding is what a run shows about one promise. A promise that was never
@@ -78,6 +80,7 @@ type Finding struct {
 	Tested   int      `json:"tested"`
 	Broken   int      `json:"broken"`
 	InDoubt  int      `json:"in_doubt,omitempty"` // how many of the breaches are
+	Unsent   int      `json:"unsent,omitempty"`   // and how many of those
 	Earliest []Breach `json:"earliest,omitempty"`
 }
 
@@ -117,6 +120,9 @@ func (f Findings) Broke(p Promise, b Breach) {
 	if b.InDoubt {
 		one.InDoubt = 1
 	}
+	if b.Unsent {
+		one.Unsent = 1
+	}
 	f.of(p).add(one)
 }
 
@@ -141,6 +147,7 @@ func (f *Finding) add(other *Finding) {
 	f.Tested += other.Tested
 	f.Broken += other.Broken
 	f.InDoubt += other.InDoubt
+	f.Unsent += other.Unsent
 	f.Earliest = append(f.Earliest, other.Earliest...)
 	slices.SortStableFunc(f.Earliest, func(a, b Breach) int { return cmp.Compare(a.At, b.At) })
 	f.Earliest = f.Earliest[:min(len(f.Earliest), breachesKept)]

@@ -112,7 +112,7 @@ func (s slotCheck) deadlines(o op, r Reach) (broken []Promise) {
 		spans = meeting(spans, o)
 		if tested, kept = rule(o, spans); !kept {
 			_, keptButForStalls := rule(o, without(spans, r.Stalls))
-			s.broke(p, o, keptButForStalls || o.outcome == Unsent)
+			s.broke(p, o, Breach{InDoubt: keptButForStalls || o.outcome == Unsent, Unsent: !keptButForStalls && o.outcome == Unsent})
 			broken = append(broken, p)
 		} else if tested {
 			s.found.Kept(p)
