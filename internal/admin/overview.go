@@ -329,6 +329,10 @@ func (a assessment) health(voters int) Health {
 // credit adds a replica to its node's figures. voters is the most that any other replica of the group reaches.
 func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
 	if r.State == node.Retired {
+		if g.Health == Stopped { // it may be waiting for this disk to be copied
+			n.CanStop = false
+			n.WouldStop++
+		}
 		return
 	}
 	n.Replicas++

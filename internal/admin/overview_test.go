@@ -152,3 +152,18 @@ func TestTheCuresOfAGroupInDoubtComeBeforeAnyOtherTrouble(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
+	c := admintest.New(t, 3, 2)
+	var err error
+	if c.Map, err = c.Map.Begin(topology.Change{Remove: "n3", Add: topology.Node{Name: "n4", Address: "new:1"}}); err != nil {
+		t.Fatal(err)
+	}
+	c.Reports[4] = admin.NodeReport{Status: node.Status{Replicas: []node.ReplicaStatus{
+		{Group: 0, Term: 1, State: node.Behind}, {Group: 1, Term: 1, State: node.Behind},
+	}}}
+	c.Edit(3, func(s *node.ReplicaStatus) { s.State = node.Retired })
+	expect(t, c, admin.Fragile, "n1 n2")
+	c.Edit(2, func(s *node.ReplicaStatus) { s.State = node.Unknown })
+	expect(t, c, admin.Stopped, "n1 n2 n3 n4")
+}

@@ -113,7 +113,7 @@ func (n Node) condition() string {
 func (n Node) Advice() string {
 	switch {
 	case !n.CanStop:
-		return fmt.Sprintf("No: without %s, %d of its %d groups would have no majority.", n.Name, n.WouldStop, n.Replicas)
+		return fmt.Sprintf("No: without %s, %d of its %d groups would have no majority.", n.Name, n.WouldStop, max(n.Replicas, n.WouldStop))
 	case n.WouldBeFragile > 0:
 		return fmt.Sprintf("Yes, but without %s, one more failure would stop %d of its %d groups.", n.Name, n.WouldBeFragile, n.Replicas)
 	}

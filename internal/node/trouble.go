@@ -318,6 +318,9 @@ func (g *group) explain(c census, m missing) string {
 	case len(c[accepting]) > 0 && len(lost) < majority:
 		return text + "; a loss has been accepted at " + commas(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
+		if len(c[orphaned]) > 0 {
+			text += "; first start or reconnect the old holders of the seats of " + commas(c[orphaned]) + ", whose disks count as lost only while they are away"
+		}
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
 			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
 			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])

@@ -68,7 +68,7 @@ func TestNewHoldersAreNotTakenForLostDisks(t *testing.T) {
 		t.Errorf("with two seats changing hands, it says: %s", s.Trouble)
 	}
 	g.pageFrom(c, replica.PullReply{Standing: replica.Behind})
-	if s, _ := g.status(); !strings.Contains(s.Trouble, "accept-loss") {
+	if s, _ := g.status(); !strings.Contains(s.Trouble, "accept-loss") || !strings.Contains(s.Trouble, "first start or reconnect the old holders") {
 		t.Errorf("with an old holder gone and a disk lost, it says: %s", s.Trouble)
 	}
 }
