@@ -16,6 +16,8 @@ the same bytes, and meet the same record. They get `503` and the reason, since `
 **Still open.** A store that was made after TLS was turned on lacks that note. If the winner's key begins with the name of an identity and a colon,
 that node tells its retry that it lost (`TestKnownIssueAKeyThatBeginsLikeAnIdentityLosesAtANewNode`). A mark in each record would close this, but
 not for data of 0.1.0, whose nodes could not read it either. A note that the cluster decides would, and was not built.
+The same mark is missing when the identity `billing` proposes the winner's value with the key `7`, after `billing:7` won without TLS. It is told that it
+won, as it was before this fix (`TestKnownIssueAnIdentityInheritsAWinWhoseKeyBeginsWithItsName`).
 
 **Tests.** `TestAWinnersRetryIsNotToldThatItLostAfterTLSIsTurnedOn`, `TestNoOtherIdentityIsToldThatItWonWithTLSOrAfterItIsTurnedOff` and
 `TestARetryOfAWinThatWasImportedWithItsIdentityIsNotToldThatItLost`.

@@ -32,3 +32,19 @@ func TestKnownIssueAKeyThatBeginsLikeAnIdentityLosesAtANewNode(t *testing.T) {
 	}
 	known.Issue(t, broken)
 }
+
+func TestKnownIssueAnIdentityInheritsAWinWhoseKeyBeginsWithItsName(t *testing.T) {
+	l := layOutLocked(t)
+	billing := l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	a := l.members[0]
+	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	l.restart(true)
+
+	var broken error
+	a.as(billing).read("slot").is(200, "v")
+	if got := a.as(billing).propose("slot", "v", "Idempotency-Key: 7"); got.StatusCode == http.StatusCreated {
+		broken = fmt.Errorf("a proposal with another key is told %d too", got.StatusCode)
+	}
+	known.Issue(t, broken)
+}
