@@ -152,9 +152,10 @@ func (w *world) awaitAllBut(away []*machine, help func(*machine)) {
 // awaitReady waits until every member is ready, and every change of members has ended.
 func (w *world) awaitReady() bool {
 	// In these cases docs/failures.md leaves rebooted nodes to the operator: too few disks are
-	// left to outvote a rollback, or the one that they wait for is gone for good.
+	// left to outvote a rollback, or two or more have rebooted and the one that they wait for is gone for good.
 	lossy, _ := w.losses()
-	needsWord := lossy >= w.tolerance() || slices.ContainsFunc(w.machines, func(m *machine) bool { return w.leaving(m) && m.file == nil })
+	rebooted := len(those(w.machines, func(m *machine) bool { return m.harm.rebooted && !m.harm.lossy }))
+	needsWord := lossy >= w.tolerance() || rebooted >= 2 && slices.ContainsFunc(w.machines, func(m *machine) bool { return w.leaving(m) && m.file == nil })
 	var trouble string
 	wasReady := map[*machine]bool{}
 	ready := w.await(100*time.Millisecond, func() bool {
