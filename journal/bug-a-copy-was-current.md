@@ -33,7 +33,9 @@ one that is written over. The time of change would, but `chown` moves it too. So
 - `rsync -a --inplace` followed by `chown -R`, as Kubernetes does to each volume, looked like `chown` alone. A clean stop now renames the seal.
   `TestAfterACleanStopNoRestoreInPlacePasses`.
 - A cluster that had moved to other directories was rebooted on its originals. The lasting counter now says whether the other directory has voted.
-  `TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory`.
+  `TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory`. At first that also condemned a directory which had been renamed, if one
+  of two counters had missed a start since. A counter that names the store's own past now says nothing against it.
+  `TestALastingCounterThatWasLeftBehindSaysNothingAgainstADirectoryThatWasRenamed`.
 
 **Cost.** Up to three more syncs at a start, and 128 KiB. A node that was moved catches up before it votes, and a majority that was moved at once needs
 `accept-loss`. So does a majority whose disks all get other serial numbers, or whose seals are all touched.

@@ -27,7 +27,8 @@ that the search found. `TestACopyLeavesNothingOutThoughTwoSetsOfRecordsShareASke
 
 **Cost.** About 1.2 µs of a node's processor for each decision (`-bench FlatOut`: 10.8 against 9.7), where a node spends about 100 in all as deployed. Each group
 takes 2 KiB more, and each summary 33 bytes. The first start on data of 0.1.0 reads every record, which took 1.2 s for a million in memory. While a source
-is still of 0.1.0, each probe of a group that has been written leads to a fetch.
+is still of 0.1.0, each probe of a group that has been written leads to a fetch. Such a source also sends one page, of up to 256 records, that may not be
+needed: once for each group, if the caller has no cursor, or one from before the source went back to that release.
 
 **What it rests on.** A record's own hash still has 128 bits. Two single records with one hash would take some 2^64 runs of SHA-256, or 2^60 for
 hashes so near that their streams in the set hash overlap. The user of those would have to place them as above.

@@ -205,3 +205,32 @@ func TestACopyIsCheapWithTheFirstReleaseAndCheckedOnceThatIsUpgraded(t *testing.
 	n.pull(source, page.Next)
 	n.expectHeld(sets[0])
 }
+
+// Neither a check nor an origin guards such a caller, so the digests must.
+func TestACallerOfTheFirstReleaseIsSentAllOfAnotherHistoryOfTheSameLength(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	var cursor replica.Cursor
+	pull := func() {
+		var page replica.Changes
+		for pages := 0; !page.End; cursor = page.Next {
+			if pages++; pages > enoughPages {
+				t.Fatal("the copy does not end")
+			}
+			summary := n.Group(0).Summary(cursor, false)
+			if cursor == "" {
+				summary = summary[:len(summary)-1-iblt.CheckBytes]
+			}
+			var err error
+			page, err = source.Group(0).Changes(cursor, summary, false)
+			must(t, err)
+			n.merge(0, page.Entries...)
+		}
+	}
+	source.decide(0, 10)
+	backup := source.backup()
+	source.decide(10, 700)
+	pull()
+	source.swap(backup).open().decide(1000, 1690) // more than a sketch tells
+	pull()
+	n.expectDecided(1000, 1690)
+}

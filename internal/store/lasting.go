@@ -85,18 +85,19 @@ func readLastingCounter(opts Options) (*lastingCounter, error) {
 }
 
 // signOfLoss says what shows that a store lacks commits, if anything does.
-func (c *lastingCounter) signOfLoss(p position, blank bool) string {
+func (c *lastingCounter) signOfLoss(p position, past *ancestry, blank bool) string {
 	for _, path := range c.paths {
 		found := c.found[path]
 		if found == nil {
 			continue
 		}
 		// A copy that was started in another directory says nothing against this one, unless it came to vote.
+		// Nor does this store's own past under another name, in a counter that some later start did not use.
 		here, same := found.dataDir == c.own.dataDir, found.lineage == p.lineage
 		switch short := (here || same) && p.flushes < found.flushes; {
 		case blank && (short || !here):
 			return fmt.Sprintf("it is empty, and %s shows that this node has run before: check --data, and that its volume is mounted", path)
-		case !here && !same && found.boot == hasVoted:
+		case !here && !same && found.boot == hasVoted && !past.includes(found.stamp):
 			return fmt.Sprintf("%s shows that this node has since voted in another directory: check --data", path)
 		case short:
 			return fmt.Sprintf("it ends at flush %d, and %s says %d", p.flushes, path, found.flushes)

@@ -191,6 +191,21 @@ func TestAnOriginalIsBehindOnceItsCopyHasVotedInAnotherDirectory(t *testing.T) {
 	openIn("second").expectEvidence(0, replica.Behind)
 }
 
+func TestALastingCounterThatWasLeftBehindSaysNothingAgainstADirectoryThatWasRenamed(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	home, shared := t.TempDir(), t.TempDir()
+	openIn := func(dir string, stateDirs ...string) *node {
+		m.opts.Dir, m.opts.StateDirs = filepath.Join(m.base, dir), stateDirs
+		return m.open()
+	}
+	m.stop()
+	openIn("live/data", home, shared).stop()
+	m.sh("mv live/data moved")
+	openIn("moved", shared).expectEvidence(0, replica.Current)
+	m.stop()
+	openIn("moved", home, shared).expectEvidence(0, replica.Current)
+}
+
 func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
