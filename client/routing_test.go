@@ -156,7 +156,7 @@ func TestAListingNeverComesFromAnotherCluster(t *testing.T) {
 			page, err := c.ListPage(within(t, 200*time.Millisecond), query)
 			if err == nil {
 				t.Fatalf("after %s of its own cluster, the client passed on the other's page: %v", name, page)
-			} else if strings.Contains(err.Error(), "it belongs to cluster") {
+			} else if strings.Contains(err.Error(), "belongs to cluster") { // as Unavailable or, once it has tried again, as Invalid
 				return nil
 			}
 			return err
