@@ -76,6 +76,9 @@ func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind 
 // tick. The group must be entered.
 func (g *group) tick(now time.Time) (next time.Duration) {
 	c, header := &g.copying, g.replica.Header()
+	if g.salvaged.Load() || g.retiredWhole() {
+		g.replica.EndSalvage()
+	}
 	if g.replica.Retired() {
 		g.stopFetching()
 		return idleTick
@@ -102,9 +105,6 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
 	g.replica.SetHeirs(g.heirs(now))
-	if g.salvaged.Load() {
-		g.replica.EndSalvage()
-	}
 	g.replica.Settle()
 	return next
 }

@@ -132,3 +132,57 @@ func TestALossCanBeAcceptedWithoutANewcomerThatWasRemovedAfterItsClaim(t *testin
 	})
 	c.challenge(4, "s", 20)
 }
+
+// The last copy is in the old holder's damaged files. It has retired, so it pulls no page that could tell it of the loss.
+func TestARetiredHolderSalvagesItsDamagedFilesForAnAcceptedLoss(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	for _, m := range c.members[:3] {
+		m.file = m.Map()
+	}
+	c.stop(0, 1, 2)
+	c.loseManifests(0)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(3, 0)
+	c.eventually(func() error {
+		if s, _ := c.members[0].Replicas().StatusOf(0); s.State != node.Retired {
+			return errors.New("the old holder has not heard of the claim")
+		}
+		return nil
+	})
+	c.start(1, 2)
+	c.acceptLossAtTheRest()
+	c.challenge(3, "s", 20)
+}
+
+// The old holder caught up long ago, and nobody has removed its damaged files.
+func TestAnAcceptedLossDoesNotWaitForTheOldDamagedFilesOfARetiredHolder(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.stop(0, 1)
+	c.loseManifests(0)
+	stallOld, stallOther := c.stallable(0), c.stallable(1)
+	c.start(0, 1)
+	c.claimAndStop(stallOld, stallOther)
+	c.members[1].file, c.members[2].file = c.members[1].Map(), c.members[2].Map()
+	c.stop(1, 2)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(1, 2, 3)
+	c.acceptLossAtTheRest()
+	c.challenge(3, "s", 20)
+}
+
+// acceptLossAtTheRest gives the word, naming nobody, at every node but the first until they are ready.
+func (c *cluster) acceptLossAtTheRest() {
+	c.t.Helper()
+	c.eventually(func() error {
+		var waits []error
+		for _, m := range c.members[1:] {
+			m.Replicas().AcceptLoss(nil)
+			waits = append(waits, m.Replicas().Ready())
+		}
+		return errors.Join(waits...)
+	})
+}

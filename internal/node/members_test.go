@@ -451,6 +451,10 @@ func stopAfterTheClaim(t *testing.T) *cluster {
 	c := newCluster(t, 3, 1)
 	stallOld, stallOther := c.stallable(0), c.stallable(1)
 	c.start(0, 1, 2)
+	return c.claimAndStop(stallOld, stallOther)
+}
+
+func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)

@@ -272,8 +272,17 @@ func (g *group) needsSalvage() bool {
 	if g.replica.Voting() {
 		return false
 	}
+	if g.replica.Retired() {
+		return !g.retiredWhole() // it pulls no pages, so it cannot tell whether an accepted loss waits for it
+	}
 	header, reach := g.replica.Header(), g.census()
 	return len(reach[accepting]) > 0 || g.state() == Behind && len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
+}
+
+// retiredWhole reports whether the replica voted until its seat was claimed. Like a voter, it has no need of damaged files.
+func (g *group) retiredWhole() bool {
+	header := g.replica.Header()
+	return g.replica.Retired() && stateOf(header.Joined, header.Standing) == Voting
 }
 
 // makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them.

@@ -112,3 +112,15 @@ func TestTheCheckerExitsAsPromised(t *testing.T) {
 	c.expect(4, "check", "--replicas=5", "--proposers=3", "--crashes=2", "--budget=100ms")
 	c.expect(2, "check", "--stateless", "--certificate=proof")
 }
+
+// What a node does with the names is tested in internal/node, which can stop a seat in the middle of a hand-over.
+func TestAVouchTellsTheNodeWhichOtherDisksItCovers(t *testing.T) {
+	t.Parallel()
+	c := found(t, "abc")
+	c.start("abc")
+	c.awaitAllWell()
+	c.expect(0, "node", "vouch", "--yes", "--endpoints", c.addresses['a'], "--also", "b", "--also", "#7")
+	c.eventually("the node logs both names", func() bool {
+		return strings.Contains(c.read("log"), `also="[b #7]"`) || strings.Contains(c.read("log"), `"also":["b","#7"]`)
+	})
+}

@@ -1,0 +1,13 @@
+# An accepted loss waited for ever for an old holder with damaged files
+
+**How it showed.** A seat was changing hands, its old holder had damaged files, and the other disks were lost. `accept-loss` never took
+effect. The `503` advised stopping the old holder, which would have given up decisions that were whole in those files.
+
+**Cause.** An accepted loss waits until each source has read its damaged files. A node read them only once a page told it of the loss,
+and a replica whose seat has been claimed pulls no pages. Nor did it ever say that its salvage had ended.
+
+**Fix.** Such a replica salvages unasked, and says when it has (`node/repair.go`). If it voted until the claim it needs no salvage, like any voter.
+
+**Tests.** `TestARetiredHolderSalvagesItsDamagedFilesForAnAcceptedLoss`, `TestAnAcceptedLossDoesNotWaitForTheOldDamagedFilesOfARetiredHolder`.
+
+**Cost.** A node that loses a seat before it has caught up reads its damaged files, though nobody may need them.
