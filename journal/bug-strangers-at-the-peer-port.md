@@ -10,9 +10,11 @@ equally far, is greatest (`peer/strangers.go`). By age alone, a fast flood would
 Strangers get an eighth of the descriptors at most.
 
 A sibling took a node past 1 GiB: a node's own certificate, which it shows to anybody, followed by a huge one and no signature.
-The watch on memory cannot close these connections, so only 64 may be between certificate and signature.
+The watch on memory cannot close these connections, so only 64 may be between certificate and signature. On a busy
+machine that attack still reached 1,387 MiB, since parses that were preempted counted nowhere. So only 16 are parsed at once.
 
 **Test.** `TestANodeConnectsThroughACrowdOfStrangersThatIsKeptFull`, `TestAFloodDisplacesItsOwnConnections`,
+`TestOnlyAFewStrangersAreParsedAtOnce`,
 `TestStrangersAtBothPortsLeaveANodeWithFewFilesVoting`, and the attack "at the peer port" in `TestNoClientTakesANodePastOneGiB`.
 
 **Cost.** A stranger that dials again at once now keeps the node accepting, which takes processor time.

@@ -35,6 +35,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
 	} else {
 		own := &config.Certificates[0]
+		beneath.turns = c.stranger.all.turns
 		beneath.room, config.Certificates = maxClientHello, nil
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // called once the hello is accepted
 			beneath.room += access.MaxHandshakeBytes - maxClientHello
@@ -44,6 +45,8 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		verify := config.VerifyConnection
 		config.VerifyConnection = func(state tls.ConnectionState) error { // called before the signature is read
 			c.stranger.reach(claiming)
+			beneath.endTurn()
+			beneath.turns = nil // maxClaiming bounds it from here on
 			return verify(state)
 		}
 	}
@@ -51,6 +54,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 	stream := side(beneath, config)
 	err := stream.Handshake()
 	beneath.done = true
+	beneath.endTurn()
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		return errMixed
 	} else if _, broken := errors.AsType[net.Error](err); broken || errors.Is(err, io.EOF) {
@@ -64,11 +68,28 @@ func (n *Network) secure(c *conn, dialled bool) error {
 	return nil
 }
 
-// handshakeConn bounds what is read until the handshake is done.
+// handshakeConn bounds what is read until the handshake is done, and how many strangers' bytes are parsed at once.
 type handshakeConn struct {
 	net.Conn
 	room int
 	done bool
+	// A turn lasts from the arrival of bytes until the handshake next waits for the network.
+	turns   chan struct{}
+	hasTurn bool
+}
+
+func (c *handshakeConn) endTurn() {
+	if c.hasTurn {
+		c.hasTurn = false
+		<-c.turns
+	}
+}
+
+func (c *handshakeConn) Write(b []byte) (int, error) {
+	if !c.done {
+		c.endTurn()
+	}
+	return c.Conn.Write(b)
 }
 
 func (c *handshakeConn) Read(b []byte) (int, error) {
@@ -78,8 +99,12 @@ func (c *handshakeConn) Read(b []byte) (int, error) {
 	if c.room == 0 {
 		return 0, errors.New("the handshake is too large")
 	}
+	c.endTurn()
 	n, err := c.Conn.Read(b[:min(len(b), c.room)])
-	c.room -= n
+	if c.room -= n; n > 0 && c.turns != nil {
+		c.turns <- struct{}{}
+		c.hasTurn = true
+	}
 	return n, err
 }
 

@@ -15,10 +15,15 @@ const maxStrangers = 1024
 // Parsed, the certificates that came with it may take over a MiB. A node sends both together.
 const maxClaiming = 64
 
+// maxParsing bounds those whose bytes are being parsed. A parse that is preempted keeps what it has made so far,
+// so on a busy node all of them would hold a MiB before any counted as claiming.
+const maxParsing = 16
+
 // strangers is those connections. When there is no room, a new one displaces another: if it had to wait, silent
 // connections would keep every node out, since a node gives its dial up sooner than they are sent away.
 type strangers struct {
 	places chan struct{} // an element for each, until its descriptor is closed
+	turns  chan struct{} // an element for each that is being parsed
 
 	mu       sync.Mutex
 	arrivals int
@@ -58,7 +63,8 @@ type stranger struct {
 // newStrangers takes at most an eighth of the process's descriptors, since a store that cannot open a file stops
 // the node. Clients leave half of them, or 4,096.
 func newStrangers() *strangers {
-	return &strangers{places: make(chan struct{}, max(1, min(maxStrangers, socket.MakeRoom()/8))), crowds: map[crowdKey]*crowd{}}
+	places := max(1, min(maxStrangers, socket.MakeRoom()/8))
+	return &strangers{places: make(chan struct{}, places), turns: make(chan struct{}, maxParsing), crowds: map[crowdKey]*crowd{}}
 }
 
 // admit makes room for a connection, whose leave must be called. It is for one goroutine.
