@@ -116,6 +116,8 @@ func (g *group) census() census {
 			state = accepting
 		case own && g.heir(), !own && !(g.node.up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
+		case !own && heir && g.dismissed(paxos.Seat(seat), incarnation.Holder):
+			continue // it runs no replica any more, whatever its last page said
 		case !own && s.accepting:
 			state = accepting
 		case heir && inherited: // it counts as the old holder's disk would

@@ -1,0 +1,14 @@
+# A removed newcomer was counted by its last page
+
+**How it showed.** A group that needed a `vouch` said for ever that "the others are catching up", in about one run in
+sixteen.
+
+**Cause.** A newcomer that had copied its seat's old holder was then removed. Its last page still counted as a current
+disk in the explanation, though not in any vote.
+
+**Fix.** A newcomer to which the map gives no part in the seat is left out of the count (`node/trouble.go`).
+
+**Test.** The refusal that `TestKnownIssueARebootNeedsANewcomerThatWasRemovedAfterItsClaim` requires. It meets this case
+only in some runs.
+
+**Cost.** None.
