@@ -181,6 +181,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
+- [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
 
 ## Words
 

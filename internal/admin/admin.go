@@ -270,9 +270,10 @@ func (c *Client) readiest(ctx context.Context, tries map[string]int) (best strin
 		err     error
 	}
 	replies := make(chan reply, len(c.Addresses))
+	asker := *c // these calls outlive this function, and bind may set c.Cluster meanwhile
 	for _, address := range c.Addresses {
 		go func() {
-			_, err := c.call(ctx, http.MethodGet, address, "/readyz", nil)
+			_, err := asker.call(ctx, http.MethodGet, address, "/readyz", nil)
 			replies <- reply{address, err}
 		}()
 	}
