@@ -17,5 +17,4 @@ on a busy machine thousands passed the check together, and took a node to 1,604 
 
 **Cost.** A few atomic operations for each read, and a check of memory for about every twenty requests. The bound for many
 connections together is still the watch on the process, and all reading pauses while that makes room.
-Sixteen health checks without a credential, whose bodies come after a seventeenth request, stall their connection
-(`TestKnownIssueManyHealthChecksWithoutACredentialStallTheirConnection`). To read on would give up the bound, so that stays.
+The limit of 16 at first [stalled health checks](bug-health-checks-stalled.md).

@@ -2,7 +2,7 @@ package server
 
 import (
 	"context"
-	"errors"
+	"encoding/binary"
 	"net"
 	"time"
 
@@ -14,11 +14,8 @@ import (
 
 // meter is called with each piece of input, above any TLS, before net/http has it.
 func (c *servedConn) meter(input []byte) error {
-	if requests := c.frames.count(input); requests > 0 {
+	if c.frames.count(input) > 0 {
 		c.switched.Store(true)
-		if err := c.base.admitRequests(requests); err != nil {
-			return err
-		}
 	}
 	select {
 	case <-c.base.closed: // crypto/tls would go on with what it has buffered
@@ -32,52 +29,27 @@ func (c *servedConn) meter(input []byte) error {
 	return c.base.noteArrival(weight)
 }
 
-// maxStrangerRequests is how many requests an HTTP/2 connection may begin before it has shown a credential, counted
-// from when it was last idle.
-const maxStrangerRequests = 16
-
-var errStrangerHoards = errors.New("the client keeps many requests open, and has shown no credential")
-
-// admitRequests waits while a connection without a credential has begun too many requests. It does not refuse at once,
-// since an honest client may send thousands before the first has reached its handler.
-func (c *conn) admitRequests(requests int) error {
-	if !c.set.guarded || c.identified.Load() || c.unproven.Add(int64(requests)) <= maxStrangerRequests {
-		return nil
-	}
-	for timeout := time.After(requestTimeout); !c.identified.Load() && c.unproven.Load() > maxStrangerRequests; {
-		select {
-		case <-c.proceed:
-		case <-c.closed:
-			return net.ErrClosed
-		case <-timeout:
-			return errStrangerHoards
-		}
-	}
-	return nil
-}
-
-// resumeRequests wakes admitRequests.
-func (c *conn) resumeRequests() {
-	c.unproven.Store(0)
-	select {
-	case c.proceed <- struct{}{}:
-	default:
-	}
-}
-
 const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
+
+const headersFrame, goAwayFrame = 1, 7
+
+// frameHeader begins each frame of HTTP/2.
+type frameHeader [9]byte
+
+func (h *frameHeader) length() int    { return int(h[0])<<16 | int(h[1])<<8 | int(h[2]) }
+func (h *frameHeader) kind() byte     { return h[3] }
+func (h *frameHeader) stream() uint32 { return binary.BigEndian.Uint32(h[5:]) &^ (1 << 31) }
 
 // frameCounter follows the frames of a connection that speaks HTTP/2.
 type frameCounter struct {
 	preface int // how much of it has come, or -1 if something else has
-	header  [9]byte
+	header  frameHeader
 	filled  int // of header
 	rest    int // of the frame's payload
 }
 
 // count returns how many HEADERS frames begin in the next piece of input.
 func (f *frameCounter) count(input []byte) (requests int) {
-	const headersFrame = 1
 	for len(input) > 0 && f.preface >= 0 {
 		var n int
 		switch {
@@ -92,8 +64,8 @@ func (f *frameCounter) count(input []byte) (requests int) {
 		default:
 			n = copy(f.header[f.filled:], input)
 			if f.filled += n; f.filled == len(f.header) {
-				f.filled, f.rest = 0, int(f.header[0])<<16|int(f.header[1])<<8|int(f.header[2])
-				if f.header[3] == headersFrame {
+				f.filled, f.rest = 0, f.header.length()
+				if f.header.kind() == headersFrame {
 					requests++
 				}
 			}
@@ -101,6 +73,11 @@ func (f *frameCounter) count(input []byte) (requests int) {
 		input = input[n:]
 	}
 	return requests
+}
+
+// between reports whether the connection speaks HTTP/2, and its next byte begins a frame.
+func (f *frameCounter) between() bool {
+	return f.preface == len(http2Preface) && f.filled == 0 && f.rest == 0
 }
 
 // recheckPeriod is how often a request that lasts is checked for a client that has gone, or has lost its credential.

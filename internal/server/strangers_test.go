@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
+	health "google.golang.org/grpc/health/grpc_health_v1"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -66,6 +67,62 @@ func TestAConnectionBeginsFewRequestsUntilItHasShownACredential(t *testing.T) {
 	if begun := a.begunInHTTP2(500); begun == 0 || begun > 16 {
 		t.Errorf("a stranger had %d requests begun", begun)
 	}
+}
+
+// healthChecks returns the frames of that many checks: the headers of all, and then the bodies of all.
+func healthChecks(t *testing.T, checks int) (headers, bodies string) {
+	var out, block bytes.Buffer
+	out.WriteString(http2.ClientPreface)
+	frames, fields := http2.NewFramer(&out, nil), hpack.NewEncoder(&block)
+	must(t, frames.WriteSettings())
+	must(t, frames.WriteWindowUpdate(0, 1<<20))
+	for i := range uint32(checks) {
+		block.Reset()
+		for _, f := range [][2]string{{":method", "POST"}, {":scheme", "https"}, {":authority", "verdict"},
+			{":path", "/grpc.health.v1.Health/Check"}, {"content-type", "application/grpc"}} {
+			must(t, fields.WriteField(hpack.HeaderField{Name: f[0], Value: f[1]}))
+		}
+		must(t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1 + 2*i, BlockFragment: block.Bytes(), EndHeaders: true}))
+	}
+	headers = out.String()
+	for i := range uint32(checks) {
+		must(t, frames.WriteData(1+2*i, true, make([]byte, 5)))
+	}
+	return headers, out.String()[len(headers):]
+}
+
+// The bodies for which the first sixteen wait stand behind the headers of those that may not begin yet.
+func TestManyHealthChecksWithoutACredentialAreAllAnswered(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	l.start()
+	for _, checks := range []int{16, 17, 2000} {
+		headers, bodies := healthChecks(t, checks)
+		frames, answers := http2.NewFramer(nil, l.members[0].dial().send(headers+bodies).answers), 0
+		for answers < checks {
+			frame, err := frames.ReadFrame()
+			if err != nil {
+				t.Fatalf("%d of %d checks were answered, and then came %v", answers, checks, err)
+			}
+			if data, ok := frame.(*http2.DataFrame); ok && len(data.Data()) > 0 {
+				answers++
+			}
+		}
+	}
+
+	checker := health.NewHealthClient(l.members[0].dialSecureGRPC())
+	var checks sync.WaitGroup
+	for range 200 {
+		checks.Go(func() {
+			for range 5 {
+				if _, err := checker.Check(t.Context(), &health.HealthCheckRequest{}); err != nil {
+					t.Error("gRPC's own client:", err)
+					return
+				}
+			}
+		})
+	}
+	checks.Wait()
 }
 
 func grpcInHTTP1(method string, in proto.Message) string {
