@@ -43,3 +43,27 @@ func TestOnlyAFewLargeHandshakesAreParsedAtOnce(t *testing.T) {
 		expect(maxParsing+2, "with one of the usual size")
 	})
 }
+
+func TestAClientThatDoesNotReadHoldsNoPlaceForParsing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set := newConnSet(slog.New(slog.DiscardHandler))
+		set.memoryIsShort = func() bool { return false }
+		defer set.closeAll()
+		var parsed atomic.Int64
+		for range 100 {
+			near, far := net.Pipe()
+			c := set.add(near)
+			c.handshaking = true
+			go func() { far.Write(make([]byte, largeHandshake+1)) }()
+			go func() {
+				if _, err := c.Read(make([]byte, 2*largeHandshake)); err == nil {
+					parsed.Add(1)
+					c.Write([]byte("an alert, which is never taken"))
+				}
+			}()
+		}
+		if synctest.Wait(); parsed.Load() != 100 {
+			t.Errorf("only %d of 100 handshakes have been parsed", parsed.Load())
+		}
+	})
+}

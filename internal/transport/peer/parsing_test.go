@@ -31,3 +31,33 @@ func TestOnlyAFewStrangersAreParsedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAStrangerThatIsClosedWaitsForNoTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, stopping := newStrangers(), make(chan struct{})
+		for range maxParsing {
+			all.turns <- struct{}{}
+		}
+		var left atomic.Int64
+		for range 2 {
+			near, far := net.Pipe()
+			s := all.admit(near)
+			go far.Write([]byte("hello"))
+			go func() {
+				c := &handshakeConn{Conn: near, room: maxClientHello, turns: all.turns, displaced: s.displaced, stopping: stopping}
+				if n, err := c.Read(make([]byte, 5)); n == 0 && err != nil {
+					left.Add(1)
+				}
+			}()
+		}
+		synctest.Wait()
+		all.displace(func(*stranger) bool { return true })
+		if synctest.Wait(); left.Load() != 1 {
+			t.Errorf("%d have left once one was displaced", left.Load())
+		}
+		close(stopping)
+		if synctest.Wait(); left.Load() != 2 {
+			t.Errorf("%d of 2 have left once the node stops", left.Load())
+		}
+	})
+}

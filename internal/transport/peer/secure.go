@@ -35,7 +35,7 @@ func (n *Network) secure(c *conn, dialled bool) error {
 		config.ServerName, side = fmt.Sprintf(diallerName, n.config.Self), tls.Client
 	} else {
 		own := &config.Certificates[0]
-		beneath.turns = c.stranger.all.turns
+		beneath.turns, beneath.displaced, beneath.stopping = c.stranger.all.turns, c.stranger.displaced, n.ctx.Done()
 		beneath.room, config.Certificates = maxClientHello, nil
 		config.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { // called once the hello is accepted
 			beneath.room += access.MaxHandshakeBytes - maxClientHello
@@ -76,6 +76,8 @@ type handshakeConn struct {
 	// A turn lasts from the arrival of bytes until the handshake next waits for the network.
 	turns   chan struct{}
 	hasTurn bool
+	// Either ends the wait for a turn. A newcomer is not accepted until the one that it displaces has left.
+	displaced, stopping <-chan struct{}
 }
 
 func (c *handshakeConn) endTurn() {
@@ -102,8 +104,14 @@ func (c *handshakeConn) Read(b []byte) (int, error) {
 	c.endTurn()
 	n, err := c.Conn.Read(b[:min(len(b), c.room)])
 	if c.room -= n; n > 0 && c.turns != nil {
-		c.turns <- struct{}{}
-		c.hasTurn = true
+		select {
+		case c.turns <- struct{}{}:
+			c.hasTurn = true
+		case <-c.displaced:
+			return 0, net.ErrClosed
+		case <-c.stopping:
+			return 0, net.ErrClosed
+		}
 	}
 	return n, err
 }

@@ -58,6 +58,8 @@ type stranger struct {
 	tcp     net.Conn
 	arrival int
 	crowd   *crowd // nil once it has been displaced
+
+	displaced chan struct{}
 }
 
 // newStrangers takes at most an eighth of the process's descriptors, since a store that cannot open a file stops
@@ -79,7 +81,7 @@ func (all *strangers) admit(tcp net.Conn) *stranger {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	all.arrivals++
-	s := &stranger{all: all, tcp: tcp, arrival: all.arrivals}
+	s := &stranger{all: all, tcp: tcp, arrival: all.arrivals, displaced: make(chan struct{})}
 	s.join(crowdKey{host, silent})
 	all.waiting = append(all.waiting, s)
 	return s
@@ -101,6 +103,7 @@ func (all *strangers) displace(among func(*stranger) bool) {
 	}
 	all.mu.Unlock()
 	if chosen != nil {
+		close(chosen.displaced)
 		chosen.tcp.Close()
 	}
 }
