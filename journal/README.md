@@ -182,6 +182,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
+- [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
 - [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
 

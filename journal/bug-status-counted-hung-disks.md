@@ -15,8 +15,7 @@ and for a node that is the only one to reach a majority. New holders count as lo
 `internal/node/trouble_test.go`, and `TestHungDisksLetNoThirdNodeStop` with the three after it.
 
 **Cost.** Four small messages a second to each neighbour, from a node in trouble only. `--can-stop` says no more often during a change of members.
-A disk counts as hung only once a flush or a read has waited for 2 s, so that of an idle node is not noticed until it is used.
 
 **Found by a second reader.** `--can-stop` let an old holder go while its group was stopped and waiting to copy it
 (`TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk`). The advice to accept a loss counted old holders that were only away as lost disks, and
-did not say to bring them back first (`TestNewHoldersAreNotTakenForLostDisks`). The idle disk, and `/readyz` while reads hang, are known issues.
+did not say to bring them back first (`TestNewHoldersAreNotTakenForLostDisks`). [An idle disk](bug-idle-disk-counted.md) has an entry of its own.

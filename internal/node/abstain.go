@@ -2,10 +2,13 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -13,6 +16,8 @@ import (
 // none, so its last answer stands. Either would be counted towards a majority that does not exist. Such a node
 // therefore tells its neighbours that it abstains, for as long as it does. A healthy cluster sends nothing.
 // Only the status rests on this, and no answer.
+//
+// An idle node would not notice that its disk had hung or filled, so it probes the disk once a second.
 
 const (
 	// hungDisk is longer than any flush or read that a caller still waits for.
@@ -20,6 +25,8 @@ const (
 	// abstainInterval is how often a node says that it abstains, and abstentionLasts how long that is believed.
 	abstainInterval = 250 * time.Millisecond
 	abstentionLasts = 4 * abstainInterval
+	// diskProbeInterval is the pause between two probes of a disk that is well.
+	diskProbeInterval = time.Second
 
 	topicAbstains = "abstains"
 )
@@ -64,12 +71,56 @@ func (n *Node) abstains(id uint32) bool {
 		return time.Since(n.abstentions.of(id).at) < abstentionLasts
 	}
 	h := n.replicas.host.Load()
-	return h == nil || h.flusher.full.Load() || h.hung()
+	return h == nil || h.full() || h.hung()
 }
 
-// hung reports whether the disk has long left a flush, or the reads of records, unanswered.
+// full reports whether the disk has no room for a vote.
+func (h *host) full() bool { return h.flusher.full.Load() || h.probe.full.Load() }
+
+// hung reports whether the disk has long left a flush, the reads of records or a probe unanswered.
 func (h *host) hung() bool {
-	return max(h.flusher.running(), h.records.stuckFor()) > hungDisk && !h.flusher.full.Load()
+	return max(h.flusher.running(), h.records.stuckFor(), h.probing()) > hungDisk && !h.full()
+}
+
+// diskProbe is what probeDisk has found.
+type diskProbe struct {
+	// began is when the call began that has yet to succeed, as a time since host.began, or 0 if there is none.
+	began atomic.Int64
+	full  atomic.Bool
+}
+
+// probing returns how long the disk has left a probe unanswered, or has failed it.
+func (h *host) probing() time.Duration {
+	if began := time.Duration(h.probe.began.Load()); began != 0 {
+		return time.Since(h.began) - began
+	}
+	return 0
+}
+
+// probeDisk reads the disk until ctx ends, and writes to it as well while nothing else does.
+func (h *host) probeDisk(ctx context.Context) {
+	probe := h.store.NewProbe()
+	defer probe.Close()
+	pass := func(call func() error) {
+		h.probe.began.Store(int64(time.Since(h.began)))
+		defer h.probe.began.Store(0)
+		for logged := false; ; {
+			err := call()
+			if h.probe.full.Store(errors.Is(err, store.ErrFull)); err == nil || !sleep(ctx, fullRetry) {
+				return
+			}
+			if !logged {
+				h.node.log.Warn("a probe of the disk failed; this node counts as no voter for as long as that goes on", "error", err)
+				logged = true
+			}
+		}
+	}
+	for sleep(ctx, diskProbeInterval) {
+		if h.flusher.idleFor() > diskProbeInterval/2 {
+			pass(probe.Write)
+		}
+		pass(probe.Read)
+	}
 }
 
 // announceAbstention tells the neighbours whenever this node abstains, until ctx ends.

@@ -3,7 +3,6 @@
 package node_test
 
 import (
-	"context"
 	"errors"
 	"testing"
 	"time"
@@ -55,46 +54,5 @@ func TestKnownIssueRebootedNodesWaitForAStoreThatIsSlowToOpen(t *testing.T) {
 	}
 	mend()
 	c.challenge(2, "slot/", 50)
-	known.Issue(t, broken)
-}
-
-func TestKnownIssueADiskThatHangsWhileIdleCountsAsAVoter(t *testing.T) {
-	c := newCluster(t, 3, 1)
-	stall := c.stallable(0)
-	c.start(c.all()...)
-	c.ready(c.all()...)
-	c.gauge("verdict_spare_voters", 1, c.all()...)
-	time.Sleep(2 * time.Second) // for the flushes of the start to end
-	mend := stall()
-	defer mend()
-	time.Sleep(4 * time.Second)
-	var broken error
-	if s, _ := c.members[1].Replicas().StatusOf(0); s.Voters == 3 && c.members[0].Replicas().Ready() == nil {
-		c.stop(2)
-		if got := c.do(1, propose("fresh", "key", "value")); got.Outcome != node.Unavailable {
-			t.Fatalf("one disk decided: %+v", got)
-		}
-		broken = errors.New("a disk had hung for four seconds, all three were said to vote, and stopping one stopped the group")
-	}
-	mend()
-	c.ready(0, 1)
-	known.Race(t, broken)
-}
-
-func TestKnownIssueANodeWhoseReadsHangStaysReady(t *testing.T) {
-	const slots = 1000
-	c := startCluster(t, 3, 1)
-	c.decide(0, "slot/", slots)
-	c.holds(slots, 0)
-	hung, mend := context.WithCancel(t.Context())
-	defer mend()
-	c.restartWithBadReads(0, func() error { <-hung.Done(); return nil })
-	c.ready(0)
-	each("slot/", slots, func(slot string) { c.expect(0, read(slot), node.Decided, slot) })
-	c.gauge("verdict_spare_voters", 0, c.all()...)
-	var broken error
-	if c.members[0].Replicas().Ready() == nil {
-		broken = errors.New("no node can be spared, and the one whose reads hang says that it is ready")
-	}
 	known.Issue(t, broken)
 }

@@ -34,6 +34,7 @@ type flusher struct {
 	// began is when the flush in progress began, as a time since host.began, or 0 if there is none. took is how
 	// long the last one took.
 	began, took atomic.Int64
+	wrote       atomic.Int64 // when the last one ended, likewise
 	ended       atomic.Int64 // flushes so far, empty ones included
 
 	flushing sync.Mutex // held throughout a flush, except while it waits for room
@@ -94,6 +95,14 @@ func (f *flusher) running() time.Duration {
 		return time.Since(f.host.began) - began
 	}
 	return 0
+}
+
+// idleFor returns how long ago the last flush ended, or 0 if one is in progress.
+func (f *flusher) idleFor() time.Duration {
+	if f.began.Load() != 0 {
+		return 0
+	}
+	return time.Since(f.host.began) - time.Duration(f.wrote.Load())
 }
 
 // charge counts a message or request that may lead to a write.
@@ -157,6 +166,7 @@ func (f *flusher) flush(ctx context.Context) error {
 	}
 	took := time.Since(f.host.began) - start
 	f.took.Store(int64(took))
+	f.wrote.Store(int64(start + took))
 	f.began.Store(0)
 
 	f.release(groups)

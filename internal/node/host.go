@@ -150,6 +150,7 @@ type host struct {
 	groups  []atomic.Pointer[group] // by group id
 	flusher *flusher
 	repair  *repair
+	probe   diskProbe
 	// records reads the disk for callers, and pages for copying. They are separate so that neither queues behind
 	// the other.
 	records, pages *reader
@@ -266,6 +267,7 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.flusher.run(ctx) })
 	h.tasks.Go(func() { h.repair.run(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
+	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.salvageIfNeeded(ctx) })
 	h.tasks.Go(func() { h.followMap(ctx) })
 	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })

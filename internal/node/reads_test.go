@@ -55,12 +55,13 @@ func TestANodeWhoseReadsHangPassesRequestsOn(t *testing.T) {
 	c.challenge(0, "before/", slots)
 	c.decide(0, "meanwhile/", 100)
 	c.decide(1, "elsewhere/", 100)
-	c.ready(0)
+	c.unready(0, "disk has not answered")
 	if hung.Err() != nil || bad.struck.Load() == 0 {
 		t.Fatalf("%d reads hung, and the wait for the disk ended with: %v", bad.struck.Load(), hung.Err())
 	}
 
 	mend()
+	c.ready(0)
 	c.stop(1, 2)
 	c.challenge(0, "elsewhere/", 100)
 	c.decide(0, "after/", 100)

@@ -69,7 +69,7 @@ func (rs *Replicas) Status() Status {
 	status := Status{Node: rs.node.cfg.Name, DiskFull: rs.noRoom.Load()}
 	h := rs.host.Load()
 	if h != nil {
-		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.flusher.full.Load(), h.hung()
+		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.full(), h.hung()
 		for _, id := range h.spare(rs.node.Map()) {
 			status.Spare += h.store.Group(id).Count()
 		}
@@ -129,7 +129,7 @@ func (g *group) status() (ReplicaStatus, bool) {
 		s.Trouble = "this node's replica has caught up, and has yet to flush that" // a crash now would undo it
 	}
 	s.Repairing = s.State == Voting && !g.isFullCopy(time.Now())
-	if g.host.flusher.full.Load() && !s.InDoubt {
+	if g.host.full() && !s.InDoubt {
 		s.Trouble = "this node's disk is full; it votes again once there is room"
 	}
 	return s, true

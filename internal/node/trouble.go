@@ -23,9 +23,8 @@ func (rs *Replicas) Ready() error {
 	if _, member := rs.node.Map().Node(rs.node.id); !member {
 		return errors.New("this node has been removed from the cluster; stop it for good")
 	}
-	// With only its reads hung, a node still votes on new slots and passes the rest on. It is ready if the others are a majority.
-	if took := h.flusher.running(); took > hungDisk && !h.flusher.full.Load() {
-		return fmt.Errorf("a flush of this node's disk has not ended in %v, so its votes do not count", took.Round(time.Second))
+	if h.hung() {
+		return fmt.Errorf("this node's disk has not answered for over %v, so its votes do not count; check the disk", hungDisk)
 	}
 	replicas := rs.Status().Replicas
 	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk

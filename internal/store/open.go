@@ -154,6 +154,7 @@ const (
 // directory is a node's data directory:
 //
 //	verdict.lock
+//	.probe                                  see probe.go
 //	store-v4-CLUSTER-NODE-NAME/             the live database
 //	new.store-v4-CLUSTER-NODE-NAME/         one that is being built
 //	damaged-N.store-v4-CLUSTER-NODE-NAME/   files set aside, for an operator to remove

@@ -178,10 +178,10 @@ type dataFile struct {
 	path string
 }
 
-// dataFiles lists what a stopped node stores, leaving out empty files and the seal, which nothing reads.
+// dataFiles lists what a stopped node stores, leaving out empty files, the seal and the probe, which hold nothing.
 func dataFiles(n *Node) (files []dataFile, err error) {
 	err = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || isSeal(path) {
+		if err != nil || !entry.Type().IsRegular() || isSeal(path) || entry.Name() == ".probe" {
 			return err
 		}
 		info, err := entry.Info()

@@ -157,7 +157,9 @@ func (n *inode) files(path string) (paths []string) {
 		return []string{path}
 	}
 	for _, name := range n.list() {
-		paths = append(paths, n.names[name].files(path+"/"+name)...)
+		if name != ".probe" { // which holds nothing
+			paths = append(paths, n.names[name].files(path+"/"+name)...)
+		}
 	}
 	return paths
 }

@@ -1,0 +1,85 @@
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// diskProbeName is a file in the data directory whose contents mean nothing. Every release overlooks a name with a dot.
+const diskProbeName = ".probe"
+
+// Probe finds out whether the disk still answers. It uses a file of its own, so that no commit waits for it on a
+// slow disk. A failure of that file is only advice, and does not fail the store. It is not safe for concurrent use.
+type Probe struct {
+	store  *Store
+	file   vfs.File // nil until it has been written, and after a failure
+	sector [512]byte
+}
+
+// NewProbe returns a Probe of the store's disk, which the caller must close.
+func (s *Store) NewProbe() *Probe { return &Probe{store: s} }
+
+// Write writes a sector and syncs it. It returns ErrFull if a commit would.
+func (p *Probe) Write() error {
+	if err := p.store.checkRoom(reserveBytes, 0); err != nil {
+		return err
+	}
+	began := time.Now()
+	if err := p.writeSector(); err != nil || time.Since(began) > slowSync {
+		return err
+	}
+	return p.store.syncLog() // a vote needs that very file, and on a quick disk no commit waits long for this
+}
+
+// syncLog syncs the log, unless a commit is about to. A failure is the store's, as in a commit.
+func (s *Store) syncLog() error {
+	if !s.writing.TryLock() {
+		return nil
+	}
+	defer s.writing.Unlock()
+	return s.use(func() error { return s.log.file.SyncData() })
+}
+
+func (p *Probe) writeSector() (err error) {
+	if dir := p.store.dir; p.file == nil {
+		p.file, err = dir.fs.Create(dir.fs.PathJoin(dir.path, diskProbeName), vfs.WriteCategoryUnspecified)
+	}
+	if err == nil {
+		_, err = p.file.WriteAt(p.sector[:], 0)
+	}
+	if err == nil {
+		err = p.file.SyncData()
+	}
+	return p.conclude(err)
+}
+
+// Read reads that sector from the device, and not from the kernel's cache. It writes it first if need be.
+func (p *Probe) Read() error {
+	if p.file == nil {
+		if err := p.writeSector(); err != nil {
+			return err
+		}
+	}
+	dropCached(p.file)
+	_, err := p.file.ReadAt(p.sector[:], 0)
+	return p.conclude(err)
+}
+
+// conclude gives the file up after a failure, since only its own sector may be at fault.
+func (p *Probe) conclude(err error) error {
+	if err == nil {
+		return nil
+	}
+	return explainFull(errors.Join(err, p.Close()))
+}
+
+// Close leaves the file where it is.
+func (p *Probe) Close() error {
+	file := p.file
+	if p.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
