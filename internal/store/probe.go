@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,21 +14,27 @@ const diskProbeName = ".probe"
 // Probe finds out whether the disk still answers. It uses a file of its own, so that no commit waits for it on a
 // slow disk. A failure of that file is only advice, and does not fail the store. It is not safe for concurrent use.
 type Probe struct {
-	store  *Store
-	file   vfs.File // nil until it has been written, and after a failure
-	sector [512]byte
+	store *Store
+	file  vfs.File      // nil until it has been written, and after a failure
+	block [4 << 10]byte // random, and more than a file system keeps with an inode
 }
 
 // NewProbe returns a Probe of the store's disk, which the caller must close.
-func (s *Store) NewProbe() *Probe { return &Probe{store: s} }
+func (s *Store) NewProbe() *Probe {
+	p := &Probe{store: s}
+	for i := range p.block {
+		p.block[i] = byte(rand.Uint32())
+	}
+	return p
+}
 
-// Write writes a sector and syncs it. It returns ErrFull if a commit would.
+// Write writes a block and syncs it. It returns ErrFull if a commit would.
 func (p *Probe) Write() error {
 	if err := p.store.checkRoom(reserveBytes, 0); err != nil {
 		return err
 	}
 	began := time.Now()
-	if err := p.writeSector(); err != nil || time.Since(began) > slowSync {
+	if err := p.writeBlock(); err != nil || time.Since(began) > slowSync {
 		return err
 	}
 	return p.store.syncLog() // a vote needs that very file, and on a quick disk no commit waits long for this
@@ -42,12 +49,12 @@ func (s *Store) syncLog() error {
 	return s.use(func() error { return s.log.file.SyncData() })
 }
 
-func (p *Probe) writeSector() (err error) {
+func (p *Probe) writeBlock() (err error) {
 	if dir := p.store.dir; p.file == nil {
 		p.file, err = dir.fs.Create(dir.fs.PathJoin(dir.path, diskProbeName), vfs.WriteCategoryUnspecified)
 	}
 	if err == nil {
-		_, err = p.file.WriteAt(p.sector[:], 0)
+		_, err = p.file.WriteAt(p.block[:], 0)
 	}
 	if err == nil {
 		err = p.file.SyncData()
@@ -55,15 +62,15 @@ func (p *Probe) writeSector() (err error) {
 	return p.conclude(err)
 }
 
-// Read reads that sector from the device, and not from the kernel's cache. It writes it first if need be.
+// Read reads that block from the device, and not from the kernel's cache. It writes it first if need be.
 func (p *Probe) Read() error {
 	if p.file == nil {
-		if err := p.writeSector(); err != nil {
+		if err := p.writeBlock(); err != nil {
 			return err
 		}
 	}
 	dropCached(p.file)
-	_, err := p.file.ReadAt(p.sector[:], 0)
+	_, err := p.file.ReadAt(p.block[:], 0)
 	return p.conclude(err)
 }
 
