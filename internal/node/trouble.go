@@ -24,7 +24,7 @@ func (rs *Replicas) Ready() error {
 		return errors.New("this node has been removed from the cluster; stop it for good")
 	}
 	if h.hung() {
-		return fmt.Errorf("this node's disk has not answered for over %v, so its votes do not count; check the disk", hungDisk)
+		return fmt.Errorf("this node's disk has not answered a flush or a read for over %v, so its votes do not count", hungDisk)
 	}
 	replicas := rs.Status().Replicas
 	if len(replicas) == 0 { // perhaps only by an old map, such as the one on a restored disk
