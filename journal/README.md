@@ -131,6 +131,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A group that waited after reboots did not say why](bug-waiting-after-reboots.md)
 - [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
 - [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
+- [Calls were given up early, or ended late](bug-one-deadline.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)

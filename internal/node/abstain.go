@@ -15,7 +15,7 @@ import (
 // A node whose disk is full or has hung still answers probes as a voter, and one whose store is closed answers
 // none, so its last answer stands. Either would be counted towards a majority that does not exist. Such a node
 // therefore tells its neighbours that it abstains, for as long as it does. A healthy cluster sends nothing.
-// Only the status rests on this, and no answer.
+// This may change when a call is refused, and never an answer.
 //
 // An idle node would not notice that its disk had hung or filled, so it probes the disk once a second.
 

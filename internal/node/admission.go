@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"runtime"
 	"sync"
-	"time"
 )
 
 // Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
@@ -23,8 +22,9 @@ const (
 	baseCalls = 512
 	// maxCalls is more than the planned peak has in flight when every flush takes 450 ms.
 	maxCalls = 2048
-	// maxQueueWait lets a burst through, and leaves most of Deadline to the replicas.
-	maxQueueWait = 400 * time.Millisecond
+	// maxQueueWait is all that Deadline can spare. A call that was let in later might be given up in the middle of
+	// its round, and an overload would then leave nobody with an answer.
+	maxQueueWait = Deadline - roundLasts
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
 )

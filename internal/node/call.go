@@ -33,8 +33,9 @@ type Request struct {
 	Direct bool
 	// Deadline, unless zero, is when the caller stops waiting. No more is done for it after that.
 	Deadline time.Time
-	// Queued is how long the node has already kept the caller waiting. It counts towards the node's own deadline.
-	Queued time.Duration
+	// Arrived, unless zero, is when the request reached the machine, less the caller's time on the network. The
+	// node's own deadline counts from then.
+	Arrived time.Time
 	// Unread is how long the request has waited in a socket behind others. It counts as waiting for admission.
 	Unread time.Duration
 }
@@ -133,20 +134,25 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 	}
 	c := &call{
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.replicasFor(&req), caller: caller, deadline: req.deadlineFrom(now), direct: req.Direct, done: done,
+		route: n.replicasFor(&req), caller: caller, deadline: req.DeadlineFrom(now), direct: req.Direct, done: done,
 	}
-	c.mayOverrun = req.Queued < overtime && (req.Deadline.IsZero() || req.Deadline.Sub(c.deadline) >= overtime)
+	c.refuseFrom = now.Add(max(req.left(now)-refusalMargin, Patience))
 	c.start(out, maxQueueWait-req.Unread)
 }
 
-// deadlineFrom returns the deadline of a call that begins now. However long the request has queued, it gets at
-// least Patience, which is enough to try one replica.
-func (req *Request) deadlineFrom(now time.Time) time.Time {
-	limit := now.Add(max(Deadline-req.Queued, Patience))
+// DeadlineFrom returns the deadline of a call that begins now. However old the request is, it gets Patience, which
+// is enough to try one replica: it may have waited for a node that stood still, and is owed an answer all the same.
+func (req *Request) DeadlineFrom(now time.Time) time.Time {
+	limit := now.Add(max(req.left(now), Patience))
 	if req.Deadline.IsZero() || req.Deadline.After(limit) {
 		return limit
 	}
 	return req.Deadline
+}
+
+// left returns what remains of Deadline.
+func (req *Request) left(now time.Time) time.Duration {
+	return Deadline - now.Sub(cmp.Or(req.Arrived, now))
 }
 
 // randomKey draws on a generator that the runtime seeds from the system.
@@ -179,16 +185,16 @@ type call struct {
 	caller   context.Context // ends when nobody waits for the result
 	route    topology.Route
 	deadline time.Time
-	queued   *list.Element // guarded by the node's admission
+	// refuseFrom is a little before the node's own deadline. A call that has no majority by then is owed no answer.
+	refuseFrom time.Time
+	queued     *list.Element // guarded by the node's admission
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	admitted bool
-	// mayOverrun is set until the call gets overtime, unless the caller's own limit or its queueing has cut it short.
-	mayOverrun bool
-	attempts   [paxos.MaxSeats]attempt // by seat
-	timer      timer
-	refusal    string // why another node's replica refused, if it said
+	attempts [paxos.MaxSeats]attempt // by seat
+	timer    timer
+	refusal  string // why another node's replica refused, if it said
 }
 
 // attempt is a call's request to one replica.
@@ -279,10 +285,7 @@ func (c *call) advance(out *OutputBatch) {
 		c.mu.Unlock()
 		return
 	}
-	if !now.Before(c.deadline) && c.mayOverrun && c.lostReplica() {
-		c.deadline, c.mayOverrun = c.deadline.Add(overtime), false
-	}
-	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.ctx.Err() == nil
+	wanted := now.Before(c.deadline) && c.caller.Err() == nil && n.ctx.Err() == nil && (now.Before(c.refuseFrom) || !c.inMinority())
 	var next *attempt
 	if wanted && !c.hopeful(now) {
 		next = c.choose(now)
@@ -333,18 +336,6 @@ func (c *call) majorityIsWell() bool {
 	return well >= paxos.Majority(c.route.Size)
 }
 
-// lostReplica reports whether a replica that the group can do without has failed since the call began, or just before.
-func (c *call) lostReplica() bool {
-	links := c.node.peers
-	for seat, s := range c.node.Map().Groups[c.route.Group] {
-		longGone := links.Down(s.Node) && c.attempts[seat].since.IsZero() && time.Since(links.LastUp(s.Node)) > Deadline
-		if !longGone && (c.node.suspects(s.Node) || links.BrokeWithin(s.Node, Deadline)) {
-			return c.majorityIsWell() && c.node.replicas.flushTime() < Patience // a hung disk suspects nobody
-		}
-	}
-	return false
-}
-
 // choose begins an attempt at the first replica that has not been asked and is in reach, if any.
 // Those to be avoided come last, and so do those whose connection broke: a link that keeps breaking would take every turn.
 func (c *call) choose(now time.Time) *attempt {
@@ -369,12 +360,13 @@ func (c *call) choose(now time.Time) *attempt {
 	return nil
 }
 
-// inMinority reports whether this node's links to a majority of the group are down. Another replica may still reach
-// one, and is worth asking. But once others refuse too, asking for a whole crowd only doubles the cost of each refusal.
+// inMinority reports whether this node's links to a majority of the group are down, or lead to disks that cannot vote.
+// Another replica may still reach one, and is worth asking. But once others refuse too, asking for a whole crowd only
+// doubles the cost of each refusal.
 func (c *call) inMinority() bool {
 	reached := 0
 	for _, seat := range c.node.Map().Groups[c.route.Group] {
-		if seat.Node == c.node.id || seat.Moving() || !c.node.peers.Down(seat.Node) {
+		if seat.Moving() || (seat.Node == c.node.id || !c.node.peers.Down(seat.Node)) && !c.node.abstains(seat.Node) {
 			reached++
 		}
 	}
@@ -391,7 +383,9 @@ func (c *call) alone() bool {
 
 // nextLook returns how soon advance may have something to do, and whether any attempt is pending.
 func (c *call) nextLook(now time.Time) (delay time.Duration, pending bool) {
-	delay = c.deadline.Sub(now)
+	if delay = c.deadline.Sub(now); now.Before(c.refuseFrom) {
+		delay = min(delay, c.refuseFrom.Sub(now))
+	}
 	for i := range c.attempts {
 		a := &c.attempts[i]
 		if a.state != waiting {

@@ -52,8 +52,6 @@ func (n *Node) Occupy(places int) (release func()) {
 	}
 }
 
-func (req *Request) DeadlineFrom(now time.Time) time.Time { return req.deadlineFrom(now) }
-
 // SpreadSettlement is the second step of Settle, before which any replica may have failed.
 func (rd *RecordReader) SpreadSettlement(ctx context.Context, slot string, settled paxos.Record) ([]string, error) {
 	return rd.spreadSettlement(ctx, slot, settled)

@@ -131,19 +131,40 @@ func TestACallGetsPastTwoReplicasThatTalkButDoNotAnswerAndNotAtOnce(t *testing.T
 	})
 }
 
-func TestACallUnderWhichAReplicaFailsMayTakeLongerThanTheDeadline(t *testing.T) {
+func TestACallThatHasAMajorityIsNotGivenUpBeforeTheDeadline(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	replicas := c.standInsFor("slot")
 	c.start(outsider)
+	for _, homeFails := range []bool{false, true} {
+		c.eventually(func() error {
+			for _, r := range replicas {
+				r.settle(c, outsider)
+			}
+			if homeFails {
+				replicas[0].frozen.Lock()
+				defer replicas[0].frozen.Unlock()
+			}
+			began := time.Now()
+			if r := c.do(outsider, read("slot")); time.Since(began) < 1850*time.Millisecond {
+				return fmt.Errorf("the call got %+v after %v", r, time.Since(began))
+			}
+			return nil
+		})
+	}
+}
+
+func TestACallWaitsForAPlaceWhileThereIsTimeForItsRound(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	tries := 0
 	c.eventually(func() error {
-		for _, r := range replicas {
-			r.settle(c, outsider)
-		}
-		replicas[0].frozen.Lock()
-		defer replicas[0].frozen.Unlock()
-		began := time.Now()
-		if r := c.do(outsider, read("slot")); time.Since(began) < node.Deadline*7/6 {
-			return fmt.Errorf("the call got %+v after %v", r, time.Since(began))
+		tries++
+		release, req := c.members[0].Occupy(node.MaxCalls), propose(fmt.Sprint("slot/", tries), "key", "value")
+		req.Unread = 450 * time.Millisecond
+		result := c.begin(0, req)
+		time.Sleep(50 * time.Millisecond)
+		release()
+		if r := <-result; r.Outcome != node.Won {
+			return fmt.Errorf("a call that found a place after half a second got %+v", r)
 		}
 		return nil
 	})
@@ -182,10 +203,10 @@ func TestAFrozenHomeIsPassedOverAndIsAskedFirstAgainOnceItIsPrompt(t *testing.T)
 }
 
 func TestACallThatHasQueuedOutsideTheNodeIsGivenUpSooner(t *testing.T) {
-	for queued, want := range map[time.Duration]time.Duration{0: node.Deadline, node.Patience: 2 * node.Patience, time.Minute: node.Patience} {
+	for queued, want := range map[time.Duration]time.Duration{0: node.Deadline, node.Patience: node.Deadline - node.Patience, time.Minute: node.Patience} {
 		req := read("slot")
-		req.Queued = queued
 		now := time.Now()
+		req.Arrived = now.Add(-queued)
 		if got := req.DeadlineFrom(now).Sub(now); got != want {
 			t.Errorf("after queueing for %v, a call is given %v, want %v", queued, got, want)
 		}

@@ -26,15 +26,15 @@ import (
 // replica that drops its round undecided, as a read does that finds no vote, tells the others.
 
 const (
-	// Deadline is when a call is given up. Clients are promised 2 s, and a request
-	// may have queued in the kernel before a node sees it.
-	Deadline = 1500 * time.Millisecond
-	// overtime is added for a call under which a replica has failed, if the rest are a majority. That call is owed
-	// an answer, and its work has begun all over again.
-	overtime = Deadline / 6
-	// Patience is how long a call waits for a node that is not suspected, before it tries the next. It is a third
-	// of Deadline because two replicas of five may have failed, and the third must still have as long.
-	Patience = Deadline / 3
+	// Deadline is when a call is given up, counted from when its request reached the machine. Clients are promised
+	// 2 s, and the rest of that is for delays that the node cannot see. Both phases fit at 450 ms a flush.
+	Deadline = 1850 * time.Millisecond
+	// refusalMargin is how much sooner a call is refused if its group has no majority. Callers then come in crowds,
+	// and spend time on their dials that no node sees.
+	refusalMargin = 350 * time.Millisecond
+	// Patience is how long a call waits for a node that is not suspected, before it tries the next. Two replicas of
+	// five may have failed, and the third must still have time for both phases.
+	Patience = 500 * time.Millisecond
 	// roundLasts is how long a round counts as at work after it has asked this
 	// replica. A phase may wait for the flush in progress, and then for its own.
 	roundLasts = 2 * Patience
@@ -200,7 +200,7 @@ func (g *group) proposes(slot string) bool {
 // expire cancels the requests whose callers were told Unavailable long ago. Until
 // then the round goes on, so that on very slow disks a retry finds it finished.
 func (g *group) expire(slot string, s *openSlot, now time.Time) {
-	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline+overtime })
+	s.parked = slices.DeleteFunc(s.parked, func(p parked) bool { return now.Sub(p.since) >= Deadline })
 	s.asks = slices.DeleteFunc(s.asks, func(id replica.RequestID) bool {
 		a, waiting := g.asks[id]
 		if waiting && now.Sub(a.since) < 2*Deadline {
@@ -283,6 +283,6 @@ func (g *group) rivalAtWork(slot string) bool {
 	silence := time.Since(r.heard)
 	// A round trip this long is a faulty link and not distance. The rival's round would outlast the calls that
 	// wait for it.
-	inTime := g.node.links.RoundTrip(r.node) < Deadline/4
+	inTime := g.node.links.RoundTrip(r.node) < Patience*3/4
 	return inTime && silence < roundLasts && !g.node.suspects(r.node) && !g.node.links.BrokeWithin(r.node, silence)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -27,8 +28,9 @@ const (
 // wait reads until the slot is decided or req.Wait is over. If the first read is refused as overloaded it waits
 // all the same, which costs less than a refusal followed by the caller's retry.
 func (n *Node) wait(ctx context.Context, req Request) Result {
-	end := time.Now().Add(req.Wait)
-	req.Wait = 0
+	end, last := time.Now().Add(req.Wait), req
+	last.Arrived, last.Unread = cmp.Or(req.Arrived, time.Now()).Add(req.Wait), 0
+	req.Wait, last.Wait = 0, 0
 	w := waiter{direct: req.Direct, told: make(chan Result, 1)}
 	if !n.watches.join(req.Slot, w) {
 		return Result{Outcome: Overloaded}
@@ -42,7 +44,7 @@ func (n *Node) wait(ctx context.Context, req Request) Result {
 	case result := <-w.told:
 		return result
 	case <-time.After(time.Until(end)):
-		return n.Do(ctx, req)
+		return n.Do(ctx, last)
 	case <-ctx.Done():
 		return abandoned
 	case <-n.ctx.Done():

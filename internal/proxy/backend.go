@@ -15,18 +15,16 @@ import (
 	"github.com/verdict-project/verdict/internal/transport/stream"
 )
 
-// callTimeout lets the proxy refuse within 2 s, as a node does.
-const callTimeout = 1900 * time.Millisecond
-
 // backend answers one HTTP request through the Go client.
 type backend struct {
 	client   *client.Client
 	stopping context.Context
 	memory   *reservation
+	deadline time.Time // a node's, for all that the request needs besides its wait
 }
 
 func (b backend) ping(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithDeadline(ctx, b.deadline)
 	defer cancel()
 	return b.client.Ping(ctx)
 }
@@ -88,7 +86,7 @@ func (b backend) ask(ctx context.Context, req node.Request) (node.Outcome, []byt
 			return 0, nil, errors.New("the proxy is stopping")
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	ctx, cancel := context.WithDeadline(ctx, b.deadline.Add(req.Wait))
 	defer cancel()
 	if !req.Propose {
 		value, err := b.client.Read(ctx, req.Slot)
@@ -112,7 +110,7 @@ func (b backend) serveListing(w http.ResponseWriter, r *http.Request) {
 	case !b.memory.grow(pageBytes):
 		errBusy.ServeHTTP(w, r)
 	default:
-		ctx, cancel := context.WithTimeout(r.Context(), callTimeout)
+		ctx, cancel := context.WithDeadline(r.Context(), b.deadline)
 		defer cancel()
 		page, err := b.client.ListPage(ctx, q)
 		if err != nil {

@@ -21,11 +21,10 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/server"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 	"github.com/verdict-project/verdict/internal/transport/stream"
@@ -33,7 +32,7 @@ import (
 
 // These limits bound the proxy's memory.
 const (
-	maxConnections = 10_000 // more wait to be accepted
+	maxConnections = 10_000 // more are told 429, since they might wait for ever to be accepted
 
 	// budgetBytes is what all requests together may hold. Beyond it they are told 429.
 	budgetBytes = 256 << 20
@@ -78,18 +77,10 @@ func listenUnix(path string) (net.Listener, error) {
 // Serve answers callers until ctx ends. Calls in progress are then given time to finish.
 func Serve(ctx context.Context, listener net.Listener, c *client.Client) {
 	p := &proxy{overTCP: listener.Addr().Network() == "tcp", backend: backend{client: c, stopping: ctx}}
-	go p.backend.ping(ctx) // so that the first caller finds the client connected
+	go backend{client: c, deadline: time.Now().Add(node.Deadline)}.ping(ctx) // so that the first caller finds the client connected
 	// A caller of HTTP/1.1 dials just when answers are late, and growing the table of descriptors then stalls them all.
 	socket.MakeRoom()
-	server.ServeProxy(ctx, netutil.LimitListener(rawListener{listener}, maxConnections), slog.Default(), p)
-}
-
-// rawListener gives its connections the cheaper system calls of [socket.Wrap], which cannot see through a LimitListener.
-type rawListener struct{ net.Listener }
-
-func (l rawListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	return socket.Wrap(conn), err
+	server.ServeProxy(ctx, listener, maxConnections, slog.Default(), p.serve)
 }
 
 type proxy struct {
@@ -98,12 +89,13 @@ type proxy struct {
 	held    atomic.Int64 // of the budget
 }
 
-func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time) {
 	if problem := p.checkCaller(r); problem != nil {
 		problem.ServeHTTP(w, r)
 		return
 	}
 	b := p.backend
+	b.deadline = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now())
 	w = namingWriter{w, b.client}
 	if problem := b.checkCluster(r); problem != nil {
 		problem.ServeHTTP(w, r)
@@ -118,7 +110,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 {
 		// The end of input looks the same whether the caller has gone, or has closed only its half and wants the answer.
 		ctx := context.WithoutCancel(r.Context())
-		if r.URL.RawQuery != "" { // perhaps a read that waits; any other call ends within callTimeout
+		if r.URL.RawQuery != "" { // perhaps a read that waits; any other call ends by its deadline
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithCancel(ctx)
 			defer cancel()
@@ -130,7 +122,7 @@ func (p *proxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		b.serveListing(w, r)
 		return
 	}
-	server.SlotHandler{Backend: b, Next: http.HandlerFunc(p.serveReady)}.ServeHTTP(w, r)
+	server.SlotHandler{Backend: b, Next: http.HandlerFunc(b.serveReady)}.ServeHTTP(w, r)
 }
 
 // namingWriter names the cluster when an answer's other headers are set, since the client may have chosen it only
@@ -184,12 +176,12 @@ func bodyBytes(r *http.Request) int {
 	return int(min(r.ContentLength, limit))
 }
 
-func (p *proxy) serveReady(w http.ResponseWriter, r *http.Request) {
+func (b backend) serveReady(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path != "/readyz" {
 		server.ErrNoSuchRoute.ServeHTTP(w, r)
 	} else if r.Method != http.MethodGet && r.Method != http.MethodHead {
 		server.RefuseMethod(w, r, "GET, HEAD")
-	} else if err := p.backend.ping(r.Context()); err != nil {
+	} else if err := b.ping(r.Context()); err != nil {
 		server.NotReady.Because("%v", err).ServeHTTP(w, r)
 	} else {
 		w.Header().Set("Cache-Control", "no-store")

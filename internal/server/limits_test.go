@@ -101,7 +101,7 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 	}
 	eventually(t, "the waits are counted", func() bool { return a.reserved() > 3000*(8<<10) })
 	// The proposal queues behind those reads, and on a slow machine may rightly be refused after the queue's
-	// 400 ms. The memory budget refuses at once, and that would be a defect.
+	// wait. The memory budget refuses at once, and that would be a defect.
 	for try := 1; ; try++ {
 		began := time.Now()
 		if got := a.propose("later", large); got.StatusCode != 429 || time.Since(began) < 400*time.Millisecond || try == 5 {

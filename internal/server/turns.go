@@ -1,9 +1,12 @@
 package server
 
 import (
+	"net/http"
 	"runtime"
 	"sync/atomic"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // Go's scheduler has no priorities. After an outage thousands of connections have input at once, and each of their
@@ -48,6 +51,25 @@ func (c *conn) awaitTurn(n int, more bool) {
 		c.unpaid = 0
 	}
 	c.midTurn = more
+}
+
+// arrival returns when a request that has just reached its handler had reached the machine, at the latest. For a
+// distant caller it is earlier still, by the round trips that the caller counts and the node cannot use.
+func (c *conn) arrival(r *http.Request) time.Time {
+	waited, first := time.Duration(c.queued.Swap(0)), !c.used.Swap(true)
+	state := socket.Inspect(c.Conn)
+	if r.ProtoMajor == 1 { // nothing follows such a request until it is answered
+		waited += state.Silence
+	} else {
+		waited += time.Duration(c.backlog.wait.Load())
+	}
+	trips := time.Duration(1)
+	if first && c.set.guarded {
+		trips = 3 // TCP's handshake, that of TLS, and the request
+	} else if first {
+		trips = 2
+	}
+	return time.Now().Add(-waited - trips*state.RoundTrip)
 }
 
 // backlog tells how long a connection's input has waited in the kernel. A socket holds seconds' worth of requests in

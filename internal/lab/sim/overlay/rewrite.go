@@ -35,6 +35,7 @@ var productFolders, testingFolders = []string{"client", "internal"}, []string{"i
 var watched = []string{
 	"replica.Start", "Replica.BeginFlush", "Replica.EndFlush", "Replica.SetUnreachable", "Message.Append",
 	"host.startReplica", "newMemory", "Group.Changes", "Store.SetMeta", "openRollbackCounter", "admission.enter", "newGroup", "processMemoryIsShort",
+	"socket.Inspect",
 }
 
 // Branch is a function's body, or a place that an if, a switch or a select leads to.

@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
 // The checks from inside. They stand where the core trusts the code around it, and so see a
@@ -60,6 +61,8 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 		argument[store.RollbackOptions](args).Boot = m.bootID()
 	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
 		after = func() { *argument[bool](args) = false }
+	case "socket.Inspect": // the kernel's least round trip to a client
+		after = func() { argument[socket.State](args).RoundTrip = 2 * w.setup.Latency }
 	case "admission.enter":
 		p.admission = reflect.ValueOf(args[0]).Elem().Elem()
 	case "Store.SetMeta":

@@ -1,0 +1,51 @@
+package server
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/transport/socket"
+)
+
+func TestARequestsDeadlineCountsItsTimeInTheSocketAndInTheHandshake(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	tcp, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newConnSet(slog.New(slog.DiscardHandler)).add(socket.Wrap(tcp))
+	defer c.Close()
+	const tick = 20 * time.Millisecond // more than one of the kernel's clock
+	age := func(inSocket time.Duration, version int) (counted, most time.Duration) {
+		sent := time.Now()
+		caller.Write([]byte{0})
+		c.Conn.Read(make([]byte, 1))
+		time.Sleep(inSocket)
+		arrived := c.arrival(&http.Request{ProtoMajor: version})
+		return time.Since(arrived), time.Since(sent) + 3*socket.Inspect(c.Conn).RoundTrip + tick
+	}
+
+	c.queued.Store(int64(time.Minute))
+	if counted, _ := age(200*time.Millisecond, 1); counted < time.Minute+200*time.Millisecond-tick {
+		t.Errorf("the first request is %v old", counted)
+	}
+	if counted, most := age(0, 1); counted > most {
+		t.Errorf("the next, which did not wait, is %v old", counted)
+	}
+	c.backlog.wait.Store(int64(time.Minute))
+	if counted, _ := age(0, 2); counted < time.Minute {
+		t.Errorf("one behind a backlog in HTTP/2 is %v old", counted)
+	}
+}
