@@ -530,6 +530,7 @@ paths:
         "403": {$ref: "#/components/responses/Forbidden"}
         "200": {$ref: "#/components/responses/Overruled"}
         "421": {$ref: "#/components/responses/Misdirected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
 
 components:
   securitySchemes:

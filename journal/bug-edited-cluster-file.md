@@ -10,17 +10,16 @@ and an empty disk had no stored map to compare with. Gossip took any higher vers
 **Fix.** `topology/checksum.go` and `node/clusterfile.go`.
 
 - A later file carries a checksum of all but its addresses, and is refused if that does not match. It is a comment, so 0.1.0 reads the file.
-- A later file with no checksum, which 0.1.0 printed or a tool for YAML stripped, is not believed. The node takes its map from its store or
+- Anybody can compute that checksum, and at first a file that matched it was believed. Now no later file is. The node takes its map from its store or
   from another node, and until then refuses every request, and stores and sends nothing. It exits if that map contradicts the file.
+- It also has the others read the next map's slot, since the version that names it may be decided and known to no node that is up.
 - No map with another number or size of groups is learned.
 
-Asking the others about every later file would need no checksum. But when all disks are lost or damaged nobody can be asked, and the
-operator would have to vouch for the file in the worst hour.
+When all disks are lost or damaged nobody can be asked. `accept-loss`, which that needs anyway, then has the node believe its file,
+once every node that the command does not name has said that it has no map, and no file that contradicts this one or is later.
 
-**Tests.** `TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited`, `TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile`,
-`TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap` and `TestAMapWithOtherGroupsIsNotLearned`. The simulator gives some new nodes such a file, and finds the planted bug `unchecked-file-believed`.
+**Tests.** `TestAnEditedFileWithANewChecksumIsNotBelieved` and the rest of `node/clusterfile_test.go`, `TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited`, and
+the script `lost-map`. The simulator gives some new nodes such a file, and finds the planted bug `unchecked-file-believed`.
 
-**Cost.** A line in the file. With a later file that lacks it, a node on an empty disk waits for one other node; if every disk is lost,
-the operator adds the line that the log gives after 30 s. At first it gave that at once, and so also for a file that the others were about to refute.
-One who computes a new checksum for an edited file is still believed (`TestKnownIssueAnEditedFileWithANewChecksumIsBelieved`),
-and so is a node of 0.1.0 that spreads an edited map with the right groups.
+**Cost.** A line in the file. With a later file, a node on an empty disk passes no request on until it has reached one other node.
+A node of 0.1.0 that spreads an edited map with the right groups is still believed, as any node that lies is.

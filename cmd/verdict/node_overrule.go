@@ -75,7 +75,7 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, others []string
 	if err != nil {
 		return err
 	}
-	if len(status.Replicas) == 0 {
+	if len(status.Replicas) == 0 && (verb != acceptLoss || !status.AwaitsMap) {
 		return fmt.Errorf("node %s runs no replica, so nothing was done; if it has just started, wait until it has opened its store", status.Node)
 	}
 	name := status.Node
@@ -83,6 +83,9 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, others []string
 	if verb == acceptLoss {
 		others = status.OutOfReach
 		cmd.PrintErrln(describeLoss(others))
+		if status.AwaitsMap {
+			cmd.PrintErrln("No node has sent it the map, so it will believe its cluster file. That must be as 'verdict node map' printed it, but for addresses.")
+		}
 	}
 	if !confirmed {
 		if err := confirm(cmd, name); err != nil {

@@ -1,22 +1,27 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // How far a node believes its cluster file. An edited map sends decided slots to groups or seats that have never
 // heard of them, and one with a raised version would spread to every node.
 //
-// An edit of a founding file changes its fingerprint, so the other nodes refuse this one. An edit of a later file
-// breaks its checksum. A later file with no checksum only says whom to ask: until the node has a map from its own
-// store or from another node, it starts no replica, takes no request, stores no map, and gives its version as 0.
+// An edit of a founding file changes its fingerprint, so the other nodes refuse this one. Nothing in a later file can
+// show that the cluster decided it, so it only says whom to ask: until the node has a map from its own store or from
+// another node, it starts no replica, takes no request, stores no map, and gives its version as 0. If every disk is
+// lost nobody can be asked, and the file is believed on an operator's word.
 
-var errUnconfirmed = errors.New("this node's cluster file has no checksum, and no other node has yet sent the map that the cluster decided; " +
-	"start or reconnect the others, or get the file again with 'verdict node map'")
+var errUnconfirmed = errors.New("this node's store has no map, and no other node has yet sent the one that the cluster decided; " +
+	"start or reconnect the others. Only if all of them have lost their disks, run 'verdict node accept-loss', which takes the cluster file on trust")
 
 // Unconfirmed returns an error for as long as [Node.Map] is only what a file says that may have been edited.
 func (n *Node) Unconfirmed() error {
@@ -41,7 +46,7 @@ func (n *Node) checkFile(decided *topology.Map, source string) error {
 	return nil
 }
 
-// confirm reports whether a decided map can take the place of an unchecked file, even a file that claims to be
+// confirm reports whether a decided map can take the place of the file, even one that claims to be
 // newer. A map from before this node joined cannot.
 func (n *Node) confirm(decided *topology.Map) (bool, error) {
 	if err := n.checkFile(decided, "the map that the cluster decided"); err != nil {
@@ -58,21 +63,34 @@ func (n *Node) confirm(decided *topology.Map) (bool, error) {
 	return false, nil
 }
 
-// adviseChecksumAfter lets the others refute a file, before the log gives the line with which it would be believed.
-const adviseChecksumAfter = 30 * time.Second
+// AwaitsMap reports whether the node has found no map in its store, and has yet to start its replicas.
+func (n *Node) AwaitsMap() bool {
+	select {
+	case <-n.gossip.asking:
+		return n.replicas.host.Load() == nil
+	default:
+		return false
+	}
+}
+
+// askForMapEvery paces the questions of a node to which gossip has brought no map.
+const askForMapEvery = time.Second
 
 // awaitConfirmation returns once the node has a map that it believes, or is stopping.
 func (n *Node) awaitConfirmation() error {
 	if n.Unconfirmed() == nil {
 		return nil
 	}
-	n.log.Warn("the cluster file has no checksum, so this node waits for another to send the map")
+	n.log.Info("the store has no map, so this node waits for another to send it")
 	close(n.gossip.asking)
-	for alone := time.After(adviseChecksumAfter); ; {
+	for {
 		select {
-		case <-alone:
-			n.log.Warn("no node has sent the map. Only if every node has lost its disk, and the cluster file is certainly as it was printed, "+
-				"add this line to it", "line", n.cfg.Map.ChecksumLine())
+		case <-time.After(askForMapEvery):
+			// The version that names this node may be decided, and known to no node that is up.
+			<-n.started
+			if up := slices.DeleteFunc(slices.Clone(n.neighbours()), func(id uint32) bool { return !n.up(id) }); len(up) > 0 {
+				n.askForMaps(n.ctx, up[rand.N(len(up)):][:1])
+			}
 		case <-n.gossip.confirmed:
 			return nil
 		case err := <-n.gossip.refuted:
@@ -81,4 +99,95 @@ func (n *Node) awaitConfirmation() error {
 			return n.ctx.Err()
 		}
 	}
+}
+
+const topicMap = "map"
+
+// mapReport is a node's map, and what that is worth.
+type mapReport struct {
+	layout *topology.Map
+	// decided is false for a mere file. latest says that a majority knew of no later version.
+	decided, latest bool
+}
+
+func (n *Node) answerMap([]byte) ([]byte, error) {
+	if n.version() == 0 && !n.AwaitsMap() && n.replicas.host.Load() == nil {
+		return nil, errors.New("its store is not open")
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, rpcTimeout/2)
+	defer cancel()
+	decided := n.Unconfirmed() == nil
+	layout, err := n.LatestMap(ctx)
+	return wire.AppendString(wire.AppendBool(wire.AppendBool(nil, decided), decided && err == nil), string(layout.Marshal())), nil
+}
+
+// askForMaps returns the reports of those of the nodes that answer, and learns from them what gossip would not bring.
+func (n *Node) askForMaps(ctx context.Context, nodes []uint32) map[uint32]mapReport {
+	reports := map[uint32]mapReport{}
+	answers := n.rpc.AskAll(ctx, nodes, topicMap)
+	for _, id := range nodes {
+		r := wire.NewReader(answers[id])
+		decided, latest, file := r.Bool(), r.Bool(), []byte(r.Text())
+		layout, err := topology.Parse(file)
+		if r.Finish() != nil || err != nil {
+			continue
+		}
+		if reports[id] = (mapReport{layout, decided, latest}); latest || decided && layout.Version > 0 {
+			_ = n.learn(file) // a map that refutes the file stops the node
+		}
+	}
+	return reports
+}
+
+// TrustFile takes an operator's word for the cluster file of a node that awaits its map, and returns once its
+// replicas run. It first asks every other node, and does without only those that are named. A map that one of them
+// has counts for more than the word, and files that contradict each other are not believed.
+func (n *Node) TrustFile(ctx context.Context, without []string) error {
+	if n.Unconfirmed() != nil {
+		if !n.AwaitsMap() {
+			return errors.New("this node's store is not open yet")
+		}
+		file := n.cfg.Map
+		var others []uint32
+		for _, other := range file.Nodes {
+			if other.ID != n.id {
+				others = append(others, other.ID)
+			}
+		}
+		reports := n.askForMaps(ctx, others)
+		if err := n.believeFile(others, reports, without); err != nil {
+			return err
+		}
+	}
+	for n.AwaitsMap() {
+		if !sleep(ctx, busyTick) {
+			return errors.New("this node has its map, and has not started its replicas yet; send the command again")
+		}
+	}
+	return nil
+}
+
+func (n *Node) believeFile(others []uint32, reports map[uint32]mapReport, without []string) error {
+	n.gossip.mu.Lock()
+	defer n.gossip.mu.Unlock()
+	if n.Unconfirmed() == nil {
+		return nil
+	}
+	file := n.cfg.Map
+	for _, id := range others {
+		report, answered := reports[id]
+		switch name, theirs := n.nameOf(id), report.layout; {
+		case !answered && (n.peers.Connected(id) || slices.Contains(n.neighbours(), id) && !slices.Contains(without, name)):
+			return fmt.Errorf("node %s may have the map, and has not answered; send the command again", name)
+		case !answered:
+		case report.latest, report.decided && theirs.Version >= file.Version, !file.SameCluster(theirs),
+			theirs.Version == file.Version && theirs.ChecksumLine() != file.ChecksumLine():
+			return fmt.Errorf("the map of node %s contradicts this node's cluster file; give every node the file as 'verdict node map' printed it", name)
+		case theirs.Version > file.Version:
+			return fmt.Errorf("node %s has a later cluster file; run this command for that node first", name)
+		}
+	}
+	n.log.Warn("an operator vouched for the cluster file", "version", file.Version, "without", without)
+	n.adopt(file)
+	return nil
 }

@@ -88,13 +88,109 @@ func TestANodeOnAnEmptyDiskStopsIfTheClustersMapContradictsItsFile(t *testing.T)
 	c.challenge(3, "s", 40)
 }
 
+// forged is unchecked with a checksum to match.
+func (c *cluster) forged(m *topology.Map, oldNew ...string) *topology.Map {
+	forged, err := topology.Parse(c.unchecked(m, oldNew...).Marshal())
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return forged
+}
+
+func (c *cluster) withOneGroup(m *topology.Map) *topology.Map {
+	return c.forged(m, regexp.MustCompile(`(?m)^  1: .*\n`).FindString(string(m.Marshal())), "", "groups: 2", "groups: 1")
+}
+
+func TestAnEditedFileWithANewChecksumIsNotBelieved(t *testing.T) {
+	c, decided := replaced(t)
+	c.members[3].file = c.withOneGroup(decided)
+	c.stop(1, 2)
+	c.start(3)
+	c.start(1, 2)
+	select {
+	case err := <-c.members[3].Failed():
+		if !strings.Contains(err.Error(), "restore the file") {
+			t.Error(err)
+		}
+	case <-time.After(time.Minute):
+		t.Error("the node runs on")
+	}
+	if c.members[3].TrustFile(t.Context(), []string{"n1", "n2"}) == nil {
+		t.Error("an operator's word counts for more than the decided map")
+	}
+	each("s", 40, func(slot string) {
+		if got := c.do(3, propose(slot, "rival", "other")); got.Outcome != node.Unavailable {
+			t.Errorf("a rival for %s is told %+v", slot, got)
+		}
+	})
+}
+
+func TestWithEveryDiskLostFilesThatAgreeAreBelievedOnAnOperatorsWord(t *testing.T) {
+	c, decided := replaced(t)
+	c.stop(1, 2)
+	for i := 1; i <= 3; i++ {
+		c.setDisk(i, vfs.NewCrashableMem())
+		c.members[i].file = decided
+	}
+	refused := func(why string) {
+		t.Helper()
+		c.eventually(func() error {
+			if err := c.members[1].TrustFile(t.Context(), nil); err == nil {
+				t.Fatalf("the word was taken, and should have met %q", why)
+			} else if !strings.Contains(err.Error(), why) {
+				return err
+			}
+			return nil
+		})
+	}
+	c.start(1, 2)
+	refused("node n3 may have the map")
+	for why, file := range map[string]*topology.Map{
+		"node n3 contradicts": c.withOneGroup(decided),
+		"node n3 has a later": c.forged(decided, "version: 2", "version: 3"),
+	} {
+		c.members[3].file = file
+		c.start(3)
+		refused(why)
+		c.stop(3)
+	}
+	if got := c.do(1, read("s0")); got.Outcome != node.Unavailable || !strings.Contains(got.Reason, "accept-loss") {
+		t.Errorf("before the word, it says %+v", got)
+	}
+
+	c.members[3].file = decided
+	c.start(3)
+	for i := 1; i <= 3; i++ {
+		c.eventually(func() error { return c.members[i].TrustFile(t.Context(), nil) })
+		if c.members[i].Replicas().AcceptLoss(nil) != 2 {
+			t.Errorf("the replicas of n%d were not waiting", i)
+		}
+	}
+	c.ready(1, 2, 3)
+	c.decide(3, "new", 10)
+}
+
+// The node through which the change was decided died before it had stored or spread the map.
+func TestANewNodeGetsAMapThatIsDecidedAndThatNoNodeHasLearned(t *testing.T) {
+	c := startCluster(t, 3, 2)
+	next, err := c.layout.Begin(topology.Change{Add: c.newcomer()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := string(next.Marshal())
+	c.expect(0, propose("\x00map/1", "k", file), node.Won, file)
+	c.members[3].file = next
+	c.start(3)
+	c.follow(2, c.all()...)
+}
+
 func TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap(t *testing.T) {
 	c, decided := replaced(t)
 	forged := c.unchecked(decided, "version: 2", "version: 7", `"n3/1"`, `"n3/7"`)
 	c.stop(1, 2)
 	c.members[2].file, c.members[3].file = forged, forged
 	c.start(3)
-	if got := c.do(3, read("s0")); got.Outcome != node.Unavailable || !strings.Contains(got.Reason, "no checksum") {
+	if got := c.do(3, read("s0")); got.Outcome != node.Unavailable || !strings.Contains(got.Reason, "has no map") {
 		t.Errorf("alone with its file, it says %+v", got)
 	}
 	c.start(2, 1) // n2 has the decided map in its store

@@ -45,7 +45,7 @@ type gossip struct {
 func (m *gossip) init(file *topology.Map) {
 	m.spread, m.reseat, m.sent = make(chan struct{}, 1), make(chan struct{}, 1), map[uint32]time.Time{}
 	m.confirmed, m.asking, m.refuted = make(chan struct{}), make(chan struct{}), make(chan error, 1)
-	if !file.Unchecked() {
+	if file.Version == 0 {
 		close(m.confirmed)
 	}
 }
@@ -66,8 +66,7 @@ func (n *Node) learn(file []byte) error {
 	}
 	n.gossip.mu.Lock()
 	defer n.gossip.mu.Unlock()
-	first := n.Unconfirmed() != nil
-	if first {
+	if n.Unconfirmed() != nil {
 		if ok, err := n.confirm(layout); !ok {
 			if err != nil && len(n.gossip.refuted) == 0 {
 				n.gossip.refuted <- err
@@ -79,7 +78,13 @@ func (n *Node) learn(file []byte) error {
 	} else if !layout.SameCluster(n.Map()) {
 		return fmt.Errorf("version %d of the map is of another cluster, or has other groups", layout.Version)
 	}
-	if n.layout.Store(layout); first {
+	n.adopt(layout)
+	return nil
+}
+
+// adopt has the node believe a map, and follow and spread it. The caller holds gossip.mu.
+func (n *Node) adopt(layout *topology.Map) {
+	if n.layout.Store(layout); n.Unconfirmed() != nil {
 		close(n.gossip.confirmed)
 	}
 	n.gossip.message = nil
@@ -94,7 +99,6 @@ func (n *Node) learn(file []byte) error {
 		default:
 		}
 	}
-	return nil
 }
 
 // keepMap spreads the map, and ends the changes in which this node takes seats.

@@ -97,7 +97,8 @@ func TestALossCanBeAcceptedWhenAFormerNewcomerStartsEmptyWithItsFirstClusterFile
 			c.stop(c.all()...)
 			c.setDisk(2, vfs.NewCrashableMem())
 			c.setDisk(3, vfs.NewCrashableMem())
-			c.start(3)
+			c.start(3) // alone, and so starts its replicas by that file only on an operator's word
+			c.eventually(func() error { return c.members[3].TrustFile(t.Context(), []string{"n0", "n1", "n2"}) })
 			c.refuses(3, read("s0"), "replicas vote")
 			c.start(members[:len(members)-1]...)
 			c.eventually(func() error {

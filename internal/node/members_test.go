@@ -206,6 +206,7 @@ func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
 	}
 	c.layout = replaced
 	c.start(1, 2, 3)
+	c.eventually(func() error { return c.members[1].TrustFile(t.Context(), []string{"n0"}) })
 	c.eventually(func() error {
 		for _, i := range []int{1, 3} {
 			c.members[i].Replicas().AcceptLoss([]string{"n0"})

@@ -23,6 +23,8 @@ type Status struct {
 	DiskFull bool            `json:"disk_full"`
 	DiskHung bool            `json:"disk_hung,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// AwaitsMap is set while the node runs no replica because its store had no map.
+	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// OutOfReach names the nodes that are out of reach of replicas which cannot vote.
 	OutOfReach []string `json:"out_of_reach,omitempty"`
 }
@@ -78,6 +80,13 @@ func (rs *Replicas) Status() Status {
 		if s, ok := g.status(); ok {
 			status.Replicas = append(status.Replicas, s)
 			status.OutOfReach = append(status.OutOfReach, s.outOfReach...)
+		}
+	}
+	if status.AwaitsMap = h == nil && rs.node.AwaitsMap(); status.AwaitsMap {
+		for _, id := range rs.node.neighbours() {
+			if !rs.node.reaches(id) {
+				status.OutOfReach = append(status.OutOfReach, rs.node.nameOf(id))
+			}
 		}
 	}
 	slices.Sort(status.OutOfReach)

@@ -168,20 +168,31 @@ func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, 
 // overrule serves a command with which an operator sets a safeguard aside. The
 // path names the node, so that a stale address or a load balancer cannot bring
 // the command to another one.
-func (a *api) overrule(command func(*node.Replicas, *http.Request) int) http.HandlerFunc {
+func (a *api) overrule(command func(*http.Request) (int, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if meant, own := r.PathValue("node"), a.node.Replicas().Status().Node; meant != own {
 			Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
 			return
 		}
-		writeJSON(w, node.Overruled{Replicas: command(a.node.Replicas(), r)})
+		replicas, err := command(r)
+		if err != nil {
+			Unavailable.Because("%v", err).ServeHTTP(w, r)
+			return
+		}
+		writeJSON(w, node.Overruled{Replicas: replicas})
 	}
 }
 
-func vouch(rs *node.Replicas, r *http.Request) int { return rs.Vouch(r.URL.Query()["also"]...) }
+func (a *api) vouch(r *http.Request) (int, error) {
+	return a.node.Replicas().Vouch(r.URL.Query()["also"]...), nil
+}
 
-func acceptLoss(rs *node.Replicas, r *http.Request) int {
-	return rs.AcceptLoss(r.URL.Query()["without"])
+func (a *api) acceptLoss(r *http.Request) (int, error) {
+	without := r.URL.Query()["without"]
+	if err := a.node.TrustFile(r.Context(), without); err != nil {
+		return 0, err
+	}
+	return a.node.Replicas().AcceptLoss(without), nil
 }
 
 // maxSettlementBytes has room for the longest name with every byte escaped.

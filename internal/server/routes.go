@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -57,8 +58,8 @@ func (a *api) routes() map[string]route {
 		"GET " + stream.Path:  {identified, a.serveStream},
 		"POST " + stream.Path: {identified, a.servePosted},
 
-		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule(vouch)},
-		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule(acceptLoss)},
+		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule(a.vouch)},
+		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule(a.acceptLoss)},
 	}
 }
 
@@ -66,6 +67,9 @@ func (a *api) routes() map[string]route {
 func Patterns() []string {
 	return slices.AppendSeq(slotPatterns(), maps.Keys(new(api).routes()))
 }
+
+// needsNoMap matches the paths that a node serves before it believes its map.
+var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/nodes/[^/]+/accept-loss)$`)
 
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {
@@ -79,7 +83,7 @@ func (a *api) handler() http.Handler {
 		switch err := a.node.Unconfirmed(); {
 		case err != nil && r.URL.Path == "/readyz":
 			NotReady.Because("%v", err).ServeHTTP(w, r)
-		case err != nil && r.URL.Path != "/livez" && r.URL.Path != "/metrics":
+		case err != nil && !needsNoMap.MatchString(r.URL.Path):
 			refuse(w, r, Unavailable.Because("%v", err)) // or a client would route, list or export by the file
 		case isSlotRequest(r):
 			slots(w, r)

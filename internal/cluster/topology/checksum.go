@@ -12,16 +12,13 @@ import (
 
 // An edit of a founding file changes its fingerprint, which is computed from it. A later file only quotes that
 // fingerprint, so it also carries a checksum of all that must not be edited. The checksum stands in a comment,
-// since release 0.1.0 refuses a field that it does not know. It guards against mistakes, and not against forgery.
+// since release 0.1.0 refuses a field that it does not know. It catches a mistake early. Anybody can
+// compute it, so a node does not believe a file for it (node/clusterfile.go).
 
 var checksumPattern = regexp.MustCompile(`(?m)^\s*# checksum: (\w*)`)
 
 // ChecksumLine returns the line that shows a file of this map to be unedited.
 func (m *Map) ChecksumLine() string { return "# checksum: " + m.checksum() }
-
-// Unchecked reports whether the map was read from a file that nothing shows to be unedited: one of a later version
-// than 0, with no checksum. Release 0.1.0 printed those, and a tool for YAML may drop the comment.
-func (m *Map) Unchecked() bool { return m.unchecked }
 
 // verify compares the map with the checksum in the file from which it was read.
 func (m *Map) verify(file []byte) error {
@@ -29,7 +26,6 @@ func (m *Map) verify(file []byte) error {
 	if found != nil && string(found[1]) != m.checksum() {
 		return errors.New("more than its addresses has been edited; get it again with `verdict node map`")
 	}
-	m.unchecked = found == nil && m.Version > 0
 	return nil
 }
 

@@ -35,15 +35,15 @@ func TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited(t *testing.T) {
 		}
 	}
 	moved := strings.ReplaceAll(strings.Replace(file, "new:7400", "elsewhere:7400", 1), "\n", "\r\n")
-	if back, err := topology.Parse([]byte(moved)); err != nil || back.Unchecked() {
+	if _, err := topology.Parse([]byte(moved)); err != nil {
 		t.Errorf("with a new address, from an editor on Windows: %v", err)
 	}
 }
 
-func TestALaterFileWithoutItsChecksumIsUnchecked(t *testing.T) {
+func TestALaterFileWithoutItsChecksumIsRead(t *testing.T) {
 	m := later(t)
-	back, err := topology.Parse(bytes.Replace(m.Marshal(), []byte(m.ChecksumLine()), nil, 1))
-	if err != nil || !back.Unchecked() {
+	_, err := topology.Parse(bytes.Replace(m.Marshal(), []byte(m.ChecksumLine()), nil, 1))
+	if err != nil {
 		t.Errorf("it is not: %v", err)
 	}
 }

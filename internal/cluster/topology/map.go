@@ -70,7 +70,6 @@ type Map struct {
 
 	homes       []paxos.Homes // by group
 	fingerprint uint64
-	unchecked   bool
 	age         fileAge // of the file that it was loaded from: see founding.go
 }
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"slices"
@@ -207,15 +206,15 @@ func (w *world) endChanges() bool {
 	return true
 }
 
-// perhapsEdited returns a machine's cluster file. For one newcomer in three, at its first start, that has lost its checksum
-// and claims a later version, in which every hand-over has ended. It goes by the seed, so that it shifts no other draw.
+// perhapsEdited returns a machine's cluster file. For one newcomer in three, at its first start, that claims a
+// later version, in which every hand-over has ended, and has a checksum to match. It goes by the seed, so that it shifts no other draw.
 func (w *world) perhapsEdited(m *machine) *topology.Map {
 	if m.lastFile != nil || m.file.Version == 0 || (hook.Ordered.Seed+uint64(m.number))%3 != 0 {
 		return m.file
 	}
 	undecided := m.file.Settle()
 	undecided.Version += 1000
-	edited, err := topology.Parse(bytes.Replace(undecided.Marshal(), []byte(undecided.ChecksumLine()), nil, 1))
+	edited, err := topology.Parse(undecided.Marshal())
 	if err != nil {
 		panic(err)
 	}
