@@ -134,6 +134,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Calls were given up early, or ended late](bug-one-deadline.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
+- [A backup that was written over a killed node's files passed for current](bug-restored-in-place.md)
+- [A directory that was renamed during a downgrade started as behind](bug-renamed-during-a-downgrade.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

@@ -20,7 +20,8 @@ one that is written over. The time of change would, but `chown` moves it too. So
 | any of these, after a clean stop | the seal's name, which that changes |
 | a snapshot of Btrfs | the number of its subvolume |
 | a new device | its serial number or WWID in sysfs, through partitions, LVM and RAID; tried on loop devices and a made-up sysfs only |
-| block for block, or the logs alone written over after a kill | only the [lasting counter](bug-empty-disks-founded-again.md), if that was not put back too |
+| any of these, after a kill | the [progress file](bug-restored-in-place.md) |
+| block for block | only the [lasting counter](bug-empty-disks-founded-again.md), if that was not put back too |
 
 **Tests.** `TestAStoreThatIsRestoredWithItsCounterIsBehind` and the rest of `store/seal_linux_test.go`; `test/copies_test.go`;
 `TestACounterDirectoryThatIsChangedAndChangedBackDoesNotVouchForABackup`. The simulator draws backups of every file, and finds

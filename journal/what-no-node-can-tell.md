@@ -6,8 +6,8 @@ Two runs that look the same to every node in reach get the same answer. Each cas
 put back to that moment: the same bytes, inodes, devices and counters. All five hold the same in both. The first run is owed a decision for that slot, so the second gets one too.
 Only storage that is never put back tells them apart, which is what `--sync-rollback-counter` on such a device is. Four or five put back are no different.
 
-**Files written over in place, after a kill.** If the backup is of the run that was killed, the tool leaves the seal alone, and `chown` follows, every inode and time is that
-of a kill at the moment of the backup and a `chown`. Only the lasting counter can tell. A seal that changed its name every few minutes would catch the older backups; that has not been tried.
+**Files written over in place, after a kill.** A tool that writes each file's bytes back and truncates none leaves every inode and length as they were at the moment
+of the backup, and `chown` then covers the times. Only a name can show that, and [one changes every ten seconds](bug-restored-in-place.md). Within those, only the lasting counter can tell.
 
 **Disks that drop a confirmed flush** are put back by each loss of power, to a moment that they choose.
 

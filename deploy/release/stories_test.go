@@ -128,6 +128,10 @@ func (c *cluster) restoreBesideTwoThatNeverKnew(how restore, claims ...string) {
 			path := strings.TrimSuffix(inode, ".inode")
 			if filepath.Ext(path) == ".log" {
 				check(os.WriteFile(inode, must(os.ReadFile(path)), 0o600))
+			} else if strings.Contains(filepath.Base(path), ".at-") {
+				progress := must(os.OpenFile(inode, os.O_WRONLY, 0)) // not truncated, which the store would notice
+				must(progress.Write(must(os.ReadFile(path))))
+				check(progress.Close())
 			}
 			check(os.Rename(inode, path))
 		}

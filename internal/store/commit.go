@@ -78,6 +78,7 @@ func (s *Store) write(fill func(*stager)) error {
 		}
 		if s.counter != nil && s.fuse.Err() == nil {
 			s.fuse.blow(s.counter.advance(s.position.stamp))
+			s.noteProgress()
 			s.dir.lasting.advance(s.position.flushes)
 		}
 		return nil

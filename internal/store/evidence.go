@@ -72,7 +72,7 @@ func judge(p position, blank bool, counter *rollbackCounter) finding {
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadGroups))
 	f := judge(s.position, len(s.groups) == 0, counter)
-	if sign := s.dir.lasting.signOfLoss(s.position, &s.ancestry, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
+	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
 	}
 	return f, err

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
@@ -48,6 +49,9 @@ func factsOf(path string, info fs.FileInfo) fileFacts {
 	case !slices.Contains(remoteSystems, uint32(system.Type)):
 		return fileFacts{}
 	}
+	if uint32(system.Type) == unix.BTRFS_SUPER_MAGIC { // statx tells that only since Linux 6.10
+		facts.Subvolume = btrfsSubvolume(path)
+	}
 	return facts
 }
 
@@ -68,6 +72,13 @@ func originOf(path string) (born int64, subvolume uint64) {
 
 // devicesOf returns the serial numbers of the disks that hold path, as far as the kernel shows them.
 func devicesOf(path string) []string {
+	if devices := btrfsDevices(path); len(devices) > 0 {
+		var serials []string
+		for _, device := range devices {
+			serials = append(serials, serialsOf(device)...)
+		}
+		return serials
+	}
 	var stat unix.Stat_t
 	if unix.Stat(path, &stat) != nil {
 		return nil
@@ -102,9 +113,54 @@ func serialsOf(device string) (serials []string) {
 			return []string{fmt.Sprint("image=", born)}
 		}
 	}
+	if id, ok := strings.CutPrefix(read("dm/uuid"), "LVM-"); ok {
+		serials = append(serials, volumeKind+id)
+	}
 	beneath, _ := os.ReadDir(filepath.Join(device, "slaves")) // of LVM, RAID or encryption
 	for _, entry := range beneath {
 		serials = append(serials, serialsOf(filepath.Join(device, "slaves", entry.Name()))...)
 	}
 	return serials
+}
+
+// Two requests of linux/btrfs.h that need no privilege.
+const (
+	btrfsInodeLookup = 0xd0009412
+	btrfsInfo        = 0x8400941f
+)
+
+// askBtrfs reports whether path is on Btrfs, and that has filled in the argument.
+func askBtrfs(path string, request uintptr, argument unsafe.Pointer) bool {
+	var system unix.Statfs_t
+	if unix.Statfs(path, &system) != nil || uint32(system.Type) != unix.BTRFS_SUPER_MAGIC {
+		return false
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), request, uintptr(argument))
+	return errno == 0
+}
+
+// btrfsSubvolume returns 0 if the kernel does not tell.
+func btrfsSubvolume(path string) uint64 {
+	lookup := struct {
+		tree, object uint64
+		_            [4080]byte
+	}{object: 256} // the top of the file's subvolume
+	askBtrfs(path, btrfsInodeLookup, unsafe.Pointer(&lookup))
+	return lookup.tree
+}
+
+// btrfsDevices returns the directories in sysfs of the disks beneath Btrfs, which makes up the device number of its files.
+func btrfsDevices(path string) []string {
+	var info [1024]byte
+	if !askBtrfs(path, btrfsInfo, unsafe.Pointer(&info)) {
+		return nil
+	}
+	id := info[16:32]
+	devices, _ := filepath.Glob(fmt.Sprintf("/sys/fs/btrfs/%x-%x-%x-%x-%x/devices/*", id[:4], id[4:6], id[6:8], id[8:10], id[10:]))
+	return devices
 }

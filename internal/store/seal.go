@@ -22,7 +22,8 @@ import (
 //   - A tool that skips unchanged files, as rsync does, sets the times of a log and leaves the seal alone.
 //   - Files that are laid over those of a later Open bring back a seal that was removed.
 //   - A clean stop renames the seal, so a backup of the running store brings back a name that was gone.
-//   - A volume that is restored as a new device has another serial number.
+//   - After a kill, the progress file shows that the store had gone further (progress.go).
+//   - A volume that is restored as a new device has another serial number, and a snapshot another id.
 //
 // A rename, a reboot and a remount change none of this. chown -R and its kin change the time of change, and only that,
 // of the seal and the logs alike. A mistake in either direction is bounded: a sound disk catches up, and a copy that
@@ -54,9 +55,10 @@ func (f fileFacts) sameFile(g fileFacts) bool {
 
 // seal is the record, which is stored as JSON.
 type seal struct {
-	Number uint64
-	File   fileFacts
-	Logs   [len(walNames)]fileFacts
+	Number   uint64
+	File     fileFacts
+	Progress fileFacts // as it was made
+	Logs     [len(walNames)]fileFacts
 	// Devices has the serial numbers of the disks beneath the file system, each as KIND=VALUE.
 	Devices []string
 	// Earlier has the seals with lower numbers that were still there. A crash may keep them from being removed.
@@ -92,9 +94,9 @@ func (s *Store) factsAboutSeal(number uint64) (facts fileFacts, stopped bool, er
 // lookAtSeal describes the files as they are now.
 func (s *Store) lookAtSeal(number uint64) (now seal, err error) {
 	now = seal{Number: number, Devices: devicesOf(s.path), Earlier: map[uint64]fileFacts{}}
-	others, err := s.otherSeals(number)
+	others, err := s.sealFiles()
 	for _, other := range others {
-		if other.number < number && err == nil {
+		if other.number < number && !strings.Contains(other.name, progressInfix) && err == nil {
 			now.Earlier[other.number], _, err = s.factsAboutSeal(other.number)
 		}
 	}
@@ -112,16 +114,17 @@ type sealFile struct {
 	number uint64
 }
 
-// otherSeals returns the seals in the directory, but for one.
-func (s *Store) otherSeals(but uint64) (others []sealFile, err error) {
+// sealFiles returns the seals in the directory, and their progress files.
+func (s *Store) sealFiles() (found []sealFile, err error) {
 	names, err := s.dir.fs.List(s.path)
 	for _, name := range names {
-		digits, isSeal := strings.CutPrefix(strings.TrimSuffix(name, stoppedSuffix), sealPrefix)
-		if number, err := strconv.ParseUint(digits, 10, 64); isSeal && err == nil && number != but {
-			others = append(others, sealFile{name, number})
+		stem, _, _ := strings.Cut(name, ".")
+		digits, isSeal := strings.CutPrefix(stem, sealPrefix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isSeal && err == nil {
+			found = append(found, sealFile{name, number})
 		}
 	}
-	return others, explainUnreadable(err)
+	return found, explainUnreadable(err)
 }
 
 // signOfCopy says what shows the files to be a copy, if anything does.
@@ -140,7 +143,10 @@ func (s *Store) signOfCopy() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return was.differs(now), nil
+	if sign := was.differs(now); sign != "" {
+		return sign, nil
+	}
+	return s.signInProgress(was, now)
 }
 
 // signOfUnsealedCopy is for a store of release 0.1.0, which has no seal. But its inventory (adopt.go) has Pebble's format
@@ -204,9 +210,18 @@ func (was seal) differs(now seal) string {
 	return ""
 }
 
-// otherDevices reports whether two sets of serial numbers can be compared, and have none in common. One disk of a
-// mirror may be replaced, and another kernel may name the same disk by another kind of number.
+// volumeKind marks the id of a logical volume among the serial numbers. The topmost comes first.
+const volumeKind = "lvm="
+
+// otherDevices reports whether two sets of serial numbers name other volumes, as a snapshot on the same disks has,
+// or else can be compared, and have no disk in common. One disk of a mirror may be replaced, and another kernel may
+// name the same disk by another kind of number.
 func otherDevices(was, now []string) (comparable bool) {
+	isVolume := func(id string) bool { return strings.HasPrefix(id, volumeKind) }
+	if i := slices.IndexFunc(was, isVolume); i >= 0 && slices.ContainsFunc(now, isVolume) && !slices.Contains(now, was[i]) {
+		return true
+	}
+	was = slices.DeleteFunc(slices.Clone(was), isVolume)
 	for _, old := range was {
 		kind, _, _ := strings.Cut(old, "=")
 		if slices.Contains(now, old) {
@@ -226,19 +241,31 @@ func (s *Store) makeSeal(number uint64) error {
 		s.unrecorded = []byte("{}")
 		return nil
 	}
-	file, err := s.dir.fs.Create(s.sealPath(number), vfs.WriteCategoryUnspecified)
+	file, err := s.dir.createWithReserve(s.sealPath(number), []byte(sealText), sealReserve)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write([]byte(sealText)); err == nil {
-		_ = file.Preallocate(0, sealReserve) // not every file system can
-		err = file.Sync()
-	}
-	if err = errors.Join(err, file.Close(), syncDir(s.dir.fs, s.path)); err != nil {
+	s.sealNumber = number
+	if err := errors.Join(file.Close(), s.makeProgressFile(), syncDir(s.dir.fs, s.path)); err != nil {
 		return err
 	}
-	s.sealNumber = number
 	return s.recordSeal(number)
+}
+
+// createWithReserve returns a new file that is synced, and has space reserved beyond its end.
+func (d *directory) createWithReserve(path string, content []byte, reserve int64) (vfs.File, error) {
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = file.Write(content); err == nil {
+		_ = file.Preallocate(0, reserve) // not every file system can
+		err = file.Sync()
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }
 
 // markStopped renames the seal. Either name is right for the next Open, so that needs no sync, and may fail.
@@ -250,7 +277,11 @@ func (s *Store) markStopped() {
 
 // removeOtherSeals follows the commit that first records a seal. The next record omits them, so it is durable.
 func (s *Store) removeOtherSeals(number uint64) error {
-	others, err := s.otherSeals(number)
+	others, err := s.sealFiles()
+	others = slices.DeleteFunc(others, func(f sealFile) bool {
+		path := s.dir.fs.PathJoin(s.path, f.name)
+		return path == s.sealPath(number) || path == s.progress.path
+	})
 	for _, other := range others {
 		err = errors.Join(err, s.dir.fs.Remove(s.dir.fs.PathJoin(s.path, other.name)))
 	}
@@ -263,6 +294,9 @@ func (s *Store) removeOtherSeals(number uint64) error {
 // recordSeal has the next commit record the files as they are now.
 func (s *Store) recordSeal(number uint64) error {
 	now, err := s.lookAtSeal(number)
+	if err == nil && s.progress.file != nil {
+		now.Progress, err = s.dir.factsAbout(s.progress.path)
+	}
 	if err == nil && now.File.Inode != 0 {
 		s.unrecorded, err = json.Marshal(now)
 	}

@@ -92,8 +92,55 @@ func TestAStoreThatIsRestoredWithItsCounterIsBehind(t *testing.T) {
 	}
 }
 
+// writeOver restores the files that differ, with no trace but the times of the writes.
+const writeOver = `env true; cd backup; find . -type f | while read -r f; do 
+	cmp -s $f ../live/$f || case $f in */SEAL-*) dd if=$f of=../live/$f conv=notrunc ;; *) cp $f ../live/$f ;; esac
+done; cd ..`
+
+func TestAfterAKillNoRestoreInPlacePasses(t *testing.T) {
+	const chown = "; chown -R $(id -u) live"
+	for _, restore := range []string{
+		"rsync -ac --inplace --delete backup/ live" + chown,
+		"rsync -ac --inplace backup/ live" + chown,
+		"rsync -aI --inplace backup/ live" + chown,
+		"rsync -rc --inplace --delete backup/ live",
+		"cp -a backup/. live" + chown,
+		"rsync -ac --inplace --delete --exclude 'SEAL-*' backup/ live" + chown,
+	} {
+		t.Run(restore, func(t *testing.T) {
+			t.Parallel()
+			m := newMachine(t, t.TempDir())
+			if !store.TruncatingFreesReserve(t.TempDir()) {
+				t.Skip("this file system is left to the name of the progress file")
+			}
+			m.backUp()
+			m.decide(10, 11)
+			must(t, m.CloseAsIfKilled())
+			m.sh(restore)
+			m.open().expectEvidence(0, replica.Behind)
+			m.expectOneSeal()
+		})
+	}
+}
+
+func TestABackupThatIsSomeSecondsOldShowsHoweverItIsWrittenOverTheFiles(t *testing.T) {
+	for name, restore := range map[string]string{"dd": writeOver, "cp": "cp -a backup/. live", "rsync": "rsync -ac --inplace --delete backup/ live"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newMachine(t, t.TempDir())
+			m.backUp()
+			m.OutwaitProgressName()
+			m.decide(10, 11)
+			must(t, m.CloseAsIfKilled())
+			m.sh(restore + "; chown -R $(id -u) live")
+			m.open().expectEvidence(0, replica.Behind)
+			m.expectOneSeal()
+		})
+	}
+}
+
 // Nothing tells such a write from the store's own.
-func TestLogsThatAreWrittenOverAloneAndWithoutTheirTimesAreLeftToTheLastingCounter(t *testing.T) {
+func TestAFreshBackupThatIsWrittenOverTheFilesByteForByteIsLeftToTheLastingCounter(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
 	m.opts.StateDirs = []string{t.TempDir()}
@@ -101,7 +148,7 @@ func TestLogsThatAreWrittenOverAloneAndWithoutTheirTimesAreLeftToTheLastingCount
 	m.backUp()
 	m.decide(10, 11)
 	must(t, m.CloseAsIfKilled())
-	m.sh("rsync -rc --inplace --delete backup/ live")
+	m.sh(writeOver)
 	m.open().expectEvidence(0, replica.Behind)
 }
 
@@ -127,7 +174,7 @@ func TestAfterACleanStopNoRestoreInPlacePasses(t *testing.T) {
 
 func (m *machine) expectOneSeal() {
 	m.t.Helper()
-	if seals, _ := filepath.Glob(m.opts.Dir + "/*/SEAL-*"); len(seals) != 1 {
+	if seals, _ := filepath.Glob(m.opts.Dir + "/*/SEAL-*"); len(seals) != 2 { // with its progress file
 		m.t.Errorf("the seals are %v", seals)
 	}
 }
@@ -206,6 +253,24 @@ func TestALastingCounterThatWasLeftBehindSaysNothingAgainstADirectoryThatWasRena
 	openIn("moved", home, shared).expectEvidence(0, replica.Current)
 }
 
+// Release 0.1.0 begins a lineage, and notes it in neither the ancestry nor the lasting counter.
+func TestADirectoryThatIsRenamedDuringADowngradeIsCurrent(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	state := t.TempDir()
+	m.opts.StateDirs = []string{state}
+	m.open().decide(10, 11)
+	restore := m.RecallAncestry()
+	m.stop()
+	m.sh("mv live/data moved")
+	m.opts.Dir, m.opts.StateDirs = filepath.Join(m.base, "moved"), nil
+	m.open().decide(11, 12)
+	must(t, restore(m.Store))
+	m.stop()
+	m.opts.StateDirs = []string{state}
+	m.open().expectEvidence(0, replica.Current)
+}
+
 func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
@@ -254,6 +319,7 @@ func TestWhatIsDoneToTheOriginalDoesNotMakeItACopy(t *testing.T) {
 					m.open().expectEvidence(0, replica.Current)
 					stop()
 					m.open().expectEvidence(0, replica.Current) // with no commit between
+					m.OutwaitProgressName()
 					m.decide(i, i+1)
 				}
 				m.expectOneSeal()
@@ -284,7 +350,7 @@ func onVolume(t *testing.T, mkfs string) *machine {
 }
 
 func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(t *testing.T) {
-	for _, mkfs := range []string{"mkfs.ext4", "mkfs.xfs"} {
+	for _, mkfs := range []string{"mkfs.ext4", "mkfs.xfs", "mkfs.btrfs"} {
 		t.Run(mkfs, func(t *testing.T) {
 			m := onVolume(t, mkfs)
 			must(t, m.CloseAsIfKilled())
@@ -298,12 +364,32 @@ func TestAVolumeThatIsRestoredAsANewDeviceIsBehindAndOneThatIsMountedAgainIsNot(
 	}
 }
 
+// A copy that shares its blocks with the original makes the original's next write a copy on write.
+func TestABackupLeavesTheOriginalCurrentAndIsBehindWhenWrittenOverIt(t *testing.T) {
+	for _, mkfs := range []string{"mkfs.ext4", "mkfs.xfs", "mkfs.btrfs"} {
+		t.Run(mkfs, func(t *testing.T) {
+			m := onVolume(t, mkfs)
+			m.sh("cp -a --reflink=auto live/data live/twin")
+			m.decide(10, 11)
+			must(t, m.CloseAsIfKilled())
+			m.sh("umount live; mount -o loop first.img live; chown -R 1:1 live")
+			m.open().expectEvidence(0, replica.Current)
+			m.backUp()
+			if !store.TruncatingFreesReserve(filepath.Join(m.base, "live")) {
+				t.Log("only the name shows it")
+				m.OutwaitProgressName()
+			}
+			m.decide(11, 12)
+			must(t, m.CloseAsIfKilled())
+			m.sh("rsync -ac --inplace backup/ live; chown -R 2:2 live")
+			m.open().expectEvidence(0, replica.Behind)
+		})
+	}
+}
+
 func TestASnapshotOfBtrfsIsBehind(t *testing.T) {
 	m := onVolume(t, "mkfs.btrfs")
 	must(t, m.CloseAsIfKilled())
-	if !store.TellsSubvolumes(m.opts.Dir) {
-		t.Skip("the kernel is too old")
-	}
 	m.sh("btrfs subvolume snapshot live live/old; umount live; mount -o loop first.img live; chown -R 1:1 live")
 	m.open().expectEvidence(0, replica.Current)
 	m.decide(10, 11)
@@ -325,5 +411,20 @@ func TestADiskIsKnownByItsSerialNumberBeneathPartitionsAndVolumes(t *testing.T) 
 		if store.OtherDevices(was, strings.Fields(now)) != other {
 			t.Errorf("%q is taken for another device: %t", now, !other)
 		}
+	}
+}
+
+func TestASnapshotOfLVMIsToldFromItsVolumeOnTheSameDisk(t *testing.T) {
+	m := &machine{t: t, base: t.TempDir()}
+	m.sh(`mkdir -p disk volume/dm volume/slaves; echo vol-1 >disk/serial; ln -s ../../disk volume/slaves
+		cp -a volume snapshot; cp -a volume crypt; echo LVM-a >volume/dm/uuid; echo LVM-b >snapshot/dm/uuid; echo CRYPT-c >crypt/dm/uuid`)
+	was := store.SerialsOf(filepath.Join(m.base, "volume"))
+	for name, other := range map[string]bool{"volume": false, "snapshot": true, "crypt": false, "disk": false} {
+		if store.OtherDevices(was, store.SerialsOf(filepath.Join(m.base, name))) != other {
+			t.Errorf("%s is taken for another device: %t", name, !other)
+		}
+	}
+	if !store.OtherDevices(was, []string{"serial=vol-2", "lvm=a"}) {
+		t.Error("a copy of the volume on another disk is taken for the original")
 	}
 }

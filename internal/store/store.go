@@ -63,6 +63,7 @@ type Store struct {
 	// unrecorded is a description of the seal that the next commit is to store.
 	unrecorded []byte
 	sealNumber uint64 // fixed once Open has returned; 0 if there is no seal
+	progress   progressFile
 
 	pending pending
 
@@ -80,6 +81,8 @@ type Store struct {
 	// These are fixed once Open has returned.
 	doubts   doubts
 	ancestry ancestry
+	// lastMarked is the last lineage that Open found which was not one of release 0.1.0.
+	lastMarked uint64
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
@@ -104,6 +107,9 @@ func (s *Store) shutDown() error {
 	err := s.db.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
+	}
+	if s.progress.file != nil {
+		_ = s.progress.file.Close() // it may lag
 	}
 	if s.fuse.Err() != nil {
 		err = nil

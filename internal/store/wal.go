@@ -14,6 +14,8 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // The write-ahead log is two files that are overwritten alternately.
@@ -342,8 +344,10 @@ func (s *Store) readLogs() (contents [2][]byte, err error) {
 	// Release 0.1.0 writes no end markers, and makes its logs only after its first lineage has begun.
 	lineage, marked := s.position.lineage, false
 	err = s.get(markedKey, func(b []byte) error {
-		marked = bytes.Equal(b, walOrder.AppendUint64(nil, lineage))
-		return nil
+		r := wire.NewReader(b)
+		s.lastMarked = r.Word()
+		marked = s.lastMarked == lineage
+		return r.Finish()
 	})
 	if err != nil {
 		return contents, err

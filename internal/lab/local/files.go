@@ -117,9 +117,21 @@ func PutImageBack(image, dir string) error {
 		content, err := os.ReadFile(path)
 		if err == nil && filepath.Ext(name) == ".log" {
 			err = os.WriteFile(inode, content, 0o600)
+		} else if err == nil && strings.Contains(filepath.Base(name), ".at-") {
+			err = writeOver(inode, content)
 		}
 		return errors.Join(err, os.Remove(path), os.Link(inode, path))
 	})
+}
+
+// writeOver puts back the bytes of a store's progress file without truncating it, which the store would notice.
+func writeOver(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Close())
 }
 
 // eachKnownFile visits the seals and logs of an image, with the place of the link to each.
