@@ -4,10 +4,8 @@
 
 **Cause.** The salvage used Pebble's iterator, from each end up to the first bad block, and that needs the footer and index.
 
-**Fix.** It decodes each block by itself (`store/blocks.go`). If the index is lost it finds the blocks by their contents
-and checksums. A client's value can hold bytes that pass for blocks, so a short run of blocks that follows a bad one counts
-only if its keys are in order with the rest. To forge a record, a client needs damage both to the block with its value
-and to the index, and the loss of a majority; it can then name only a slot that sorts into the damaged part.
+**Fix.** It decodes each block by itself (`store/blocks.go`). If the index is lost it goes by
+[a list of the blocks](bug-salvage-took-a-forged-record.md) beside the table.
 
 **Tests.** `TestDamageCostsASalvageOnlyTheBlocksThatItTouches`, `TestBlocksInsideAClientsValueAreNotSalvaged`.
 

@@ -39,8 +39,8 @@ type inventory struct {
 const flushesAtOnce = 64
 
 // flushedElsewhere matches the files that are synced or replaced in other ways before Open returns. The live
-// tables are listed by Pebble, beginWAL syncs the logs, and the rest are written anew.
-var flushedElsewhere = regexp.MustCompile(`\.(sst|log)$|^(MANIFEST-|OPTIONS-|SEAL-|marker\.manifest\.|LOCK$)`)
+// tables are listed by Pebble, beginWAL syncs the logs, no vote rests on a list of blocks, and the rest are written anew.
+var flushedElsewhere = regexp.MustCompile(`\.(sst|log|blocks)$|^(MANIFEST-|OPTIONS-|SEAL-|marker\.manifest\.|LOCK$)`)
 
 // flushFoundFiles syncs the database's files, and the directories on the path to them. A database that Open has
 // just built is synced already, so only those directories are left.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"runtime/debug"
 	"slices"
@@ -14,38 +15,48 @@ import (
 
 // A salvage reads a damaged table block by block, since Pebble's iterator ends at a bad block and needs the table's
 // footer and index. A table is a row of blocks, each followed by its kind of compression and a checksum. Its data
-// blocks come first. If the index is lost they are found by their contents, from which their length follows.
+// blocks come first.
 //
-// After a bad block that means trying each offset, also those inside a value, where a client may have put bytes
-// that pass for blocks. So a run of blocks that was found in this way counts only if it is longer than any value,
-// or its keys lie between those of the runs around it that are beyond doubt.
+// A client's value can hold bytes that pass for a block, with records that nobody proposed, and nothing in the
+// remains of a table tells those from its own. So no block is searched for. One is read only where the table's list
+// (blocklist.go) or its index says that one begins, or at the end of a row of whole blocks from the table's start.
 
-// longestValue is more than the bytes that a client can place side by side in a table.
-const longestValue = 80 << 10
+var (
+	keySchema      = colblk.DefaultKeySchema(pebble.DefaultComparer, 16) // Pebble's default
+	salvageOptions = sstable.ReaderOptions{KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: tallyMerger}
+)
 
-var keySchema = colblk.DefaultKeySchema(pebble.DefaultComparer, 16) // Pebble's default
-
-// scanTable visits the keys of every data block of a table that passes its checksum.
-func scanTable(table []byte, visit func(key, value []byte)) {
-	blocks, err := indexedBlocks(table)
-	if err != nil {
-		blocks = searchBlocks(table)
+// scanTable visits the keys of every data block of a table that can be found and passes its checksum.
+// It reports whether the list or the index was whole, so that none was missed.
+func scanTable(table, list []byte, visit func(key, value []byte)) (complete bool) {
+	// The list comes first, since a table that is cut short may end in a value that passes for a footer.
+	blocks, complete := decodeBlockList(list)
+	if !complete {
+		more, err := indexedBlocks(table)
+		if complete = err == nil; !complete {
+			more = leadingBlocks(table)
+		}
+		blocks = append(blocks, more...)
+		slices.SortFunc(blocks, func(a, b block.Handle) int { return cmp.Compare(a.Offset, b.Offset) })
 	}
-	for _, b := range blocks {
+	for _, b := range slices.Compact(blocks) {
 		scanBlock(table, b, visit)
 	}
+	return complete
 }
 
 // indexedBlocks returns the data blocks that a table's index names.
-func indexedBlocks(table []byte) (blocks []block.Handle, err error) {
-	reader, err := sstable.NewMemReader(table, sstable.ReaderOptions{
-		KeySchemas: sstable.MakeKeySchemas(&keySchema), Merger: tallyMerger,
-	})
+func indexedBlocks(table []byte) ([]block.Handle, error) {
+	reader, err := sstable.NewMemReader(table, salvageOptions)
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
-	layout, err := reader.Layout()
+	return dataBlocks(reader)
+}
+
+func dataBlocks(table *sstable.Reader) (blocks []block.Handle, err error) {
+	layout, err := table.Layout()
 	if err != nil {
 		return nil, err
 	}
@@ -55,42 +66,14 @@ func indexedBlocks(table []byte) (blocks []block.Handle, err error) {
 	return blocks, nil
 }
 
-// blockRun is a row of whole data blocks with nothing between them.
-type blockRun struct {
-	blocks      []block.Handle
-	start, end  int
-	first, last []byte // keys
-}
-
-func (r blockRun) beyondDoubt() bool { return r.start == 0 || r.end-r.start > longestValue }
-
-// searchBlocks finds the data blocks of a table without its index.
-func searchBlocks(table []byte) (blocks []block.Handle) {
-	var runs []blockRun
-	for at := 0; at < len(table); at++ {
-		run := blockRun{start: at}
-		for b, whole := blockAt(table, at); whole; b, whole = blockAt(table, at) {
-			scanBlock(table, b, func(key, _ []byte) {
-				if run.last = append(run.last[:0], key...); run.first == nil {
-					run.first = bytes.Clone(key)
-				}
-			})
-			at += int(b.Length) + block.TrailerLen
-			run.blocks, run.end = append(run.blocks, b), at
+// leadingBlocks returns the blocks up to the first bad one. The length of each follows from its contents.
+func leadingBlocks(table []byte) (blocks []block.Handle) {
+	for at := 0; at < len(table); {
+		b, whole := blockAt(table, at)
+		if !whole {
+			break
 		}
-		if run.first != nil {
-			runs = append(runs, run)
-		}
-	}
-	sure := slices.DeleteFunc(slices.Clone(runs), func(r blockRun) bool { return !r.beyondDoubt() })
-	for _, run := range runs {
-		contradicts := func(other blockRun) bool {
-			return other.start < run.start && bytes.Compare(other.last, run.first) > 0 ||
-				other.start > run.start && bytes.Compare(other.first, run.last) < 0
-		}
-		if run.beyondDoubt() || !slices.ContainsFunc(sure, contradicts) {
-			blocks = append(blocks, run.blocks...)
-		}
+		blocks, at = append(blocks, b), at+int(b.Length)+block.TrailerLen
 	}
 	return blocks
 }

@@ -35,7 +35,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
 		path:    path,
-		deletes: &deferredDeletes{FS: dir.fs},
+		deletes: &deferredDeletes{FS: listedTables{dir.fs}},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  make(slotFilter, filterWords),

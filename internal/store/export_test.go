@@ -89,6 +89,16 @@ func (s *Store) OutwaitBadSectors() {
 // ScanTable visits what a salvage reads of a table.
 var ScanTable = scanTable
 
+// BlockListOf returns the path of a table's list of blocks.
+var BlockListOf = blockListOf
+
+// FrameOf returns a log's entry that commits a record of group 0.
+func FrameOf(lineage uint64, e replica.Entry) []byte {
+	var batch pebble.Batch
+	set(&batch, recordKey(nil, 0, e.Slot), e.Record.Append(nil))
+	return walEntry{lineage, 1, batch.Repr()}.append(nil)
+}
+
 // LoseSetHash leaves the group as if only 0.1.0 had written it.
 func (g *Group) LoseSetHash() error {
 	s := g.store

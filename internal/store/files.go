@@ -20,6 +20,8 @@ import (
 //	fuse              stops all writing at the first failure (fail-stop); its reads are in recheck.go
 //	pacedTables       keeps compactions from hogging a core
 //	deferredDeletes   deletes nothing until the database is known to be whole
+//
+// Beneath them, listedTables keeps a list of blocks beside each table (blocklist.go).
 
 // explainFull adds ErrFull to an error that calls for it.
 func explainFull(err error) error {

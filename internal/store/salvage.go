@@ -62,7 +62,7 @@ func (s *Store) HasDamagedFiles() bool {
 	return err != nil || found.lastDamaged > 0
 }
 
-// DamagedFiles returns the paths of the tables and logs that were set aside in a node's directory, whether or not
+// DamagedFiles returns the paths of the tables, their lists and the logs that were set aside in a node's directory, whether or not
 // its store is open. They may be removed, but their directories must stay until the node has caught up: without a
 // live database, only those show that an empty one is not new.
 func DamagedFiles(opts Options) (paths []string, err error) {
@@ -75,7 +75,7 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 			err = cmp.Or(err, failure)
 		}
 		for _, name := range names {
-			if isTable(name) || isLog(name) {
+			if isTable(name) || isLog(name) || isBlockList(name) {
 				paths = append(paths, dir.fs.PathJoin(dir.damaged(n), name))
 			}
 		}
@@ -119,11 +119,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	sv.unsound = unsoundGroups(names)
 	for _, name := range names {
 		if path := disk.PathJoin(from, name); isTable(name) && !sv.done[path] && sv.err == nil {
-			table, err := sv.readFile(path)
-			scanTable(table, func(key, value []byte) {
-				sv.add(key, value)
-				sv.noteLineage(key, value)
-			})
+			err := sv.readTable(path)
 			sv.done[path], unread = err == nil, cmp.Or(unread, err)
 		}
 	}
@@ -132,12 +128,34 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		logs[i], err = sv.readFile(disk.PathJoin(from, name))
 		unread = cmp.Or(unread, err)
 	}
+	// A log's first word counts as a lineage only in a whole entry. Damage may leave one there that a client can foresee.
+	for _, log := range logs {
+		if first, size := decodeWALEntry(log); size > 0 {
+			sv.lineages = append(sv.lineages, first.lineage)
+		}
+	}
 	for _, commit := range commitsIn(logs, sv.lineages...) {
 		sv.readCommit(commit.batch)
 	}
 	sv.handOver()
 	sv.done[from] = unread == nil
 	return unread
+}
+
+func (sv *salvager) readTable(path string) error {
+	table, err := sv.readFile(path)
+	list, unread := sv.readFile(blockListOf(path))
+	complete := scanTable(table, list, func(key, value []byte) {
+		sv.add(key, value)
+		sv.noteLineage(key, value)
+	})
+	if complete {
+		return err
+	}
+	if err = cmp.Or(err, unread); err == nil {
+		sv.store.dir.log.Warn("a table has neither an index nor a whole list of its blocks, so those after a bad one may not be salvaged", "file", path)
+	}
+	return err
 }
 
 // readFile returns what can be read of a file, with zeros for the rest. It fails unless the rest is lost for good:

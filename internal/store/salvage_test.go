@@ -20,8 +20,13 @@ import (
 	"github.com/verdict-project/verdict/internal/store"
 )
 
-// tableOf returns a table with a decision of each of the values, in order of their slots.
-func tableOf(t *testing.T, prefix string, values []string) []byte {
+// tableOf returns a table with a decision of each of the values, in order of their slots, and its list of blocks.
+func tableOf(t *testing.T, prefix string, values []string) (table, list []byte) {
+	n := nodeWith(t, prefix, values)
+	return n.readFile(n.largest(".sst")), n.readFile(store.BlockListOf(n.largest(".sst")))
+}
+
+func nodeWith(t *testing.T, prefix string, values []string) *node {
 	n := newNode(t)
 	var entries []replica.Entry
 	for i, value := range values {
@@ -29,12 +34,12 @@ func tableOf(t *testing.T, prefix string, values []string) []byte {
 	}
 	n.merge(0, entries...)
 	must(t, n.FlushTables())
-	return n.readFile(n.largest(".sst"))
+	return n
 }
 
 // slotsIn returns the slots that a salvage finds in a table.
-func slotsIn(table []byte) (slots []string) {
-	store.ScanTable(table, func(key, _ []byte) {
+func slotsIn(table, list []byte) (slots []string) {
+	store.ScanTable(table, list, func(key, _ []byte) {
 		if key[0] == 'r' {
 			slots = append(slots, string(key[5:]))
 		}
@@ -62,7 +67,7 @@ func TestDamageCostsASalvageOnlyTheBlocksThatItTouches(t *testing.T) {
 		for i := range values {
 			values[i] = c.value(i)
 		}
-		whole := tableOf(t, "slot", values)
+		whole, list := tableOf(t, "slot", values)
 		size := len(whole)
 		for how, spoil := range map[string]struct {
 			blocks int
@@ -76,7 +81,7 @@ func TestDamageCostsASalvageOnlyTheBlocksThatItTouches(t *testing.T) {
 			"the first and last sector": {1, func(b []byte) []byte { clear(b[:512]); clear(b[size-512:]); return b }},
 			"a sector and the footer":   {2, func(b []byte) []byte { clear(b[size*2/3:][:512]); b[size-30] ^= 1; return b }},
 		} {
-			if lost := c.count - len(slotsIn(spoil.do(bytes.Clone(whole)))); lost < 0 || lost > spoil.blocks*c.perBlock {
+			if lost := c.count - len(slotsIn(spoil.do(bytes.Clone(whole)), list)); lost < 0 || lost > spoil.blocks*c.perBlock {
 				t.Errorf("%s values: %s cost %d of %d records", name, how, lost, c.count)
 			}
 		}
@@ -88,16 +93,16 @@ func TestBlocksInsideAClientsValueAreNotSalvaged(t *testing.T) {
 	for i := range values {
 		values[i] = noise(300)
 	}
-	forged := tableOf(t, "victim", values[:20])
+	forged, _ := tableOf(t, "victim", values[:20])
 	values[500] = noise(20_000) + string(forged) + noise(20_000)
-	table := tableOf(t, "slot", values)
+	table, list := tableOf(t, "slot", values)
 	at := bytes.Index(table, forged)
 	if at < 0 {
 		t.Fatal("the value was compressed")
 	}
 	for _, spoilt := range []int{at - 100, len(table) - 30} { // its block, and then the footer too
 		table[spoilt] ^= 1
-		slots := slotsIn(table)
+		slots := slotsIn(table, list)
 		if len(slots) < 980 || slices.ContainsFunc(slots, func(slot string) bool { return strings.HasPrefix(slot, "victim") }) {
 			t.Errorf("found %d slots, up to %q", len(slots), slices.Max(slots))
 		}
@@ -204,4 +209,83 @@ func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
 		return 0, syscall.EIO
 	}
 	return f.File.ReadAt(b, offset)
+}
+
+// forgedSlots returns the slots that a salvage hands over, and that nobody proposed for.
+func (n *node) forgedSlots() (forged []string) {
+	must(n.t, n.Salvage(func(_ uint32, entries []replica.Entry) error {
+		for _, e := range entries {
+			if strings.Contains(e.Slot, "victim") {
+				forged = append(forged, e.Slot)
+			}
+		}
+		return nil
+	}))
+	return forged
+}
+
+// The forged slots sort next to the one whose value holds them, and so contradict no block around it.
+func TestNoDamageToATableMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
+	values := make([]string, 1000)
+	for i := range values {
+		values[i] = noise(300)
+	}
+	forged, _ := tableOf(t, "slot/000500/victim", values[:100])
+	forged = forged[bytes.Index(forged, []byte(values[30])):bytes.Index(forged, []byte(values[70]))] // blocks of records alone
+	values[500] = noise(20_000) + string(forged) + noise(20_000)
+	for _, listLost := range []bool{false, true} {
+		n := nodeWith(t, "slot", values)
+		n.stop()
+		table := n.largest(".sst")
+		n.flip(table, bytes.Index(n.readFile(table), forged)-100, 0)
+		n.flip(table, len(n.readFile(table))-30, 0)
+		n.writeFile(n.largest("MANIFEST-0"), nil)
+		for _, log := range n.logs() {
+			n.writeFile(log, nil)
+		}
+		want := uint64(980)
+		if listLost {
+			want = 480
+			_ = n.disk.Remove(store.BlockListOf(table))
+		}
+		if forged := n.open().forgedSlots(); len(forged) > 0 {
+			t.Errorf("without the list of blocks: %t. The salvage took %q", listLost, forged)
+		}
+		if got := n.salvage().Group(0).Count(); got < want {
+			t.Errorf("without the list of blocks: %t. The salvage found %d records", listLost, got)
+		}
+	}
+}
+
+// Flash that has been erased reads as ones.
+func TestNoDamageToALogMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
+	victim := replica.Entry{Slot: "victim", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "forged"})}
+	n := newNode(t)
+	n.decide(0, 100)
+	n.merge(0, replica.Entry{Slot: "slot", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: string(store.FrameOf(1<<64-1, victim))})})
+	n.crash()
+	for _, log := range n.logs() {
+		b := n.readFile(log)
+		copy(b, bytes.Repeat([]byte{0xff}, 512))
+		n.writeFile(log, b)
+	}
+	if forged := n.open().forgedSlots(); len(forged) > 0 {
+		t.Errorf("the salvage took %q", forged)
+	}
+	if n.salvage().record(0, "slot") == (paxos.Record{}) {
+		t.Error("the commit after the damage was not salvaged")
+	}
+}
+
+func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
+	n := agedNode(t).open()
+	list, orphan := store.BlockListOf(n.largest(".sst")), store.BlockListOf(n.disk.PathJoin(n.disk.PathDir(n.largest(".sst")), "999999.sst"))
+	must(t, n.Scrub(t.Context(), 0))
+	whole := n.readFile(list)
+	n.writeFile(orphan, whole)
+	n.flip(list, 0, 0)
+	must(t, n.Scrub(t.Context(), 0))
+	if !bytes.Equal(n.readFile(list), whole) || slices.Contains(n.files(dataDir), orphan) {
+		t.Errorf("the list is not mended, or another is left: %v", n.files(dataDir))
+	}
 }

@@ -51,8 +51,14 @@ func (s *Store) scrubTables(p *pacer) error {
 	if err != nil {
 		return err
 	}
+	s.removeStrayBlockLists()
 	for _, path := range tables {
-		err := s.readTable(s.fuse, path, p.spend, (*sstable.Reader).ValidateBlockChecksums)
+		err := s.readTable(s.fuse, path, p.spend, func(table *sstable.Reader) error {
+			if err := table.ValidateBlockChecksums(); err != nil {
+				return err
+			}
+			return s.mendBlockList(path, table)
+		})
 		if errors.Is(err, fs.ErrNotExist) {
 			if now, listErr := s.tables(); listErr == nil && !slices.Contains(now, path) {
 				continue // compacted meanwhile

@@ -226,15 +226,9 @@ func decodeWALEntry(b []byte) (c walEntry, size int) {
 	return walEntry{walOrder.Uint64(b), walOrder.Uint64(b[wordBytes:]), b[headerBytes:end]}, end + wordBytes
 }
 
-// commitsIn returns the whole commits in the contents of the logs, by number. They are those of the given
-// lineages and of any that a file begins with.
+// commitsIn returns the whole commits of some lineages in the contents of the logs, by number.
 func commitsIn(contents [2][]byte, lineages ...uint64) (commits []walEntry) {
 	lineages = slices.Compact(slices.Sorted(slices.Values(lineages)))
-	for _, b := range contents {
-		if len(b) >= wordBytes && !slices.Contains(lineages, walOrder.Uint64(b)) {
-			lineages = append(lineages, walOrder.Uint64(b))
-		}
-	}
 	for _, b := range contents {
 		for _, lineage := range lineages {
 			commits = appendCommits(commits, b, lineage)
@@ -377,7 +371,13 @@ func (s *Store) replay() error {
 	if err != nil {
 		return err
 	}
-	commits := commitsIn(contents, s.position.lineage)
+	lineages := []uint64{s.position.lineage}
+	for _, b := range contents {
+		if len(b) >= wordBytes {
+			lineages = append(lineages, walOrder.Uint64(b)) // a later commit of another lineage shows that tables are lost
+		}
+	}
+	commits := commitsIn(contents, lineages...)
 	commits = slices.DeleteFunc(commits, func(c walEntry) bool { return c.number <= s.position.flushes })
 	for i, c := range commits {
 		if next := s.position.flushes + 1 + uint64(i); c.number != next || c.lineage != s.position.lineage {

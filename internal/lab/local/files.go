@@ -190,10 +190,10 @@ type dataFile struct {
 	path string
 }
 
-// dataFiles lists what a stopped node stores, leaving out empty files, the seal and the probe, which hold nothing.
+// dataFiles lists what a stopped node stores, leaving out empty files, the seal, the probe and the lists of blocks, which hold no data.
 func dataFiles(n *Node) (files []dataFile, err error) {
 	err = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() || isSeal(path) || entry.Name() == ".probe" {
+		if err != nil || !entry.Type().IsRegular() || isSeal(path) || entry.Name() == ".probe" || filepath.Ext(path) == ".blocks" {
 			return err
 		}
 		info, err := entry.Info()

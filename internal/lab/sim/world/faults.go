@@ -442,7 +442,8 @@ func (a action) rot() {
 func (a action) damage(kind string, nodes []*machine, harm func(m *machine, path string)) {
 	var paths []any
 	for _, m := range nodes {
-		if files := m.data.root.files(""); len(files) > 0 {
+		files := slices.DeleteFunc(m.data.root.files(""), func(path string) bool { return strings.HasSuffix(path, ".blocks") }) // they hold no data
+		if len(files) > 0 {
 			path := pick(a.r, files...)
 			harm(m, path)
 			paths = append(paths, path[strings.LastIndex(path, "/")+1:])
