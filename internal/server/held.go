@@ -5,15 +5,17 @@ import (
 	"io"
 	"net"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
 // A few bytes of HTTP/2 begin a request, which takes thousands of times as much memory. So a connection that has shown
 // no credential may begin only a few, and the rest wait until those have ended, or one has shown a credential. They
 // are not refused, since an honest client may send thousands before the first has reached its handler.
 //
-// The bodies of the first may stand behind the headers of those that wait. So the connection is read on, and the
-// frames of waiting requests are held as they came, unparsed. All others overtake them, as HTTP/2 allows between
-// streams. Headers keep their order, which their compression needs.
+// The bodies of the first may stand behind the headers of those that wait. So once one of them has turned out to have
+// no credential, the connection is read on, and the frames of waiting requests are held as they came, unparsed. All
+// others overtake them, as HTTP/2 allows between streams. Headers keep their order, which their compression needs.
 
 const (
 	// maxStrangerRequests is how many requests may begin, counted from when the connection was last idle.
@@ -90,7 +92,7 @@ func (h *heldRequests) release() []byte {
 // nextFrames returns the next whole frames that net/http may have.
 func (c *servedConn) nextFrames() ([]byte, error) {
 	for h := &c.held; ; {
-		if len(h.queue) > 0 && (!c.base.isStranger() || c.base.unproven.Load() < maxStrangerRequests) {
+		if len(h.queue) > 0 && (!c.base.callerUnknown() || c.base.unproven.Load() < maxStrangerRequests) {
 			c.base.unproven.Add(1)
 			return h.release(), nil
 		}
@@ -110,7 +112,7 @@ func (c *servedConn) awaitFrame() ([]byte, error) {
 	if h.empty() {
 		return readFrame(c.Conn)
 	}
-	if h.reading == nil && h.bytes < maxHeldBytes {
+	if h.reading == nil && c.base.anonymous.Load() && h.bytes < maxHeldBytes {
 		h.reading = make(chan arrivedFrame, 1)
 		go func(arrived chan<- arrivedFrame) {
 			frame, err := readFrame(c.Conn)
@@ -150,9 +152,29 @@ func readFrame(r io.Reader) ([]byte, error) {
 	return append(header[:], payload...), err
 }
 
+// callerUnknown reports whether no request has yet shown a credential that it needs. A certificate does not
+// count until then: a token may override it, and the requests that follow are paced by their identity's rate.
+func (c *conn) callerUnknown() bool { return c.set.guarded && c.backpressure.caller.Load() == nil }
+
+// noteCaller is told of each request that reaches its handler. The identity is nil for a stranger.
+func (c *conn) noteCaller(id *access.Identity) {
+	if id != nil {
+		first := c.callerUnknown()
+		if c.backpressure.noteCaller(id); first {
+			c.wakeReader()
+		}
+	} else if !c.anonymous.Swap(true) {
+		c.wakeReader()
+	}
+}
+
 // resumeRequests lets held requests begin.
 func (c *conn) resumeRequests() {
 	c.unproven.Store(0)
+	c.wakeReader()
+}
+
+func (c *conn) wakeReader() {
 	select {
 	case c.proceed <- struct{}{}:
 	default:

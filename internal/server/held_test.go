@@ -31,6 +31,7 @@ func TestAStrangersHeldRequestsAreBounded(t *testing.T) {
 			near, far := net.Pipe()
 			c := set.add(near)
 			c.served = &servedConn{Conn: c, base: c}
+			c.noteCaller(nil)
 			var sent atomic.Int64
 			go func() {
 				far.Write([]byte(http2.ClientPreface))

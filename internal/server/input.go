@@ -14,8 +14,9 @@ import (
 
 // meter is called with each piece of input, above any TLS, before net/http has it.
 func (c *servedConn) meter(input []byte) error {
-	if c.frames.count(input) > 0 {
+	if requests := c.frames.count(input); requests > 0 {
 		c.switched.Store(true)
+		c.base.pace(requests)
 	}
 	select {
 	case <-c.base.closed: // crypto/tls would go on with what it has buffered

@@ -20,7 +20,9 @@ import (
 // An identity's rate limit works like the node's admission control: a call over the rate is delayed, and one that
 // would wait too long is refused, but only after a delay. A refusal costs the node nearly as much as an answer,
 // and callers that were refused at once would retry at once. A caller with thousands of requests in flight is not
-// slowed enough by that, so [backpressure] stops reading its connection if that carries many at once.
+// slowed enough by that, so [backpressure] reads a connection in HTTP/2 no faster than its identity's intake: the
+// rate, and a few refusals. That is decided before each request begins. By the time that a handler has seen the first
+// request of a flood, net/http may have begun thousands.
 const (
 	// maxRateWait is the longest that the rate limit delays a call. It also sets the burst: an idle identity saves
 	// up this much of its rate.
@@ -36,6 +38,9 @@ const (
 	bytesPerCall   = 4 << 10
 	recordsPerCall = 64
 	maxCost        = 17 // of the largest value, or of an excerpt
+
+	// For the intake a batch counts as one request more for each callsPerRequest, which cost about as much to refuse.
+	callsPerRequest = 16
 )
 
 var errRateLimited = Overloaded.Because(
@@ -46,6 +51,7 @@ var errRateLimited = Overloaded.Because(
 type tenant struct {
 	limiter  *rate.Limiter
 	refusals *rate.Limiter
+	intake   *rate.Limiter
 	registry *prometheus.Registry
 
 	outcomes           [node.Conflict + 1]prometheus.Counter
@@ -80,6 +86,7 @@ func (ts *tenants) metricsFor(caller *access.Identity) (visible prometheus.Gathe
 
 func newTenant(name string) *tenant {
 	t := &tenant{limiter: rate.NewLimiter(rate.Inf, maxCost), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond/10), registry: prometheus.NewRegistry()}
+	t.intake = rate.NewLimiter(rate.Inf, 2*maxCost+refusalsPerSecond/10)
 	factory := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"identity": name}, t.registry))
 	requests := factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "verdict_identity_requests_total",
@@ -132,6 +139,23 @@ func (t *tenant) refusalDelay() time.Duration {
 	return t.refusals.Reserve().Delay()
 }
 
+// intakeDelay returns how long to wait before going on with so many requests. Its debt is bounded in the same way.
+func (t *tenant) intakeDelay(id *access.Identity, requests int) time.Duration {
+	if t == nil || id.Rate == 0 || requests == 0 {
+		return 0
+	}
+	now, limit := time.Now(), rate.Limit(id.Rate+refusalsPerSecond)
+	if t.intake.Limit() != limit {
+		// The burst is what reserve lets in at once: the calls that were saved up, and those that may wait.
+		t.intake.SetBurstAt(now, 2*max(int(float64(id.Rate)*maxRateWait.Seconds()), maxCost)+refusalsPerSecond/10)
+		t.intake.SetLimitAt(now, limit)
+	}
+	if -t.intake.TokensAt(now) >= float64(limit)*requestTimeout.Seconds() {
+		return requestTimeout
+	}
+	return t.intake.ReserveN(now, min(requests, t.intake.Burst())).DelayFrom(now)
+}
+
 func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Duration) {
 	if t == nil {
 		return
@@ -146,8 +170,8 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 
 // backpressure leaves a flood in its sender's socket, where it costs the node nothing.
 type backpressure struct {
-	caller atomic.Pointer[string] // the first identity seen on the connection
-	shared atomic.Bool            // there has been another, as behind a load balancer, who must not suffer
+	caller atomic.Pointer[access.Identity] // the latest seen on the connection
+	shared atomic.Bool                     // there has been another, as behind a load balancer, who must not suffer
 	until  atomic.Pointer[time.Time]
 	since  time.Time // when the present run of pauses began; only the reader uses it
 }
@@ -155,9 +179,25 @@ type backpressure struct {
 var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
 
 func (b *backpressure) noteCaller(id *access.Identity) {
-	if id != nil && !b.caller.CompareAndSwap(nil, &id.Name) && *b.caller.Load() != id.Name {
+	if b.caller.Load() == id {
+		return
+	}
+	if before := b.caller.Swap(id); before != nil && before.Name != id.Name {
 		b.shared.Store(true)
 	}
+}
+
+// pace counts requests that are about to begin in HTTP/2, and pauses the connection if its identity has had too many.
+func (c *conn) pace(requests int) {
+	if id := c.backpressure.caller.Load(); id != nil && id.Rate > 0 && !c.backpressure.shared.Load() {
+		c.backpressure.pause(c.set.tenants.of(id).intakeDelay(id, requests))
+	}
+}
+
+// active reports whether the connection is paused, or was a moment ago.
+func (b *backpressure) active() bool {
+	until := b.until.Load()
+	return until != nil && time.Since(*until) <= time.Second
 }
 
 func (b *backpressure) pause(delay time.Duration) {
@@ -171,21 +211,23 @@ func (b *backpressure) pause(delay time.Duration) {
 // then holds a backlog of requests that their callers have abandoned, which would delay new ones long after the
 // flood.
 func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
-	const sip, calm = 1 << 10, time.Second
-	until := b.until.Load()
-	if until == nil || time.Since(*until) > calm {
+	const sip = 1 << 10
+	if !b.active() {
 		b.since = time.Time{}
 		return math.MaxInt, true
 	}
 	if b.since.IsZero() {
 		b.since = time.Now()
 	}
+	until := b.until.Load()
 	if until.Sub(b.since) > requestTimeout {
 		return 0, false
 	}
-	select {
-	case <-time.After(time.Until(*until)):
-	case <-closed:
+	if rest := time.Until(*until); rest > 0 {
+		select {
+		case <-time.After(rest):
+		case <-closed:
+		}
 	}
 	return sip, true
 }

@@ -1,0 +1,102 @@
+package server_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+
+	"github.com/verdict-project/verdict/internal/cluster/access"
+)
+
+// flood sends that many copies of a request at once, on a new connection in HTTP/2, and signals each that has ended.
+func (m *member) flood(requests int, method, path, body string, ended chan<- struct{}) {
+	client := m.client
+	client.TLS = client.TLS.Clone()
+	client.TLS.NextProtos = []string{"h2"}
+	c := m.as(client).dial()
+	fields := []string{":method", method, ":scheme", "https", ":authority", "verdict", ":path", path}
+	if client.Token != nil {
+		fields = append(fields, "authorization", "Bearer "+client.Token())
+	}
+	var out, block bytes.Buffer
+	out.WriteString(http2.ClientPreface)
+	frames, encoder := http2.NewFramer(&out, c.answers), hpack.NewEncoder(&block)
+	must(m.t, frames.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize}))
+	for i := range uint32(requests) {
+		block.Reset()
+		for field := range slices.Chunk(fields, 2) {
+			must(m.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]}))
+		}
+		must(m.t, frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*i + 1, BlockFragment: block.Bytes(), EndHeaders: true}))
+		must(m.t, frames.WriteData(2*i+1, true, []byte(body)))
+	}
+	go c.Write(out.Bytes())
+	go func() {
+		for frame, err := frames.ReadFrame(); err == nil; frame, err = frames.ReadFrame() {
+			if frame.Header().Type == http2.FrameHeaders {
+				ended <- struct{}{}
+			}
+		}
+	}()
+}
+
+// What a flood costs the others is the requests that the node begins for it. A busy machine can only make those fewer.
+func TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows(t *testing.T) {
+	t.Parallel()
+	const rate, perSecond, saved, unseen = 100, 350, 75, 16
+	rights := access.Rights{Read: []string{"own/"}, Rate: rate}
+	batch := `{"calls": [` + strings.Repeat(`{"read": {"slot": "own/s"}},`, 63) + `{"read": {"slot": "own/s"}}]}`
+	cases := []struct {
+		name, method, path, body string
+		certificate              bool
+		conns, weight            int
+		as                       *member
+	}{
+		{name: "reads with a token", method: "GET", path: "/v1/slots/own/s", conns: 1, weight: 1},
+		{name: "reads with a certificate", method: "GET", path: "/v1/slots/own/s", certificate: true, conns: 1, weight: 1},
+		{name: "forbidden reads on several connections", method: "GET", path: "/v1/slots/other", conns: 4, weight: 1},
+		{name: "requests that reach no slot", method: "GET", path: "/v1/cluster", certificate: true, conns: 1, weight: 1},
+		{name: "batches", method: "POST", path: "/v2/batch", body: batch, conns: 1, weight: 5},
+	}
+	l := layOutLocked(t)
+	for i, c := range cases {
+		issue := map[bool]func(string, access.Rights, time.Time) access.Client{true: l.certificate, false: l.token}[c.certificate]
+		cases[i].as = l.members[0].as(issue(fmt.Sprint("flooder", i), rights, tomorrow))
+	}
+	viewer := l.members[0].as(l.token("viewer", access.Rights{Observe: true}, tomorrow))
+	l.start()
+	for i, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			requests := 1200 / c.weight
+			began, ended := time.Now(), make(chan struct{}, requests)
+			for range c.conns {
+				c.as.flood(requests/c.conns, c.method, c.path, c.body, ended)
+			}
+			for n := 1; n <= requests; n++ {
+				select {
+				case <-ended:
+				case <-time.After(patience):
+					t.Fatalf("only %d of %d requests were answered", n-1, requests)
+				}
+				begun := n
+				if n%50 == 1 { // a refusal is counted at once, and answered later
+					_, count, _ := strings.Cut(viewer.get("/metrics").body, fmt.Sprintf(`{identity="flooder%d",outcome="limited"}`, i))
+					var refused int
+					fmt.Sscan(count, &refused)
+					begun = max(n, refused/max(1, strings.Count(c.body, "slot")))
+				}
+				took := time.Since(began)
+				if most := (saved+int(perSecond*took.Seconds()))/c.weight + 2*unseen*c.conns; begun > most {
+					t.Fatalf("%d requests had begun after %v, want at most %d", begun, took, most)
+				}
+			}
+		})
+	}
+}
