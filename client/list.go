@@ -28,8 +28,14 @@ type (
 	Listed = stream.Listed
 )
 
-// pageTimeout is how long one node has for a page. A running node answers sooner.
-const pageTimeout = 3 * time.Second
+const (
+	// pageTimeout is how long one node has for a page. A running node answers sooner.
+	pageTimeout = 3 * time.Second
+	// After pageHedge the next endpoint is asked as well, and up to maxPageAttempts at once. So two frozen nodes
+	// leave time for an answer within the 2 s of promise 4.
+	pageHedge       = 500 * time.Millisecond
+	maxPageAttempts = 3
+)
 
 // lister keeps to one endpoint for as long as that gives pages.
 type lister struct {
@@ -74,23 +80,53 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(c.open, func() { stop(ErrClosed) })()
+	type attempt struct {
+		turn uint32
+		page ListPage
+		err  error
+	}
+	l, ended := c.lister, make(chan attempt, maxPageAttempts)
+	addressOf := func(turn uint32) string { return l.endpoints[turn%uint32(len(l.endpoints))] }
+	if c.open.Err() != nil {
+		return ListPage{}, because(ErrUnavailable, ErrClosed)
+	}
 	var cause error
-	for l := c.lister; c.open.Err() == nil; {
-		if err := c.awaitCluster(ctx); err != nil {
-			return ListPage{}, err
+	for open, next, due := 0, l.current.Load(), time.After(0); ; {
+		done := ctx.Done()
+		if open > 0 || cause == nil {
+			done = nil // an attempt ends with ctx too, and says more
 		}
-		turn := l.current.Load()
-		address := l.endpoints[turn%uint32(len(l.endpoints))]
-		attempt, cancel := context.WithTimeout(ctx, pageTimeout)
-		page, cluster, err := l.Fetch(attempt, address, q)
-		cancel()
-		if err = c.admit(address, cluster, err); err != nil {
-			page = ListPage{}
+		var a attempt
+		select {
+		case <-due:
+			if open == min(maxPageAttempts, len(l.endpoints)) {
+				continue
+			}
+			if err := c.awaitCluster(ctx); err != nil {
+				return ListPage{}, err
+			}
+			go func(turn uint32) {
+				ctx, cancel := context.WithTimeout(ctx, pageTimeout)
+				defer cancel()
+				page, cluster, err := l.Fetch(ctx, addressOf(turn), q)
+				if err == nil || ctx.Err() != context.Canceled { // one that was abandoned says nothing of its node
+					err = c.admit(addressOf(turn), cluster, err)
+				}
+				ended <- attempt{turn, page, err}
+			}(next)
+			open, next, due = open+1, next+1, time.After(pageHedge)
+			continue
+		case <-done:
+			return ListPage{}, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
+		case a = <-ended:
+			open--
 		}
+		address, page, err := addressOf(a.turn), ListPage{}, a.err
 		refusal, refused := errors.AsType[*stream.ListError](err)
 		switch {
 		case err == nil:
-			return page, nil
+			l.current.Store(a.turn)
+			return a.page, nil
 		case !refused:
 			if cause == nil { // an error from a node is more informative than a timeout
 				cause = fmt.Errorf("%s: %w", address, err)
@@ -106,12 +142,7 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		default:
 			cause = fmt.Errorf("%s: %w", address, err)
 		}
-		l.current.CompareAndSwap(turn, turn+1) // also if the caller has run out of time, so that its next call is spared this node
-		select {
-		case <-time.After(retryInterval):
-		case <-ctx.Done():
-			return page, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
-		}
+		l.current.CompareAndSwap(a.turn, a.turn+1) // also if the caller has run out of time, so that its next call is spared this node
+		due = time.After(retryInterval)
 	}
-	return ListPage{}, because(ErrUnavailable, ErrClosed)
 }

@@ -166,6 +166,36 @@ func TestAListingNeverComesFromAnotherCluster(t *testing.T) {
 	}
 }
 
+// The proxy gives a listing less time than one node has for a page.
+func TestAListingAsksOtherNodesWhileTwoAreSilent(t *testing.T) {
+	t.Parallel()
+	slot := freshSlot()
+	mustWin(t, connect(t, endpoints), slot)
+	var asked, silent, mostSilent atomic.Int64
+	var fronts []string
+	for _, node := range endpoints[:3] {
+		relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/decisions" && asked.Add(1) <= 2 {
+				silent.Add(1)
+				defer silent.Add(-1)
+				<-r.Context().Done()
+				return
+			}
+			mostSilent.Store(max(mostSilent.Load(), silent.Load()))
+			relay.ServeHTTP(w, r)
+		}))
+		t.Cleanup(front.Close)
+		fronts = append(fronts, front.Listener.Addr().String())
+	}
+	if _, err := connect(t, fronts).ListPage(within(t, patience), client.ListQuery{Prefix: slot}); err != nil {
+		t.Fatal(err)
+	}
+	if mostSilent.Load() != 2 {
+		t.Error("the third node was asked only after the others' time had run out")
+	}
+}
+
 func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.NotFoundHandler())

@@ -116,6 +116,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [An edited cluster file was believed after the first change of members](bug-edited-cluster-file.md)
 - [More than sixteen health checks stalled their connection](bug-health-checks-stalled.md)
 - [A turn for parsing was kept, or awaited, too long](bug-turns-for-parsing-were-kept.md)
+- [A listing through the proxy failed while one node was frozen](bug-listing-waited-for-a-frozen-node.md)
 - [The judge excused breaches](bug-judge-excused-breaches.md)
 - [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)
 - [Tests that had been eased, and what became of each](eased-tests.md)

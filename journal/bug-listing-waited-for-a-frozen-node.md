@@ -1,0 +1,11 @@
+# A listing through the proxy failed while one node was frozen
+
+**How it showed.** With one of three nodes frozen, `GET /v1/decisions` at the proxy got `503`, once for each time that the frozen node was the one in use.
+
+**Cause.** The Go client keeps to one endpoint for listings, and gave it 3 s for a page. The proxy gives the whole call 1.9 s.
+
+**Fix.** After 0.5 s the client asks the next endpoint as well, up to three at once, and takes the first page (`client/list.go`).
+
+**Test.** `TestAListingAsksOtherNodesWhileTwoAreSilent`.
+
+**Cost.** A page that is slow at every node is read up to three times, and counts against the rate at each.
