@@ -10,4 +10,7 @@ and a replica whose seat has been claimed pulls no pages. Nor did it ever say th
 
 **Tests.** `TestARetiredHolderSalvagesItsDamagedFilesForAnAcceptedLoss`, `TestAnAcceptedLossDoesNotWaitForTheOldDamagedFilesOfARetiredHolder`.
 
-**Cost.** A node that loses a seat before it has caught up reads its damaged files, though nobody may need them.
+**Cost.** One seat that is claimed before it has caught up makes its node salvage, though no loss may ever be accepted. A salvage reads all of the
+damaged files, and merges what it finds into every replica on the node that has not had one, voters too. That takes reads, writes and room
+on a disk that has already failed once, and goes before the node's ordinary repair. A file that cannot be read is tried again every 2 s, with an error in
+the log each time, until it is removed. Nothing of this is remembered, so a restart does it again while that replica and the files are there.

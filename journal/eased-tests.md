@@ -21,6 +21,8 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 | 19 | Replies are dropped only once the slot is decided. | A second reader checked that, and the story is about a decided slot. |
 | 20 | The load generator has a ballast. | Its own pauses are no waits of the service, and the judge's recorder has none. |
 | 21 | The recorder sends keep-alives after 4 s. | A caller cannot learn otherwise that a machine lost power. A frozen node answers them, and is still waited for. |
+| 15 | A test of memory asks up to five times after a late `429`. | What it tests is the budget, which holds the same waits at each try, and so would refuse all five. A prompt `429` fails it at once. It runs alone since all nodes in the process watch one memory. |
+| 22 | The five-minute test of idle connections and the benchmark of a flooding tenant are not in CI. | `TestAConnectionIsClosedAfterFiveIdleMinutes` runs the node's HTTP server on a fake clock. `TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows` counts what a flood may begin, which a busy machine cannot spoil. |
 
 ## Left
 
@@ -28,9 +30,9 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 |---|---|---|
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. |
-| 13 | Tests of outcomes under overload went with their rules. | Not brought back. The known issues about surges and full links show two such outcomes. Twice the capacity, groups without a majority beside others, and empty lines between requests have no test. |
+| 13 | Tests of outcomes under overload went with their rules. | Not brought back. The known issues about surges and full links show two such outcomes. Twice the capacity, and groups without a majority beside others, have no test. An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 14 | Four tests on real nodes gave way to the simulation. | Not brought back. `audit/run safety` plays their faults on real nodes, but for the order of reply and flush. |
-| 15, 18 | A test of memory asks again after a `429`; one of failed reads tries every tenth start. | Not looked into. |
+| 18 | A test of failed reads tries every tenth start. | Not looked into. |
 | 16, 17 | The checker's hostile tests stop the clock, and three proofs in CI have narrower bounds. | Not looked into. |
 | 21 | One schedule for six machines was split. | It needs separate machines. |
-| 22 | The five-minute test of idle connections and the benchmark of a flooding tenant are not in CI; jobs skip on small machines. | CI has no time for them. Its summary names each job that it skipped. |
+| 22 | Jobs skip on small machines. | CI's summary names each job that it skipped. |

@@ -190,3 +190,14 @@ func TestABodyIsNeverRunAsARequest(t *testing.T) {
 	io.Copy(io.Discard, c)
 	a.read("victim").isProblem(404, "undecided")
 }
+
+// net/http takes no empty line for the start of a request. That must cost no answer, and change no value.
+func TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing(t *testing.T) {
+	t.Parallel()
+	a, _, _ := startCluster(t)
+	c := a.dial().send(put("/v1/slots/lines", "\r\n") + put("/v1/slots/owner", "alice") + "\r\n" + put("/v1/slots/later", "bob"))
+	c.receive().is(201, "\r\n")
+	c.receive().is(201, "alice")
+	c.receive().isProblem(400, "bad-request")
+	a.read("later").isProblem(404, "undecided")
+}
