@@ -49,7 +49,7 @@ a slot and be told its one decision, which never changes.`,
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
 	cmd.AddCommand(newMemberCommands()...)
-	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newAcceptLossCommand())
+	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newAcceptLossCommand(), newCopyKeysCommand())
 	return cmd
 }
 

@@ -46,6 +46,8 @@ terminationGracePeriodSeconds: 600
 
 resources:
   requests: {cpu: 2, memory: 2Gi}
+adminResources: # for the container that copies a node's key, and in which commands are run
+  requests: {cpu: 10m, memory: 32Mi}
 extraArgs: [] # for verdict serve
 podAnnotations: {}
 nodeSelector: {}

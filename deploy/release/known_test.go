@@ -7,12 +7,14 @@ import (
 	"testing"
 )
 
+// The node's own container holds only its own.
+//
 // This module cannot import internal/lab/known, so the test does what known.Issue does.
 func TestKnownIssueAPodHoldsKeysThatAreNotItsOwn(t *testing.T) {
 	c := newCluster(t)
 	c.apply(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
 	var others []string
-	for _, key := range must(filepath.Glob(c.create(0).root + "/etc/verdict/*/tls.key")) {
+	for _, key := range must(filepath.Glob(c.create(0).admin().root + "/keys/*/tls.key")) {
 		if owner := filepath.Base(filepath.Dir(key)); owner != podName(0) {
 			others = append(others, owner)
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/google/go-containerregistry/pkg/v1/tarball"
 	appsv1 "k8s.io/api/apps/v1"
 	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 )
 
 // This file does with processes what a StatefulSet's controller, a kubelet and cert-manager do with
@@ -94,7 +95,11 @@ func (c *cluster) helm(values map[string]any) {
 }
 
 func (c *cluster) apply(values map[string]any) {
-	rendered, _, err := render(values, c.rendered)
+	installed := slices.Clone(c.rendered)
+	for name := range c.secrets {
+		installed = append(installed, &corev1.Secret{ObjectMeta: metav1.ObjectMeta{Name: name, Namespace: namespace}})
+	}
+	rendered, _, err := render(values, installed)
 	c.rendered = must(rendered, err)
 	for _, object := range rendered {
 		if certificate, ok := object.(*certv1.Certificate); ok {
@@ -131,6 +136,7 @@ type pod struct {
 	args, env      []string
 	claims         map[string]string // where each volume is kept, by where it is mounted
 	process        *exec.Cmd         // nil while the container is down
+	inits          []*pod            // its init containers, sidecars among them
 }
 
 func (c *cluster) claim(volume string, ordinal int) string {
@@ -140,6 +146,9 @@ func (c *cluster) claim(volume string, ordinal int) string {
 func (c *cluster) create(ordinal int) *pod {
 	set := c.set()
 	p := c.newPod(podName(ordinal), c.ip(ordinal), set.Template.Spec, set.Template.Spec.Containers[0])
+	for _, container := range p.spec.InitContainers {
+		p.addInit(c.newPod(p.name, p.ip, p.spec, container))
+	}
 	for _, mount := range p.container.VolumeMounts {
 		if slices.ContainsFunc(set.VolumeClaimTemplates, func(claim corev1.PersistentVolumeClaim) bool { return claim.Name == mount.Name }) {
 			at, kept := p.root+mount.MountPath, c.claim(mount.Name, ordinal)
@@ -154,6 +163,35 @@ func (c *cluster) create(ordinal int) *pod {
 	c.pods[ordinal] = p
 	p.start()
 	return p
+}
+
+// addInit lets an init container share the pod's emptyDirs. Without mounts that takes links, and a link cannot
+// lead out of a root directory. So the root directories are nested, with the node's innermost.
+func (p *pod) addInit(init *pod) {
+	outermost := p
+	if len(p.inits) > 0 {
+		outermost = p.inits[len(p.inits)-1]
+	}
+	from := outermost.root
+	check(os.Rename(from, init.root+"/inner"))
+	for _, moved := range append([]*pod{p}, p.inits...) {
+		moved.root = init.root + "/inner" + strings.TrimPrefix(moved.root, from)
+	}
+	for _, mount := range init.container.VolumeMounts {
+		for _, own := range p.container.VolumeMounts {
+			if own.Name == mount.Name {
+				at := p.root + own.MountPath
+				check(cmp.Or(os.MkdirAll(at, 0o770), os.Chown(at, -1, int(*p.spec.SecurityContext.FSGroup)), os.Chmod(at, 0o770)))
+				check(os.Symlink(strings.TrimPrefix(at, init.root), init.root+mount.MountPath))
+			}
+		}
+	}
+	p.inits = append(p.inits, init)
+}
+
+// admin is the container for "kubectl exec -c admin".
+func (p *pod) admin() *pod {
+	return p.inits[slices.IndexFunc(p.inits, func(init *pod) bool { return init.container.Name == "admin" })]
 }
 
 // startSidecar returns the address of the proxy in a caller's pod.
@@ -182,13 +220,7 @@ func (c *cluster) newPod(name, ip string, spec corev1.PodSpec, container corev1.
 	write(p.root+"/etc/hosts", []byte(hosts.String()))
 	// Every pod lands on a machine that has not rebooted, where an old rollback counter is most easily believed.
 	write(p.root+"/proc/sys/kernel/random/boot_id", []byte("one boot"))
-	for _, mount := range container.VolumeMounts {
-		for _, volume := range spec.Volumes {
-			if volume.Name == mount.Name {
-				c.project(p.root+mount.MountPath, volume)
-			}
-		}
-	}
+	c.refresh(p)
 
 	config := must(image.ConfigFile()).Config
 	p.env = config.Env
@@ -209,6 +241,17 @@ func (c *cluster) newPod(name, ip string, spec corev1.PodSpec, container corev1.
 		p.args = append(p.args, expand(arg))
 	}
 	return p
+}
+
+// refresh gives a container the present contents of its Secrets and ConfigMaps.
+func (c *cluster) refresh(p *pod) {
+	for _, mount := range p.container.VolumeMounts {
+		for _, volume := range p.spec.Volumes {
+			if volume.Name == mount.Name {
+				c.project(p.root+mount.MountPath, volume)
+			}
+		}
+	}
 }
 
 // project writes a volume's files. An emptyDir is the image's own empty directory.
@@ -246,6 +289,13 @@ func (p *pod) verdict(args ...string) string {
 }
 
 func (p *pod) start() {
+	for _, init := range p.inits {
+		if init.container.RestartPolicy == nil {
+			output(p.t, init.command(init.args...))
+		} else if init.process == nil {
+			init.start()
+		}
+	}
 	log := must(os.OpenFile(p.root+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600))
 	defer log.Close()
 	p.process = p.command(p.args...)
@@ -293,6 +343,9 @@ func (c *cluster) delete(ordinal int) {
 			c.t.Fatal(err)
 		}
 		p.stop()
+	}
+	for _, init := range p.inits {
+		init.kill()
 	}
 	for at, kept := range p.claims {
 		check(os.Rename(at, kept))

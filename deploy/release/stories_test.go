@@ -50,9 +50,9 @@ func TestInstallUpgradeLoseAVolumeGrowShrinkAndGrowUnderLoad(t *testing.T) {
 	load.step("lost volume")
 
 	for _, change := range [][]string{{"add", "--detach", member(5)}, {"remove", podName(0)}, {"add", "--detach", member(6)}} {
-		c.pods[4].verdict(append([]string{"node"}, change...)...)
-		c.helm(valuesOf(c.pods[4].verdict("node", "map"), upgraded))
-		c.pods[4].verdict("node", change[0], change[len(change)-1]) // returns when the change has ended
+		c.pods[4].admin().verdict(append([]string{"node"}, change...)...)
+		c.helm(valuesOf(c.pods[4].admin().verdict("node", "map"), upgraded))
+		c.pods[4].admin().verdict("node", change[0], change[len(change)-1]) // returns when the change has ended
 		load.step(strings.Join(change, " "))
 	}
 	if status := c.allWell(); len(c.pods) != 6 || c.pods[0] != nil || strings.Count(status, "+next") != 6 {
@@ -262,7 +262,7 @@ func TestNewPodsOnNewClaimsFoundNothingWithAnOldClusterFile(t *testing.T) {
 
 func (c *cluster) makeSecretsByHand(file string) {
 	write(c.dir+"/cluster.yaml", []byte(file))
-	for _, args := range [][]string{{"certs", "--host", clientsHost}, {"certs", "--client", "billing"}} {
+	for _, args := range [][]string{{"certs", "--host", clientsHost}, {"certs", "--client", "billing"}, {"certs", "--client", "pod.observer"}} {
 		cmd := exec.Command(native(), args...)
 		cmd.Dir = c.dir
 		output(c.t, cmd)

@@ -51,12 +51,34 @@ capabilities: {drop: [ALL]}
 seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
-{{/* The pods act as admin, to ask whether they may stop and for `kubectl exec`. */}}
+{{- define "verdict.podEnv" -}}
+- name: VERDICT_NODE
+  valueFrom: {fieldRef: {fieldPath: metadata.name}}
+- name: VERDICT_ENDPOINTS
+  value: $(VERDICT_NODE).{{ .Release.Name }}.{{ .Release.Namespace }}.svc:7400,{{ .Release.Name }}-clients.{{ .Release.Namespace }}.svc:7400
+{{- end }}
+
+{{/* A container that sees every node's key, and the administrator's. */}}
+{{- define "verdict.keyHolder" -}}
+image: {{ include "verdict.image" . | quote }}
+env:
+  {{- include "verdict.podEnv" . | nindent 2 }}
+  - {name: VERDICT_CA, value: /keys/admin/ca.crt}
+  - {name: VERDICT_CREDENTIAL, value: /keys/admin/tls.crt}
+resources: {{ toJson .Values.adminResources }}
+securityContext:
+  {{- include "verdict.securityContext" . | nindent 2 }}
+volumeMounts:
+  - {name: keys, mountPath: /keys, readOnly: true}
+  - {name: tls, mountPath: /tls}
+{{- end }}
+
+{{/* admin is for `kubectl exec`. A node's container asks as pod.observer whether it may stop; no client can have that name. */}}
 {{- define "verdict.identities" -}}
 {{- range $name, $_ := .Values.clients }}
   {{- if or (eq $name "admin") (not (regexMatch "^[a-z0-9]([-a-z0-9]*[a-z0-9])?$" $name)) }}
     {{- fail (printf "a client cannot be named %q: use small letters, digits and dashes, and not admin" $name) }}
   {{- end }}
 {{- end }}
-{{- toJson (set (deepCopy .Values.clients) "admin" (dict "admin" true)) }}
+{{- toJson (merge (dict "admin" (dict "admin" true) "pod.observer" (dict "observe" true)) (deepCopy .Values.clients)) }}
 {{- end }}

@@ -5,6 +5,11 @@
   {{- if or (ne $installed.cluster $cluster.id) (gt (int $installed.version) (int $cluster.version)) }}
     {{- fail "the cluster file is another cluster's, or older than the one installed; get the present one with `verdict node map`" }}
   {{- end }}
+  {{- /* 0.1.0 had no such Secret, and the update would leave a pod unable to start. */}}
+  {{- $observer := print $.Release.Name "-client-pod.observer" }}
+  {{- if not (or $.Values.tls.certManager (lookup "v1" "Secret" $.Release.Namespace $observer)) }}
+    {{- fail (printf "make the Secret %s first, from `verdict certs --client pod.observer`; see Certificates in docs/kubernetes.md" $observer) }}
+  {{- end }}
 {{- end }}
 apiVersion: v1
 kind: ConfigMap

@@ -19,7 +19,7 @@ spec:
     metadata:
       labels: {{ include "verdict.labels" . }}
       # Velero can copy even a volume in memory, and a rollback counter restored with its data would vouch for it.
-      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,rollback-counter,state") .Values.podAnnotations | toJson }}
+      annotations: {{ merge (dict "backup.velero.io/backup-volumes-excludes" "data,rollback-counter,state,tls") .Values.podAnnotations | toJson }}
     spec:
       terminationGracePeriodSeconds: {{ int .Values.terminationGracePeriodSeconds }}
       automountServiceAccountToken: false
@@ -46,6 +46,16 @@ spec:
               labelSelector:
                 matchLabels: {{ include "verdict.selector" . }}
       {{- end }}
+      # All pods have one template, so each is given every node's key. Only these two containers see them, and they
+      # listen on no port. They copy the pod's own for the node: once before it starts, and then whenever it changes.
+      initContainers:
+        - name: first-keys
+          args: [node, copy-keys, "/keys/$(VERDICT_NODE)", /tls]
+          {{- include "verdict.keyHolder" . | nindent 10 }}
+        - name: admin # for kubectl exec
+          restartPolicy: Always # a sidecar: it stops after the node
+          args: [node, copy-keys, --follow, "/keys/$(VERDICT_NODE)", /tls]
+          {{- include "verdict.keyHolder" . | nindent 10 }}
       containers:
         - name: verdict
           image: {{ include "verdict.image" . | quote }}
@@ -53,7 +63,7 @@ spec:
             - serve
             - --cluster=/etc/verdict/cluster.yaml
             - --node=$(VERDICT_NODE)
-            - --tls=/etc/verdict/$(VERDICT_NODE)
+            - --tls=/tls
             - --data=/data/store
             - --rollback-counter-dir=/rollback-counter
             {{- if .Values.rollbackCounter.ownVolume }}
@@ -64,13 +74,10 @@ spec:
             - {{ quote . }}
             {{- end }}
           env:
-            - name: VERDICT_NODE
-              valueFrom: {fieldRef: {fieldPath: metadata.name}}
-            - name: VERDICT_ENDPOINTS
-              value: $(VERDICT_NODE).{{ $cluster.domain }}:7400,{{ .Release.Name }}-clients.{{ .Release.Namespace }}.svc:7400
+            {{- include "verdict.podEnv" . | nindent 12 }}
             - {name: XDG_STATE_HOME, value: /state}
-            - {name: VERDICT_CA, value: /etc/verdict/admin/ca.crt}
-            - {name: VERDICT_CREDENTIAL, value: /etc/verdict/admin/tls.crt}
+            - {name: VERDICT_CA, value: /etc/verdict/observer/ca.crt}
+            - {name: VERDICT_CREDENTIAL, value: /etc/verdict/observer/tls.crt}
           ports:
             - {name: clients, containerPort: 7400}
             - {name: peers, containerPort: 7401}
@@ -97,6 +104,7 @@ spec:
             - {name: rollback-counter, mountPath: /rollback-counter}
             - {name: state, mountPath: /state}
             - {name: config, mountPath: /etc/verdict, readOnly: true}
+            - {name: tls, mountPath: /tls, readOnly: true}
       volumes:
         {{- if not .Values.rollbackCounter.ownVolume }}
         - name: rollback-counter
@@ -105,7 +113,8 @@ spec:
         # On the machine's disk, so that it outlasts a reboot: an empty data volume is then known not to be a new node's.
         - name: state
           emptyDir: {}
-        # All pods have one template, so each holds every node's certificate, and uses its own.
+        - name: tls
+          emptyDir: {medium: Memory, sizeLimit: 8Mi}
         - name: config
           projected:
             defaultMode: 288 # 0440
@@ -114,6 +123,19 @@ spec:
                   name: {{ .Release.Name }}
                   items:
                     - {key: cluster.yaml, path: cluster.yaml}
+              - secret:
+                  name: {{ .Release.Name }}-client-pod.observer
+                  items:
+                    - {key: tls.crt, path: observer/tls.crt}
+                    - {key: tls.key, path: observer/tls.key}
+                    - {key: ca.crt, path: observer/ca.crt}
+        - name: keys
+          projected:
+            defaultMode: 288 # 0440
+            sources:
+              - configMap:
+                  name: {{ .Release.Name }}
+                  items:
                     {{- range $cluster.names }}
                     - {key: access.yaml, path: {{ . }}/access.yaml}
                     {{- end }}
