@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -59,12 +60,12 @@ func (c *Client) awaitCluster(ctx context.Context) error {
 }
 
 // noteCluster records what an address has named, which is "" if it has failed.
-func (c *Client) noteCluster(address, cluster string) {
+func (c *Client) noteCluster(address, cluster string, silent bool) {
 	b := &c.binding
 	if !slices.Contains(c.endpoints, c.links[address]) || b.Named(address) && cluster == b.Cluster() {
 		return
 	}
-	if b.Note(address, cluster); b.Cluster() == "" && b.Quorate() && !b.graceSet {
+	if b.Note(address, cluster, silent); b.Cluster() == "" && b.Quorate() && !b.graceSet {
 		b.graceSet = true
 		c.after(access.BindingGrace, func() {
 			b.graceSet = false
@@ -73,6 +74,24 @@ func (c *Client) noteCluster(address, cluster string) {
 		})
 	}
 	c.updateBinding()
+	if l := c.links[address]; l.connected() && cluster != "" && !b.Named(address) {
+		// A balancer has led a listing elsewhere than the stream. Only a new stream can name the client's cluster again.
+		l.drop(ErrWrongCluster)
+	}
+}
+
+// askForMap has the cluster at an address answer for the silent endpoints.
+//
+// The map must be current, or a node that is left over from an earlier cluster at the same addresses could give it.
+func (c *Client) askForMap(address string) {
+	ctx, cancel := context.WithTimeout(c.open, pageTimeout)
+	defer cancel()
+	if m, err := c.lister.CurrentMap(ctx, address); err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.binding.NoteMap(m)
+		c.updateBinding()
+	}
 }
 
 func (c *Client) updateBinding() {
@@ -87,18 +106,25 @@ func (c *Client) updateBinding() {
 	b.changed = make(chan struct{})
 }
 
-// admit takes the cluster that an address has named, and the error that came with it. Without an error, it waits
+// admit takes the cluster that an address has named, when it was asked, and any error. Without an error, it waits
 // until the client has chosen, and returns nil if the cluster is the chosen one.
-func (c *Client) admit(address, cluster string, err error) error {
+func (c *Client) admit(address, cluster string, asked time.Time, err error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := &c.binding
-	if c.noteCluster(address, cluster); err == nil && cluster == "" {
+	if c.noteCluster(address, cluster, time.Since(asked) >= access.SlowFailure); err == nil && cluster == "" {
 		return errUnnamed
 	}
+	var asking atomic.Bool
 	for err == nil && b.Cluster() == "" && b.err == nil {
 		_ = c.checkEndpoints() // which asks again those that have failed; its error is b.err
 		changed := b.changed
+		if b.NeedsMap(cluster) && asking.CompareAndSwap(false, true) {
+			go func() {
+				defer asking.Store(false)
+				c.askForMap(address)
+			}()
+		}
 		c.mu.Unlock()
 		select {
 		case <-changed:

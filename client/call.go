@@ -172,6 +172,9 @@ func (call *call) answer(a *attempt, reply stream.Reply, now time.Time) {
 
 // giveUp ends a call that has no answer, for the given reason.
 func (call *call) giveUp(reason error) {
+	if doubt := call.client.binding.Doubt(); doubt != nil {
+		call.cause = doubt
+	}
 	if call.withdraw(); call.cause != nil {
 		reason = fmt.Errorf("%w, after %w", reason, call.cause)
 	}

@@ -96,10 +96,11 @@ func WithMaxConnections(n int) Option {
 }
 
 // New returns a client of the cluster behind the endpoints, each of which is the
-// HOST:PORT of a node or of a load balancer. One that works is enough. New
+// HOST:PORT of a node or of a load balancer. New
 // connects to nothing, so it succeeds while the cluster is down.
 //
-// The first call asks every endpoint for its cluster. If they disagree, calls fail with [ErrWrongCluster].
+// The first call asks every endpoint for its cluster. If they disagree, calls fail with [ErrWrongCluster]. One that works
+// is enough, unless silent ones that the cluster's map does not list keep it from a majority. [WithCluster] lifts that.
 func New(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, because(ErrInvalid, errors.New("no endpoints; give the HOST:PORT of at least one node"))
@@ -120,7 +121,7 @@ func New(endpoints []string, opts ...Option) (*Client, error) {
 		return nil, because(ErrInvalid, err)
 	}
 	endpoints = slices.Compact(slices.Sorted(slices.Values(endpoints)))
-	c.binding = binding{Binding: access.NewBinding(len(endpoints), c.cluster), confirmed: c.cluster != "", changed: make(chan struct{})}
+	c.binding = binding{Binding: access.NewBinding(endpoints, c.cluster), confirmed: c.cluster != "", changed: make(chan struct{})}
 	c.dial, c.lister = c.dialer.Dial, newLister(c.dialer, endpoints)
 	for _, i := range rand.Perm(len(endpoints)) {
 		c.endpoints = append(c.endpoints, c.linkTo(endpoints[i]))

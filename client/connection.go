@@ -106,13 +106,14 @@ func (l *link) setState(conn stream.Caller, dialling bool) {
 func (l *link) run() {
 	c := l.client
 	ctx, cancel := context.WithTimeout(c.open, deadTimeout)
+	began := time.Now()
 	conn, cluster, err := c.dial(ctx, l.address)
 	cancel()
 	if err == nil {
 		defer conn.Close()
 		defer context.AfterFunc(c.open, conn.Close)()
 	}
-	for going := l.dialled(conn, c.admit(l.address, cluster, err)); going; {
+	for going := l.dialled(conn, c.admit(l.address, cluster, began, err)); going; {
 		replies, err := conn.Receive()
 		going = l.received(conn, replies, err)
 	}
@@ -154,9 +155,7 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 		return false
 	}
 	if err != nil {
-		l.silent = true // so that no call is sent again on this stream
-		l.markSuspect(l.noteFault(err))
-		l.replace(nil)
+		l.drop(l.noteFault(err))
 		return false
 	}
 	now := time.Now()
@@ -167,6 +166,13 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 	l.drain(now)
 	l.refreshMap(replies[0].MapVersion, now)
 	return true
+}
+
+// drop closes the link's stream, and moves its calls on.
+func (l *link) drop(cause error) {
+	l.silent = true // so that no call is sent again on this stream
+	l.markSuspect(cause)
+	l.replace(nil)
 }
 
 // replace closes the link's stream, for which no call waits, and puts another or nil in its place.
@@ -209,9 +215,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 		l.silent = true
 		l.markSuspect(l.noteFault(errSilent))
 	case !l.refusingSince.IsZero() && now.Sub(l.refusingSince) >= refusalTimeout && l.mayBeBalancer():
-		l.silent = true // so that no call is sent again on this stream
-		l.markSuspect(errRefused)
-		l.replace(nil)
+		l.drop(errRefused)
 		return
 	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
 		l.replace(nil)

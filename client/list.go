@@ -108,9 +108,10 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 			go func(turn uint32) {
 				ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 				defer cancel()
+				began := time.Now()
 				page, cluster, err := l.Fetch(ctx, addressOf(turn), q)
 				if err == nil || ctx.Err() != context.Canceled { // one that was abandoned says nothing of its node
-					err = c.admit(addressOf(turn), cluster, err)
+					err = c.admit(addressOf(turn), cluster, began, err)
 				}
 				ended <- attempt{turn, page, err}
 			}(next)

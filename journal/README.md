@@ -174,6 +174,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Text was taken for base64 in the older batch](bug-text-taken-for-base64.md)
 - [Java returned part of a value](bug-part-of-a-value.md)
 - [One stale endpoint gave two winners](bug-two-clusters-one-client.md)
+- [A slow endpoint left the choice to a stranger](bug-silence-chose-the-stranger.md)
+- [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
 - [A web server's page passed for a decision](bug-foreign-200.md)
 - [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
 - [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)

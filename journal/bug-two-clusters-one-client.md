@@ -9,10 +9,15 @@ package and from one run of the command line to the next.
 its first call, and fails if they disagree: see [the rule](../docs/clients.md#whole-answers-from-one-cluster).
 Operators' commands do the same, since an import decides slots too. A caller can pin the cluster.
 
-**What is left.** A client that reaches one endpoint of three cannot tell a stranger from the last node of a right list.
-It could refuse until most endpoints answer. But three endpoints of five nodes would then stop new clients when two
-nodes fail, which promise 4 forbids, and a list with only wrong endpoints would still pass. So it goes ahead, and stops
-if it later hears of another cluster. Only a pin tells the two cases apart.
+**What is left.** A client knows only its list and what the endpoints say, and in three cases that is the same for a wrong cluster as for a right one.
+Swap the two clusters' roles, and each is a list that must work.
+
+- Every right endpoint refuses, and a stranger answers. That is also a right node beside addresses that are no longer in use. A client could refuse such a list,
+  but then a node's replacement would stop programs whose list still has it. [Silence is treated otherwise](bug-silence-chose-the-stranger.md), since no wait can end it.
+- Most endpoints belong to the stranger, and the rest are slow. That is also a right list with a minority frozen. All clients with this list choose alike or fail, so no two of them both win.
+- One balancer leads to both. However often a client asks, every question may reach the same cluster. The shipped files check the nodes against one cluster's authority.
+
+Only a pin tells the cases apart. Without one, a client stops if it later hears of another cluster.
 `TestKnownIssueAnUnpinnedClientThatReachesOnlyTheWrongClusterUsesIt` shows it.
 
 **Test.** `sdk/conformance/stranger_test.go`, `client/binding_test.go`,

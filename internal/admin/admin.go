@@ -172,8 +172,12 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	tries, began := map[string]int{}, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
 		if c.chosen == "" {
-			if err := c.bind(ctx); err != nil {
+			if doubt, err := c.bind(ctx, false); err != nil {
 				return nil, err
+			} else if doubt != nil && time.Since(began) > c.Timeout {
+				return nil, UnavailableError{doubt}
+			} else if doubt != nil {
+				continue
 			}
 			address, unreachable := c.readiest(ctx, tries)
 			if err = cmp.Or(unreachable, err); (unreachable != nil || tries[address] > 0) && time.Since(began) > c.Timeout {
@@ -182,9 +186,11 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 				continue
 			}
 			if c.Cluster == "" { // none had answered, and the first that is back must not choose
-				if err := c.bind(ctx); err != nil {
+				if doubt, err := c.bind(ctx, true); err != nil {
 					return nil, err
-				} else if c.Cluster != "" {
+				} else if doubt != nil && time.Since(began) > c.Timeout {
+					return nil, UnavailableError{doubt}
+				} else if c.Cluster != "" || doubt != nil {
 					continue
 				}
 			}
@@ -205,49 +211,70 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	return nil, UnavailableError{cmp.Or(refusedWith, fmt.Errorf("%w%s", cmp.Or(err, ctx.Err()), c.Hint))}
 }
 
-// bind chooses the cluster by the rule of [access.Binding], unless that has been done.
-func (c *Client) bind(ctx context.Context) error {
+// bind chooses the cluster by the rule of [access.Binding], unless that has been done. A doubt means that no call may
+// be made yet. The map need not be current, since operators must reach a cluster whose majority is silent.
+//
+// If some endpoint is known to be up, bind waits as long as any call would, and to hear from none is a doubt too.
+func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 	addresses := slices.Compact(slices.Sorted(slices.Values(c.Addresses)))
 	if c.Cluster != "" || len(addresses) == 1 {
-		return nil
+		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(c.Timeout, bindPatience))
+	patience := c.Timeout
+	if !someAreUp {
+		patience = min(patience, bindPatience)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	type reply struct{ address, cluster string }
+	type reply struct {
+		address, cluster string
+		layout           *topology.Map
+		slow             bool
+	}
+	began := time.Now()
 	replies := make(chan reply, len(addresses))
 	for _, address := range addresses {
-		go func() { replies <- reply{address, c.clusterAt(ctx, address)} }()
+		go func() {
+			cluster, layout := c.clusterAt(ctx, address)
+			replies <- reply{address, cluster, layout, ctx.Err() != nil || time.Since(began) >= access.SlowFailure}
+		}()
 	}
-	binding := access.NewBinding(len(addresses), "")
+	binding := access.NewBinding(addresses, "")
 	for range addresses {
 		r := <-replies
-		if binding.Note(r.address, r.cluster); binding.Quorate() {
+		if someAreUp && r.slow && r.cluster == "" {
+			doubt = fmt.Errorf("%s is silent, and no other endpoint has named its cluster", r.address)
+		}
+		if r.layout != nil {
+			binding.NoteMap(r.layout)
+		}
+		if binding.Note(r.address, r.cluster, r.slow); binding.Quorate() {
 			defer time.AfterFunc(access.BindingGrace, cancel).Stop()
 		}
 	}
-	c.Cluster = binding.Cluster()
-	return binding.Err()
+	if c.Cluster = binding.Cluster(); c.Cluster != "" {
+		return nil, nil
+	}
+	return cmp.Or(binding.Doubt(), doubt), binding.Err()
 }
 
-// clusterAt returns the id of the cluster at an address, or "". A node of 0.1.0 gives it only in its map.
-func (c *Client) clusterAt(ctx context.Context, address string) string {
+// clusterAt returns the id of the cluster at an address, or "", and its map, or nil. A node of 0.1.0 gives the id only in its map.
+func (c *Client) clusterAt(ctx context.Context, address string) (string, *topology.Map) {
 	resp, err := c.Access.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
 	if err != nil {
-		return ""
+		return "", nil
 	}
 	defer resp.Body.Close()
-	if named := resp.Header.Get(access.ClusterHeader); named != "" {
-		return named
-	}
+	named := resp.Header.Get(access.ClusterHeader)
 	file, _ := io.ReadAll(resp.Body) // a part does not parse, or has the same id
 	m, err := topology.Parse(file)
 	if err != nil {
-		return ""
+		return named, nil
 	}
-	return m.Cluster.String()
+	return cmp.Or(named, m.Cluster.String()), m
 }
 
-// bindPatience is how long an endpoint may be silent before it counts as out of reach.
+// bindPatience is how long bind waits for an endpoint that is silent.
 const bindPatience = 2 * time.Second
 
 // ChooseAgain has the next call look for the readiest node. A command that watches the cluster needs that, since a

@@ -32,3 +32,20 @@ func TestTheFirstEndpointThatIsBackDoesNotChooseTheCluster(t *testing.T) {
 		t.Errorf("the error is %v", err)
 	}
 }
+
+func TestAnEndpointThatIsReadyButSlowToNameItsClusterDoesNotChooseIt(t *testing.T) {
+	c := &Client{Timeout: 200 * time.Millisecond}
+	for _, frozen := range []bool{true, false} {
+		server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+			if frozen || r.URL.Path == "/v1/cluster" {
+				<-r.Context().Done()
+			}
+		}))
+		defer server.Close()
+		c.Addresses = append(c.Addresses, server.Listener.Addr().String())
+	}
+	_, err := c.callAny(t.Context(), http.MethodPost, "/v1/import", nil)
+	if _, unavailable := errors.AsType[UnavailableError](err); !unavailable {
+		t.Errorf("the error is %v", err)
+	}
+}

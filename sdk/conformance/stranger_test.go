@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -85,7 +88,11 @@ func (c *cluster) only(t *testing.T, name string, environment ...string) *driver
 
 // propose runs the command line, and returns its exit code and what it said.
 func propose(t *testing.T, slot, value string, environment ...string) (int, string) {
-	command := exec.Command(localtest.Binary(t), "propose", "--timeout", patience.String(), slot, value)
+	return command(t, []string{"propose", "--timeout", patience.String(), slot, value}, environment...)
+}
+
+func command(t *testing.T, args []string, environment ...string) (int, string) {
+	command := exec.Command(localtest.Binary(t), args...)
 	command.Env = append(os.Environ(), environment...)
 	output, err := command.CombinedOutput()
 	if _, exited := errors.AsType[*exec.ExitError](err); !exited {
@@ -177,6 +184,67 @@ func TestAClientThatFoundOnlyTheStrangerStopsOnceItHearsOfAnotherCluster(t *test
 	stranger.expectEmpty(t)
 }
 
+// However long the right endpoints are silent, that is no reason to believe the others.
+func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
+	const longerThanAnyTimer = 5 * time.Second
+	ours, stranger := startTwo(t)
+	right, wrong := ours.Endpoints(), stranger.Endpoints()
+	localtest.Apply(t, ours.Cluster, "pause", 0)
+	localtest.Apply(t, ours.Cluster, "pause", 1)
+	timingOut := servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		time.Sleep(time.Second)
+		w.WriteHeader(http.StatusGatewayTimeout)
+	}))
+	lists := map[string]string{
+		"one of two":     endpoints(right[0], wrong[0]),
+		"two of five":    endpoints(right[0], right[1], "127.0.0.1:1", wrong[0], wrong[1]),
+		"a slow failure": endpoints(timingOut, wrong[0]),
+	}
+	var drivers sync.Map
+	forEach(t, slices.Collect(maps.Keys(lists)), func(t2 *testing.T, list string) {
+		forEach(t2, append([]string{"propose", "export"}, clients...), func(t2 *testing.T, name string) {
+			if !slices.Contains(clients, name) {
+				args := map[string][]string{"propose": {"slot", "v"}, "export": {"--output", filepath.Join(t2.TempDir(), "export")}}[name]
+				if code, said := command(t2, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
+					t2.Errorf("it exits %d, and says %q", code, said)
+				}
+				return
+			}
+			d := startDriver(t, name, lists[list])
+			drivers.Store(list+name, d)
+			d.begin("propose", longerThanAnyTimer, name, "v", "").result().is(t2, "Unavailable")
+			eventually(t2, "it says why", func() bool { return strings.Contains(d.begin("read", brief, name).result()[1], "is silent") })
+		})
+	})
+	localtest.Apply(t, ours.Cluster, "resume", 0)
+	forEach(t, clients, func(t *testing.T, name string) {
+		d, _ := drivers.Load("one of two" + name)
+		d.(*driver).propose(name, "v").blamesAnEndpoint(t)
+	})
+	stranger.expectEmpty(t)
+}
+
+// A node of an earlier cluster at the same addresses has them in its map, but reaches no majority.
+func TestANodeThatIsLeftOverDoesNotAnswerForSilentEndpoints(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := startPlain(t, 3)
+	_, err := c.direct.Propose(t.Context(), "slot", []byte("v"))
+	must(t, err)
+	eventually(t, "the first node has the decision", func() bool {
+		response, err := http.Get("http://" + c.Nodes[0].Addr + "/v1/slots/slot")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+	localtest.Apply(t, c.Cluster, "pause", 1)
+	localtest.Apply(t, c.Cluster, "pause", 2)
+	forEach(t, clients, func(t *testing.T, name string) {
+		startDriver(t, name, endpoints(c.Endpoints()...)).begin("read", 6*time.Second, "slot").result().is(t, "Unavailable")
+	})
+	if code, said := command(t, []string{"node", "map"}, endpoints(c.Endpoints()...)); !strings.Contains(said, "placement:") {
+		t.Errorf("an operator's command exits %d, and says %q", code, said)
+	}
+}
+
 // That an endpoint failed during an outage does not show that it is still out of reach.
 func TestAClientThatBeganInAnOutageAsksAllItsEndpointsAgain(t *testing.T) {
 	ours, stranger := startTwo(t)
@@ -219,6 +287,26 @@ func TestAStrangerIsNoticedAmongNodesOfTheFirstRelease(t *testing.T) {
 	stale := endpoints(servePlain(t, old), stranger.Nodes[0].Addr)
 	forEach(t, clients, func(t *testing.T, name string) { startDriver(t, name, stale).propose(name, "v").blamesAnEndpoint(t) })
 	stranger.expectEmpty(t)
+}
+
+// The Go client lists on connections of its own, which a balancer may lead elsewhere than its stream.
+func TestOneListingFromAStrangerDoesNotStopAClientForGood(t *testing.T) {
+	ours, stranger := startTwo(t)
+	forEach(t, clients, func(t *testing.T, name string) {
+		var astray atomic.Bool
+		home, away := passTo(func() string { return ours.Nodes[0].Addr }), passTo(func() string { return stranger.Nodes[0].Addr })
+		d := ours.only(t, name, endpoints(servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/decisions" && astray.Swap(false) {
+				away.ServeHTTP(w, r)
+			} else {
+				home.ServeHTTP(w, r)
+			}
+		}))))
+		d.propose(name, "v").is(t, "won", "v")
+		astray.Store(true)
+		d.list(patience, name, 0)
+		eventually(t, "it is served again", func() bool { return d.read(name).kind() == "value" })
+	})
 }
 
 // nginx says 404 or 302 for an answer that it has lost, if its error_page is missing or elsewhere.

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"slices"
 	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // ClusterHeader holds a cluster's id. In an answer it names the cluster that gave it. In a request it names the
@@ -16,6 +18,10 @@ const ClusterHeader = "Verdict-Cluster"
 // BindingGrace is how long a client waits for the other endpoints once most of them agree. It lets a stale endpoint
 // be reported, and does not affect which cluster is chosen.
 const BindingGrace = 250 * time.Millisecond
+
+// SlowFailure is how long an endpoint must take to fail for that to count as silence. Such a failure is most likely
+// the work of a timer: the client's, a resolver's or a proxy's.
+const SlowFailure = time.Second
 
 // ErrWrongCluster says that some endpoint leads to another cluster than the rest, or than the one that was pinned.
 var ErrWrongCluster = errors.New("an endpoint leads to the wrong cluster")
@@ -33,39 +39,92 @@ func CheckClusterID(id string) error {
 // Binding chooses the one cluster whose answers a client takes. The client sends no call before it has chosen.
 //
 // The first endpoint to answer must not choose, or two clients with the same endpoints could choose differently,
-// and both win a slot. So all are asked, and none may disagree. The choice is made once each has answered or
-// failed, or once most have answered: two majorities share an endpoint, and so name one cluster.
+// and both win a slot. So all are asked, and none may disagree. The choice is made once most have answered, since two
+// majorities share an endpoint and so name one cluster; or once each has answered or refused.
 //
-// That leaves the case in which only the wrong cluster is in reach, which looks just like a sound list with some
-// nodes down. Only a pin covers it. Without one, the client stops as soon as it hears of another cluster, unless
+// No length of silence counts as a refusal, since the silent endpoint may be the right one. But the cluster's map can
+// answer for it, by listing its address as a node's. So a client goes on though most of its endpoints are frozen.
+//
+// That leaves the case in which every right endpoint refuses, which looks just like a sound list with some
+// stale entries. Only a pin covers it. Without one, the client stops as soon as it hears of another cluster, unless
 // most of its endpoints name its own.
 type Binding struct {
 	cluster   string
 	pinned    bool
-	endpoints int
-	named     map[string]string // by endpoint: the cluster that it named last, or "" if it has only failed
+	endpoints []string
+	named     map[string]string   // by endpoint: the cluster that it named last, or "" if it has only failed
+	silent    map[string]bool     // by endpoint: whether its last failure was silence
+	members   map[string][]string // by cluster: the addresses in its map
 }
 
-// NewBinding returns a Binding for a number of different endpoints. A pin, unless empty, is the choice.
-func NewBinding(endpoints int, pin string) *Binding {
-	return &Binding{cluster: pin, pinned: pin != "", endpoints: endpoints, named: map[string]string{}}
+// NewBinding returns a Binding for some different endpoints. A pin, unless empty, is the choice.
+func NewBinding(endpoints []string, pin string) *Binding {
+	return &Binding{cluster: pin, pinned: pin != "", endpoints: endpoints,
+		named: map[string]string{}, silent: map[string]bool{}, members: map[string][]string{}}
 }
 
 // Cluster returns the id of the chosen cluster, or "" if there is none yet.
 func (b *Binding) Cluster() string { return b.cluster }
 
-// Note records the cluster that an endpoint has named, or with "" that it has failed to name one.
-func (b *Binding) Note(endpoint, cluster string) {
+// Note records the cluster that an endpoint has named, or with "" that it has failed to name one, and then whether it
+// was silent.
+func (b *Binding) Note(endpoint, cluster string, silent bool) {
 	if last, known := b.named[endpoint]; known && last == "" && cluster != "" && b.cluster == "" {
 		// An outage has ended, perhaps for the others too, so they must be asked again.
 		maps.DeleteFunc(b.named, func(_, named string) bool { return named == "" })
 	}
 	if cluster != "" || b.named[endpoint] == "" {
-		b.named[endpoint] = cluster
+		b.named[endpoint], b.silent[endpoint] = cluster, silent && cluster == ""
 	}
-	if len(b.named) == b.endpoints {
-		b.choose(1)
+	b.chooseIfAllWereAsked()
+}
+
+// NeedsMap reports whether the choice of a cluster waits for that cluster's map.
+func (b *Binding) NeedsMap(cluster string) bool {
+	return b.cluster == "" && len(b.named) == len(b.endpoints) && b.members[cluster] == nil && b.Err() == nil
+}
+
+// NoteMap records the map that an endpoint has given.
+func (b *Binding) NoteMap(m *topology.Map) {
+	var addresses []string
+	for _, node := range m.Nodes {
+		addresses = append(addresses, node.Address)
 	}
+	b.members[m.Cluster.String()] = addresses
+	b.chooseIfAllWereAsked()
+}
+
+func (b *Binding) chooseIfAllWereAsked() {
+	if len(b.named) == len(b.endpoints) {
+		b.choose(func(cluster string) bool { return b.doubtAbout(cluster) == "" })
+	}
+}
+
+// doubtAbout returns a silent endpoint whose answer a choice of the cluster must wait for, or "".
+func (b *Binding) doubtAbout(cluster string) (endpoint string) {
+	belong := 0
+	for _, e := range b.endpoints {
+		if b.named[e] == cluster || slices.Contains(b.members[cluster], e) {
+			belong++
+		} else if b.silent[e] {
+			endpoint = e
+		}
+	}
+	if belong > len(b.endpoints)/2 {
+		return ""
+	}
+	return endpoint
+}
+
+// Doubt returns why no cluster has been chosen although one has been named, if a silent endpoint is the reason.
+func (b *Binding) Doubt() error {
+	for _, cluster := range b.named {
+		if b.cluster == "" && cluster != "" && b.doubtAbout(cluster) != "" {
+			return fmt.Errorf("%s is silent, and may lead to another cluster than %s; correct the endpoints, or name the right cluster in VERDICT_CLUSTER",
+				b.doubtAbout(cluster), cluster)
+		}
+	}
+	return nil
 }
 
 // Named reports whether an endpoint has named the chosen cluster.
@@ -74,17 +133,19 @@ func (b *Binding) Named(endpoint string) bool {
 }
 
 // Quorate reports whether most endpoints have named some cluster, so that [Binding.StopWaiting] may follow.
-func (b *Binding) Quorate() bool { return len(b.named)-b.count("") > b.endpoints/2 }
+func (b *Binding) Quorate() bool { return len(b.named)-b.count("") > len(b.endpoints)/2 }
 
 // StopWaiting chooses the cluster that most endpoints have named, unless another has been named too.
-func (b *Binding) StopWaiting() { b.choose(b.endpoints/2 + 1) }
+func (b *Binding) StopWaiting() {
+	b.choose(func(cluster string) bool { return b.count(cluster) > len(b.endpoints)/2 })
+}
 
-func (b *Binding) choose(least int) {
+func (b *Binding) choose(certain func(cluster string) bool) {
 	if b.cluster != "" || b.Err() != nil {
 		return
 	}
 	for _, cluster := range b.named {
-		if cluster != "" && b.count(cluster) >= least {
+		if cluster != "" && certain(cluster) {
 			b.cluster = cluster
 			return
 		}
@@ -103,9 +164,9 @@ func (b *Binding) count(cluster string) (n int) {
 // Confirmed reports whether the choice stands whatever the remaining endpoints say.
 func (b *Binding) Confirmed() bool {
 	if b.pinned {
-		return len(b.named)-b.count("")-b.count(b.cluster) < b.endpoints
+		return len(b.named)-b.count("")-b.count(b.cluster) < len(b.endpoints)
 	}
-	return b.cluster != "" && b.count(b.cluster) > b.endpoints/2
+	return b.cluster != "" && b.count(b.cluster) > len(b.endpoints)/2
 }
 
 // Err returns an [ErrWrongCluster] while the client must make no call.

@@ -167,20 +167,35 @@ func (d Dialer) Lister() Lister {
 // Close closes the connections that are not in use.
 func (l Lister) Close() { l.web.CloseIdleConnections() }
 
-// Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
-// the page or refused it, which is empty if the answer names none.
-func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.dialer.url(address, ListPath)+"?"+q.encode(), nil)
+// CurrentMap asks the node at address for its cluster's map, once. Only a node that reaches a majority gives it.
+func (l Lister) CurrentMap(ctx context.Context, address string) (*topology.Map, error) {
+	_, file, err := l.get(ctx, l.dialer.url(address, "/v1/cluster")+"?current=true")
 	if err != nil {
-		return ListPage{}, "", err
+		return nil, err
+	}
+	return topology.Parse(file)
+}
+
+// get returns a response, and its body.
+func (l Lister) get(ctx context.Context, url string) (*http.Response, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, nil, err
 	}
 	authorize(request, l.dialer.token())
 	response, err := l.web.Do(request)
 	if err != nil {
-		return ListPage{}, "", err
+		return nil, nil, err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxPageBytes))
+	return response, body, err
+}
+
+// Fetch asks the node at address for a page, once. It also returns the id of the cluster that gave
+// the page or refused it, which is empty if the answer names none.
+func (l Lister) Fetch(ctx context.Context, address string, q ListQuery) (_ ListPage, cluster string, _ error) {
+	response, body, err := l.get(ctx, l.dialer.url(address, ListPath)+"?"+q.encode())
 	if err != nil {
 		return ListPage{}, "", err
 	}

@@ -3,7 +3,12 @@ import {InvalidError} from './errors.js';
 
 // Times are in milliseconds.
 const GRACE = 250; // for the other endpoints, once most agree
-const PATIENCE = 3000; // after the first answer; an endpoint that is silent for longer is out of reach
+const PATIENCE = 3000; // after the first answer, before the cluster's map may answer for silent endpoints
+const MAP_LEAD = 1000; // the map is asked for that much earlier
+const SLOW_FAILURE = 1000; // one that takes this long is most likely some timer's, and counts as silence
+
+/** Only a node that reaches a majority gives this, and not one left over from an earlier cluster at the same addresses. */
+export const MAP_PATH = '/v1/cluster?current=true';
 
 export class Binding {
   /** Empty until it is chosen. */
@@ -12,9 +17,13 @@ export class Binding {
   trouble = '';
   /** By endpoint: the cluster that it named last, or '' if it has only failed. */
   readonly #named = new Map<string, string>();
+  /** Those whose last failure came at once. */
+  readonly #refusing = new Set<string>();
+  /** By cluster: the addresses in its map. */
+  readonly #members = new Map<string, string[]>();
   #due = Infinity;
 
-  constructor(private readonly endpoints: number, private readonly pin: string) {
+  constructor(private readonly endpoints: readonly string[], private readonly pin: string) {
     if (typeof pin !== 'string' || !/^([0-9a-f]{32})?$/.test(pin)) {
       throw new InvalidError("a cluster's id is 32 hex digits in lower case; copy it from the cluster file");
     }
@@ -23,6 +32,30 @@ export class Binding {
 
   leadsHome(endpoint: string): boolean {
     return this.cluster !== '' && this.#named.get(endpoint) === this.cluster;
+  }
+
+  noteFailure(endpoint: string, took: number): void {
+    if (took < SLOW_FAILURE) this.#refusing.add(endpoint);
+    else this.#refusing.delete(endpoint);
+    this.note(endpoint, '');
+  }
+
+  needsMap(endpoint: string): boolean {
+    return this.doubt() !== '' && !this.#members.has(this.#named.get(endpoint)!) && performance.now() >= this.#due - MAP_LEAD;
+  }
+
+  noteMap(cluster: string, text: string): void {
+    this.#members.set(cluster, [...text.matchAll(/[{,] ?address: "([^"]+)"/g)].map(match => match[1]!));
+  }
+
+  /** Returns why the cluster that has been named cannot be chosen, if a silent endpoint is the reason. */
+  doubt(): string {
+    const cluster = !this.cluster && [...this.#named.values()].find(Boolean);
+    if (!cluster) return '';
+    const others = this.endpoints.filter(e => this.#named.get(e) !== cluster && !this.#members.get(cluster)?.includes(e));
+    const silent = others.find(e => !this.#named.has(e) || !this.#refusing.has(e));
+    if (!silent || 2 * others.length < this.endpoints.length) return '';
+    return `${silent} is silent, and may lead to another cluster than ${cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER`;
   }
 
   /** Records the cluster that an endpoint has named, or with '' that it has failed to name one. */
@@ -34,7 +67,7 @@ export class Binding {
     this.#named.set(endpoint, cluster);
     const named = [...this.#named].filter(([, id]) => id);
     if (!named.length) return;
-    const delay = this.#named.size === this.endpoints ? 0 : 2 * named.length > this.endpoints ? GRACE : PATIENCE;
+    const delay = this.#named.size === this.endpoints.length ? 0 : 2 * named.length > this.endpoints.length ? GRACE : PATIENCE;
     this.#due = Math.min(this.#due, performance.now() + delay);
     this.trouble = this.#disagreement(named);
   }
@@ -42,13 +75,15 @@ export class Binding {
   #disagreement(named: [string, string][]): string {
     const [who, expected] = this.cluster ? ['this client', this.cluster] : named[0]!;
     const others = named.filter(([, id]) => id !== expected);
-    const confirmed = this.pin ? others.length < this.endpoints : this.cluster && 2 * (named.length - others.length) > this.endpoints;
+    const confirmed = this.pin ? others.length < this.endpoints.length : this.cluster && 2 * (named.length - others.length) > this.endpoints.length;
     if (confirmed || !others[0]) return '';
     return `an endpoint leads to the wrong cluster: ${others[0][0]} belongs to cluster ${others[0][1]}, and ${who} to ${expected}; ` +
       'correct the endpoints, or name the right cluster in VERDICT_CLUSTER';
   }
 
   chooseIfDue(): void {
-    if (!this.cluster && !this.trouble && performance.now() >= this.#due) this.cluster = [...this.#named.values()].find(Boolean)!;
+    if (!this.cluster && !this.trouble && performance.now() >= this.#due && !this.doubt()) {
+      this.cluster = [...this.#named.values()].find(Boolean)!;
+    }
   }
 }

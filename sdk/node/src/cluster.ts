@@ -105,7 +105,7 @@ export class Cluster {
     const secure = ca || credential || endpoints.some(endpoint => endpoint.startsWith('https://'));
     const credentials = secure ? loadCredentials(ca, credential) : {};
     const distinct = [...new Set(addresses)];
-    this.binding = new Binding(distinct.length, options.cluster || env.VERDICT_CLUSTER || '');
+    this.binding = new Binding(distinct, options.cluster || env.VERDICT_CLUSTER || '');
     this.#nodes = distinct.map(address => new Node(address, credentials, this.binding));
   }
 
@@ -129,7 +129,8 @@ export class Cluster {
   }
 
   trouble(): string {
-    return this.closed ? 'the client is closed' : this.#nodes.find(node => !node.usable())?.trouble ?? 'no reply in time';
+    if (this.closed) return 'the client is closed';
+    return this.binding.doubt() || (this.#nodes.find(node => !node.usable())?.trouble ?? 'no reply in time');
   }
 }
 

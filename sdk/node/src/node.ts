@@ -1,7 +1,7 @@
 // One node of the cluster: its HTTP/2 connection, and what the client knows of its health.
 import http2 from 'node:http2';
 
-import type {Binding} from './binding.js';
+import {type Binding, MAP_PATH} from './binding.js';
 
 // Times are in milliseconds.
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
@@ -50,6 +50,7 @@ export class Node {
   #inFlight = 0;
   #distance = Infinity;
   #probes = 0;
+  #probedAt = 0;
   #nextProbe = 0;
   #redialAt = Infinity;
   #redialAfter = FIRST_REDIAL;
@@ -74,6 +75,7 @@ export class Node {
     const began = performance.now();
     if (this.#session?.closed || this.#session?.destroyed) this.up = false;
     if ((this.usable() && !this.suspect && this.#probes >= DISTANCE_PROBES) || began < this.#nextProbe) return;
+    this.#probedAt = began;
     this.#nextProbe = Infinity;
     if (!this.#session || this.#session.closed || this.#session.destroyed) this.#connect();
     this.send({method: 'GET', path: '/readyz', inDoubt: 0}, Infinity, response => {
@@ -107,12 +109,21 @@ export class Node {
     this.suspect = response.status !== 200;
     this.#distance = Math.min(this.#distance, now - began);
     this.#probes++;
+    if (this.binding.needsMap(this.address)) this.#askForMap();
+  }
+
+  #askForMap(): void {
+    this.#nextProbe = Infinity;
+    this.send({method: 'GET', path: MAP_PATH, inDoubt: 0}, Infinity, response => {
+      this.#nextProbe = performance.now() + PROBE_INTERVAL;
+      if (response?.status === 200) this.binding.noteMap(response.cluster, response.body.toString());
+    });
   }
 
   #fail(why: string): void {
     this.up = false;
     this.trouble = `${this.address}: ${why}`;
-    this.binding.note(this.address, '');
+    this.binding.noteFailure(this.address, performance.now() - this.#probedAt);
   }
 
   #connect(): void {

@@ -16,7 +16,7 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from ._binding import Binding
+from ._binding import MAP_PATH, Binding
 from ._http2 import Connection, Response, connect
 from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 
@@ -117,7 +117,7 @@ class _Node:
         self._connection: Connection | None = None
         self._probing: asyncio.Task[None] | None = None
         self._probes = 0
-        self._next_probe = 0.0
+        self._probed_at = self._next_probe = 0.0
         self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
 
     def usable(self) -> bool:
@@ -166,7 +166,7 @@ class _Node:
             self._probing = asyncio.create_task(self._probe())
 
     async def _probe(self) -> None:
-        began = monotonic()
+        began = self._probed_at = monotonic()
         try:
             if not self._connection or self._connection.closed:
                 self._redial_at = math.inf
@@ -184,6 +184,8 @@ class _Node:
             self.up, self.suspect = True, response.status != 200
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
+            if self._binding.needs_map(self.address) and (response := await self.send(Request("GET", MAP_PATH))).status == 200:
+                self._binding.note_map(response.cluster, response.body.decode(errors="replace"))
         except Exception as error:  # such as a name that cannot be encoded, or a thread that cannot start
             self._fail(error)
             if self._connection:
@@ -193,7 +195,7 @@ class _Node:
 
     def _fail(self, error: BaseException) -> None:
         self.up, self.trouble = False, f"{self.address}: {str(error) or 'no connection in time'}"
-        self._binding.note(self.address, "")
+        self._binding.note_failure(self.address, monotonic() - self._probed_at)
 
     async def close(self) -> None:
         if self._probing:
@@ -215,7 +217,7 @@ class Cluster:
         secure = ca or credential or any(match[1] == "https://" for match in found)
         tls, token = _load_tls(ca, credential) if secure else (None, None)
         addresses = dict.fromkeys((match[2], int(match[3])) for match in found)
-        self.binding = Binding(len(addresses), pin or os.environ.get("VERDICT_CLUSTER") or "")
+        self.binding = Binding([f"{host}:{port}" for host, port in addresses], pin or os.environ.get("VERDICT_CLUSTER") or "")
         self._nodes = [_Node(host, port, tls, token, self.binding) for host, port in addresses]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.closed = False
@@ -240,7 +242,7 @@ class Cluster:
     def trouble(self) -> str:
         if self.closed:
             return "the client is closed"
-        return next((node.trouble for node in self._nodes if not node.usable()), "no reply in time")
+        return self.binding.doubt() or next((node.trouble for node in self._nodes if not node.usable()), "no reply in time")
 
 
 class _Call:

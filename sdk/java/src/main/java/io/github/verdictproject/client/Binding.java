@@ -2,8 +2,11 @@ package io.github.verdictproject.client;
 
 import io.github.verdictproject.client.VerdictException.Invalid;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Chooses the one cluster whose answers a client takes. docs/clients.md gives the rule and its reasons. Only the
@@ -12,17 +15,24 @@ import java.util.Map;
 final class Binding {
   // Times are in milliseconds.
   private static final double GRACE = 250; // for the other endpoints, once most agree
-  private static final double PATIENCE = 3000; // after the first answer; an endpoint that is silent for longer is out of reach
+  private static final double PATIENCE = 3000; // after the first answer, before the cluster's map may answer for silent endpoints
+  private static final double MAP_LEAD = 1000; // the map is asked for that much earlier
+  private static final double SLOW_FAILURE = 1000; // one that takes this long is most likely some timer's, and counts as silence
+
+  /** Only a node that reaches a majority gives this, and not one left over from an earlier cluster at the same addresses. */
+  static final String MAP_PATH = "/v1/cluster?current=true";
 
   String cluster; // empty until it is chosen
   String trouble; // why no call may be made, or null
 
-  private final int endpoints;
+  private final List<String> endpoints;
   private final boolean pinned;
   private final Map<String, String> named = new HashMap<>(); // by endpoint: the cluster that it named last, or "" if it has only failed
+  private final Set<String> refusing = new HashSet<>(); // those whose last failure came at once
+  private final Map<String, List<String>> members = new HashMap<>(); // by cluster: the addresses in its map
   private double due = Double.POSITIVE_INFINITY;
 
-  Binding(int endpoints, String pin) {
+  Binding(List<String> endpoints, String pin) {
     if (!pin.matches("([0-9a-f]{32})?")) {
       throw new Invalid("a cluster's id is 32 hex digits in lower case; copy it from the cluster file");
     }
@@ -33,6 +43,37 @@ final class Binding {
 
   boolean leadsHome(String endpoint) {
     return !cluster.isEmpty() && cluster.equals(named.get(endpoint));
+  }
+
+  void noteFailure(String endpoint, double took) {
+    if (took < SLOW_FAILURE) {
+      refusing.add(endpoint);
+    } else {
+      refusing.remove(endpoint);
+    }
+    note(endpoint, "");
+  }
+
+  boolean needsMap(String endpoint) {
+    return doubt() != null && !members.containsKey(named.get(endpoint)) && Cluster.now() >= due - MAP_LEAD;
+  }
+
+  void noteMap(String id, String text) {
+    members.put(id, Pattern.compile("[{,] ?address: \"([^\"]+)\"").matcher(text).results().map(match -> match.group(1)).toList());
+  }
+
+  /** Returns why the cluster that has been named cannot be chosen, if a silent endpoint is the reason, or else null. */
+  String doubt() {
+    if (!cluster.isEmpty() || answered().isEmpty()) {
+      return null;
+    }
+    String id = named.get(answered().get(0));
+    List<String> others = endpoints.stream().filter(e -> !id.equals(named.get(e)) && !members.getOrDefault(id, List.of()).contains(e)).toList();
+    List<String> silent = others.stream().filter(e -> !named.containsKey(e) || !refusing.contains(e)).toList();
+    if (silent.isEmpty() || 2 * others.size() < endpoints.size()) {
+      return null;
+    }
+    return silent.get(0) + " is silent, and may lead to another cluster than " + id + "; correct the endpoints, or name the right cluster in VERDICT_CLUSTER";
   }
 
   /** Records the cluster that an endpoint has named, or with "" that it has failed to name one. */
@@ -46,7 +87,7 @@ final class Binding {
     named.put(endpoint, id);
     List<String> answered = answered();
     if (!answered.isEmpty()) {
-      due = Math.min(due, Cluster.now() + (named.size() == endpoints ? 0 : 2 * answered.size() > endpoints ? GRACE : PATIENCE));
+      due = Math.min(due, Cluster.now() + (named.size() == endpoints.size() ? 0 : 2 * answered.size() > endpoints.size() ? GRACE : PATIENCE));
       trouble = disagreement(answered);
     }
   }
@@ -58,7 +99,7 @@ final class Binding {
   private String disagreement(List<String> answered) {
     String expected = cluster.isEmpty() ? named.get(answered.get(0)) : cluster;
     List<String> others = answered.stream().filter(endpoint -> !named.get(endpoint).equals(expected)).toList();
-    boolean confirmed = pinned ? others.size() < endpoints : !cluster.isEmpty() && 2 * (answered.size() - others.size()) > endpoints;
+    boolean confirmed = pinned ? others.size() < endpoints.size() : !cluster.isEmpty() && 2 * (answered.size() - others.size()) > endpoints.size();
     if (confirmed || others.isEmpty()) {
       return null;
     }
@@ -68,7 +109,7 @@ final class Binding {
   }
 
   void chooseIfDue() {
-    if (cluster.isEmpty() && trouble == null && Cluster.now() >= due) {
+    if (cluster.isEmpty() && trouble == null && Cluster.now() >= due && doubt() == null) {
       cluster = named.get(answered().get(0));
     }
   }

@@ -45,7 +45,7 @@ final class Cluster {
   private final Map<String, Pace> paces = new HashMap<>();
 
   Cluster(List<String> addresses, Credentials credentials, String pin) {
-    binding = new Binding(addresses.size(), pin);
+    binding = new Binding(addresses, pin);
     nodes = addresses.stream().map(address -> new Node(this, address, credentials)).toList();
     thread.setRemoveOnCancelPolicy(true);
     thread.setKeepAliveTime(10, TimeUnit.SECONDS);
@@ -233,6 +233,9 @@ final class Cluster {
     private String trouble() {
       if (closed || limit.aborted) {
         return closed ? "the client is closed" : "the call was interrupted";
+      }
+      if (binding.doubt() != null) {
+        return binding.doubt();
       }
       return nodes.stream().filter(node -> !node.usable()).map(node -> node.trouble).findFirst().orElse("no reply in time");
     }

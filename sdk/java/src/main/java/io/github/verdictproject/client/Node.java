@@ -2,6 +2,7 @@ package io.github.verdictproject.client;
 
 import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
@@ -53,6 +54,7 @@ final class Node {
   private double distance = Double.POSITIVE_INFINITY;
   private boolean unreachable; // the last exchange found nobody to connect to
   private volatile double lastHeardAt; // when part of any reply last arrived
+  private double probedAt;
   private double nextProbe;
   private double redialAt = NEVER;
   private double redialAfter = FIRST_REDIAL;
@@ -81,6 +83,7 @@ final class Node {
     if (usable() && !suspect && probes >= DISTANCE_PROBES || began < nextProbe) {
       return;
     }
+    probedAt = began;
     nextProbe = NEVER;
     probe("/readyz", response -> {
       if (response == null || !clusterOf(response).isEmpty()) {
@@ -122,12 +125,25 @@ final class Node {
     } else if (!up && !unreachable) { // the HttpClient itself may have died
       redialAt = Math.min(redialAt, now() + redialAfter);
     }
+    if (up && cluster.binding.needsMap(address)) {
+      askForMap();
+    }
+  }
+
+  private void askForMap() {
+    nextProbe = NEVER;
+    probe(Binding.MAP_PATH, response -> {
+      nextProbe = now() + PROBE_INTERVAL;
+      if (response != null && response.statusCode() == 200) {
+        cluster.binding.noteMap(clusterOf(response), new String(response.body(), UTF_8));
+      }
+    });
   }
 
   private void fail(String why) {
     up = false;
     trouble = address + ": " + why;
-    cluster.binding.note(address, "");
+    cluster.binding.noteFailure(address, now() - probedAt);
   }
 
   /** Returns the cluster that a response names, or "". */
