@@ -323,6 +323,7 @@ paths:
         - {name: group, in: query, required: true, description: From 0., schema: {type: integer}}
         - {name: prefix, in: query, schema: {type: string}}
         - {name: after, in: query, description: The `next` of the page before., schema: {type: string}}
+        - {name: plain_keys, in: query, description: "Give `true` for a backup. Without it no decision has `plain_key`, which release 0.1.0 cannot read.", schema: {type: boolean}}
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
@@ -565,6 +566,7 @@ components:
         value_base64: {type: string, format: byte}
         key: {type: string, description: "The winner's idempotency key; IDENTITY:KEY if it won over TLS."}
         key_base64: {type: string, format: byte}
+        plain_key: {type: boolean, description: "The key looks like IDENTITY:KEY, but won without TLS, and has no identity."}
         at: {type: string, format: date-time, description: "When a node first saw the winning proposal, by its own clock."}
     Listed:
       type: object

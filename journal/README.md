@@ -167,6 +167,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [With TLS a removed node never learned that it was](bug-removed-node-is-never-told.md)
 - [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
 - [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
+- [A key that won without TLS passed for an identity's](bug-plain-key-passed-for-an-identitys.md)
 - [A silent name server kept the links between nodes down](bug-silent-name-server.md)
 - [A change of homes was in no audit log](bug-audit-log-misses-a-change.md)
 - [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)

@@ -13,14 +13,10 @@ the same bytes, and meet the same record. They get `503` and the reason, since `
 - With TLS, `job:7` against a decided `job:7`. An identity `job`, perhaps long deleted, may have won with `7`. The answer stays `200` if that
   identity exists and the store has never run without TLS, which it now notes: a caller who spells out another's key is promised `200`.
 
-**Still open.** A store that was made after TLS was turned on lacks that note. If the winner's key begins with the name of an identity and a colon,
-that node tells its retry that it lost (`TestKnownIssueAKeyThatBeginsLikeAnIdentityLosesAtANewNode`). A mark in each record would close this, but
-not for data of 0.1.0, whose nodes could not read it either. A note that the cluster decides would, and was not built.
-The same mark is missing when the identity `billing` proposes the winner's value with the key `7`, after `billing:7` won without TLS. It is told that it
-won, as it was before this fix (`TestKnownIssueAnIdentityInheritsAWinWhoseKeyBeginsWithItsName`).
+The second case now arises only for wins under 0.1.0, since [later ones have a mark](bug-plain-key-passed-for-an-identitys.md).
 
 **Tests.** `TestAWinnersRetryIsNotToldThatItLostAfterTLSIsTurnedOn`, `TestNoOtherIdentityIsToldThatItWonWithTLSOrAfterItIsTurnedOff` and
 `TestARetryOfAWinThatWasImportedWithItsIdentityIsNotToldThatItLost`.
 
-**Cost.** A rival with the winner's value, and a key that matches in one of those two ways, gets `503` where it got `200`, also in a cluster that
-never had TLS. The store has one more key, which 0.1.0 ignores. A replica of 0.1.0 still says `200`, so upgrade first.
+**Cost.** A rival with the winner's value, and a key that matches in one of those two ways, gets `503` where it got `200`.
+The store has one more key, which 0.1.0 ignores. A replica of 0.1.0 still says `200`, so upgrade first.

@@ -46,6 +46,7 @@ type proposal struct {
 	ValueBase64 []byte    `json:"value_base64,omitempty"`
 	Key         *string   `json:"key,omitempty"`
 	KeyBase64   []byte    `json:"key_base64,omitempty"`
+	PlainKey    bool      `json:"plain_key,omitempty"` // see access.PlainMark
 	At          time.Time `json:"at,omitzero"`
 }
 
@@ -55,7 +56,7 @@ var lastTime = time.Date(9999, 12, 31, 23, 59, 59, 999e6, time.UTC)
 // Time returns when the winning proposal was first seen, in UTC. A time after the year 9999, which release 0.1.0
 // would import, is given as the end of that year.
 func (d Decision) Time() time.Time {
-	return time.UnixMilli(int64(min(d.At, uint64(lastTime.UnixMilli())))).UTC()
+	return time.UnixMilli(int64(min(access.Unmarked(d.At), uint64(lastTime.UnixMilli())))).UTC()
 }
 
 // MarshalJSON implements json.Marshaler.
@@ -66,7 +67,7 @@ func (d Decision) MarshalJSON() ([]byte, error) {
 func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)
 	p.Key, p.KeyBase64 = split(from.Key)
-	if from.At != 0 {
+	if p.PlainKey = access.IsPlain(from.At); access.Unmarked(from.At) != 0 {
 		p.At = Decision{Proposal: from}.Time()
 	}
 	return p
@@ -96,6 +97,12 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 		return errors.New("the time is after the year 9999 in UTC, so it could not be exported again")
 	}
 	*d = Decision{l.Slot, paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
+	if l.PlainKey {
+		if d.At > access.MaxMarkedTime || len(key) > topology.MaxKey {
+			return errors.New(`no export has "plain_key" with so late a time or so long a key`)
+		}
+		d.At += access.PlainMark
+	}
 	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
 }
 
@@ -364,7 +371,8 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 		case k.Identity != "" && len(d.Key) > topology.MaxKey:
 			return fmt.Errorf("the key of slot %q is longer than the %d bytes that a client can send", d.Slot, topology.MaxKey)
 		case k.Identity != "":
-			d.Key = (&access.Identity{Name: k.Identity}).Own(d.Key)
+			d.Key, d.At = (&access.Identity{Name: k.Identity}).Own(d.Key), access.Unmarked(d.At)
+		case access.IsPlain(d.At): // any identity's retry wins
 		case !owned || !exists(owner):
 			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry would lose: "+
 				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, access.AccessFile)

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -129,8 +130,8 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 		req.Proposal.Key = randomKey()
 	}
 	now := time.Now()
-	if req.Propose && req.Proposal.At == 0 {
-		req.Proposal.At = uint64(now.UnixMilli())
+	if req.Propose && access.Unmarked(req.Proposal.At) == 0 {
+		req.Proposal.At += uint64(now.UnixMilli())
 	}
 	c := &call{
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},

@@ -259,8 +259,8 @@ func (g *group) answer(out *OutputBatch, answer replica.Answer) {
 	a := g.asks[answer.Request]
 	delete(g.asks, answer.Request)
 	outcome, value := answer.Outcome, answer.Decision.Value
-	if outcome == replica.Lost && a.proposal.Value == value {
-		outcome, value = g.node.reconsider(a.proposal.Key, answer.Decision)
+	if outcome == replica.Won || outcome == replica.Lost && a.proposal.Value == value {
+		outcome, value = g.node.reconsider(a.proposal, answer.Decision)
 	}
 	out.Answer(a.asker, outcome, value)
 	g.closeIfDone(out, a.slot)

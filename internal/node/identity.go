@@ -4,19 +4,20 @@ import (
 	"errors"
 	"strings"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
 )
 
 // With TLS a key is decided as IDENTITY:KEY, and without it as KEY. A winner's retry therefore has another key than
-// its win if TLS has been turned on or off since, or the slot was imported across that. A record does not say how
-// its key was made, so the node that has the decision compares the two:
+// its win if TLS has been turned on or off since, or the slot was imported across that. So the node that has the
+// decision compares the two:
 //
-//   - With TLS, a decided key that cannot be IDENTITY:KEY was won without. It belonged to whoever had it, and still does.
-//   - One that can be may be another identity's, which this caller has only spelled out. It is taken to be if that
-//     identity exists and the store has never run without TLS.
+//   - A decided key that cannot be IDENTITY:KEY, or has the [access.PlainMark], was won without TLS. It belonged to
+//     whoever had it, and still does. No identity owns it.
+//   - Any other is an identity's, unless release 0.1.0 took it without TLS. With TLS, a caller who spells it out is taken
+//     for a rival if that identity exists and the store has never run without TLS.
 //   - Without TLS, KEY may be that of the identity that won, or of another that chose the same and lost.
 //
 // Where either answer could be wrong, the proposal is refused.
@@ -28,16 +29,21 @@ const (
 		"put your own identity and a colon before the key"
 )
 
-// reconsider returns the outcome and value of the answer to a proposal whose value was decided under another key.
+// reconsider returns the outcome and value of the answer to a proposal whose value was decided, under its key or another.
 // The value of a refusal is its reason.
-func (n *Node) reconsider(key string, decided paxos.Proposal) (replica.Outcome, string) {
-	if n.cfg.Guard == nil {
-		if isOwned(decided.Key, key) {
+func (n *Node) reconsider(asked, decided paxos.Proposal) (replica.Outcome, string) {
+	plain := access.IsPlain(decided.At)
+	if asked.Key == decided.Key {
+		if n.cfg.Guard == nil || !plain || access.IsPlain(asked.At) { // with TLS, only an import has the mark
+			return replica.Won, decided.Value
+		}
+	} else if n.cfg.Guard == nil {
+		if !plain && isOwned(decided.Key, asked.Key) {
 			return replica.Refused, unknownWinnerWithoutTLS
 		}
-	} else if isOwned(key, decided.Key) {
+	} else if isOwned(asked.Key, decided.Key) {
 		switch identity, _, _ := strings.Cut(decided.Key, ":"); {
-		case !mayBeOwned(decided.Key):
+		case plain || !access.MayBeOwned(decided.Key):
 			return replica.Won, decided.Value
 		case n.ranWithoutTLS.Load() || !n.cfg.Guard.HasIdentity(identity):
 			return replica.Refused, unknownWinnerWithTLS
@@ -46,16 +52,10 @@ func (n *Node) reconsider(key string, decided paxos.Proposal) (replica.Outcome, 
 	return replica.Lost, decided.Value
 }
 
-// mayBeOwned reports whether a key has the form IDENTITY:KEY.
-func mayBeOwned(key string) bool {
-	identity, bare, _ := strings.Cut(key, ":")
-	return bare != "" && topology.CheckLabel(identity, "") == nil
-}
-
 // isOwned reports whether key is bare with an identity before it.
 func isOwned(key, bare string) bool {
 	_, rest, _ := strings.Cut(key, ":")
-	return rest == bare && mayBeOwned(key)
+	return rest == bare && access.MayBeOwned(key)
 }
 
 // storedPlainText is the key under which the store notes that it has run without TLS.

@@ -10,13 +10,13 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
 
-func TestKnownIssueAKeyThatBeginsLikeAnIdentityLosesAtANewNode(t *testing.T) {
+func TestKnownIssueAnOldKeyThatBeginsLikeAnIdentityLosesAtANewNode(t *testing.T) {
 	l := layOutLocked(t)
 	alice := l.certificate("alice", almighty, tomorrow)
 	l.certificate("billing", almighty, tomorrow)
 	l.restart(false)
 	a := l.members[0]
-	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	a.decideAsTheFirstRelease("slot", "billing:7")
 	for _, m := range l.members { // so that each has stored the decision
 		m.read("slot").is(200, "v")
 	}
@@ -33,12 +33,12 @@ func TestKnownIssueAKeyThatBeginsLikeAnIdentityLosesAtANewNode(t *testing.T) {
 	known.Issue(t, broken)
 }
 
-func TestKnownIssueAnIdentityInheritsAWinWhoseKeyBeginsWithItsName(t *testing.T) {
+func TestKnownIssueAnIdentityInheritsAnOldWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	l := layOutLocked(t)
 	billing := l.certificate("billing", almighty, tomorrow)
 	l.restart(false)
 	a := l.members[0]
-	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	a.decideAsTheFirstRelease("slot", "billing:7")
 	l.restart(true)
 
 	var broken error

@@ -1,9 +1,14 @@
 package server_test
 
 import (
+	"encoding/json"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 )
 
@@ -36,6 +41,8 @@ func TestAWinnersRetryIsNotToldThatItLostAfterTLSIsTurnedOn(t *testing.T) {
 	l.members[0].propose("named", "v", "Idempotency-Key: bob:7").is(201, "v")
 	l.members[0].propose("bare", "v", "Idempotency-Key: k").is(201, "v")
 	l.members[0].propose("colon", "v", "Idempotency-Key: job:7").is(201, "v")
+	l.members[0].decideAsTheFirstRelease("old-named", "bob:7")
+	l.members[0].decideAsTheFirstRelease("old-colon", "job:7")
 
 	l.restart(true)
 	for _, m := range l.members {
@@ -44,9 +51,85 @@ func TestAWinnersRetryIsNotToldThatItLostAfterTLSIsTurnedOn(t *testing.T) {
 		m.propose("bare", "w", "Idempotency-Key: k").is(200, "v")
 		m.propose("bare", "v", "Idempotency-Key: other").is(200, "v")
 		m.propose("bare", "v").is(200, "v")
-		m.propose("colon", "v", "Idempotency-Key: job:7").mayHaveWon()
-		m.propose("named", "v", "Idempotency-Key: bob:7").mayHaveWon()
+		m.propose("colon", "v", "Idempotency-Key: job:7").is(201, "v")
+		m.propose("named", "v", "Idempotency-Key: bob:7").is(201, "v")
 		m.propose("colon", "v", "Idempotency-Key: 7").is(200, "v")
+		m.propose("old-colon", "v", "Idempotency-Key: job:7").mayHaveWon()
+		m.propose("old-named", "v", "Idempotency-Key: bob:7").mayHaveWon()
+		m.propose("old-colon", "v", "Idempotency-Key: 7").is(200, "v")
+	}
+}
+
+// decideAsTheFirstRelease decides "v" with a key that has no mark, as release 0.1.0 did without TLS.
+func (m *member) decideAsTheFirstRelease(slot, key string) {
+	m.t.Helper()
+	if got := m.askInHTTP1("POST", "/v1/import", fmt.Sprintf(`[{"slot": %q, "value": "v", "key": %q}]`, slot, key)); got.StatusCode != http.StatusOK {
+		m.t.Fatal(got.body)
+	}
+}
+
+func TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	alice := l.certificate("alice", almighty, tomorrow)
+	l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	a := l.members[0]
+	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	for _, m := range l.members { // so that each has stored the decision
+		m.read("slot").is(200, "v")
+	}
+	a.cfg.Node.Dir = t.TempDir()
+	l.restart(true)
+
+	for range 100 { // until a answers by itself
+		a.as(alice).read("slot").is(200, "v")
+		a.as(alice).propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	}
+}
+
+func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	billing := l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	a, began := l.members[0], time.Now().Truncate(time.Millisecond)
+	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	a.propose("slot", "v", "Idempotency-Key: 7").is(200, "v")
+	l.restart(true)
+
+	// An export and an import keep the difference.
+	operator := admin.Client{Addresses: []string{a.addr}, Access: billing, Timeout: time.Minute}
+	layout, err := operator.Map(t.Context())
+	must(t, err)
+	group := layout.Locate("slot").Group
+	page, err := operator.Export(t.Context(), group, "slot", "")
+	must(t, err)
+	if d := page.Decisions[0]; d.Key != "billing:7" || d.Time().Before(began) || d.Time().After(time.Now()) {
+		t.Errorf("the export has the key %q, and the time %v", d.Key, d.Time())
+	}
+	copied := page.Decisions[0]
+	copied.Slot = "copy"
+	batch, err := json.Marshal(append(page.Decisions, copied))
+	must(t, err)
+	if imported, err := operator.Import(t.Context(), batch, admin.Keys{}); err != nil || len(imported.Conflicts) > 0 {
+		t.Errorf("the import gave %v, %v", imported, err)
+	}
+
+	for _, m := range l.members {
+		for _, slot := range []string{"slot", "copy"} {
+			m.as(billing).read(slot).is(200, "v")
+			m.as(billing).propose(slot, "v", "Idempotency-Key: 7").is(200, "v")
+			m.as(billing).propose(slot, "v", "Idempotency-Key: billing:7").is(201, "v")
+		}
+	}
+	for path, unwanted := range map[string]string{
+		"/v1/decisions?prefix=slot": "winner", "/v1/inspect?slot=slot": "plain_key", fmt.Sprint("/v1/export?group=", group): "plain_key",
+	} {
+		if got := a.as(billing).askInHTTP1("GET", path, ""); got.StatusCode != http.StatusOK || strings.Contains(got.body, unwanted) {
+			t.Errorf("%s gives %s", path, got.body)
+		}
 	}
 }
 
