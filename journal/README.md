@@ -146,6 +146,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [One request shut everybody out of nginx](bug-one-request-downs-nginx.md)
 - [A stranger spent the room that was kept for a tenant's proposals](bug-stranger-spends-room.md)
 - [The shipped balancers decided what a node would refuse](bug-balancers-decide-malformed.md)
+- [HAProxy decided the empty value for a request that had a body](bug-haproxy-believed-a-length-of-zero.md)
 - [`Linearizable` gave a specification false copies](bug-linearizable-copies-sentinels.md)
 - [An ending was searched otherwise than it was replayed](bug-ending-shares-messages.md)
 - [Two method values had one key](bug-generic-method-values.md)

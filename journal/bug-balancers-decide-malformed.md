@@ -11,8 +11,7 @@ with other rights could answer `401` or `403`.
 refusal that follows an earlier try into `503`. Neither merges slashes, which is now tested with a stock request.
 
 Two differences stay, in which the value is the one meant: nginx takes chunks whose lines end without a carriage return, and
-HAProxy takes `Content-Length: 5, 5`. A third is a known issue: HAProxy 2.6 takes `Content-Length: 0` in HTTP/2 for the end
-of the request, and no rule of its configuration can see that more is to come.
+HAProxy takes `Content-Length: 5, 5`. [A length of 0 before a body](bug-haproxy-believed-a-length-of-zero.md) needed a rule of its own.
 
 **Test.** `TestTheShippedProxiesDecideNothingThatANodeRefuses`, `TestAProposalThatNginxSendsAgainIsNotCalledDenied`.
 

@@ -199,26 +199,36 @@ func inHTTP1(version, headers, body string) proposer {
 // inHTTP2 pauses before each part of the body, so that a proxy can pass on what it has.
 func inHTTP2(headers []string, body ...string) proposer {
 	return func(t *testing.T, c *cluster, address, slot string) {
-		conn := c.dial(t, address, "h2")
-		io.WriteString(conn, http2.ClientPreface)
-		frames := http2.NewFramer(conn, conn)
-		frames.WriteSettings()
-		var block bytes.Buffer
-		encoder := hpack.NewEncoder(&block)
-		usual := []string{":method", "PUT", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/" + slot, "authorization", "Bearer " + c.Client.Token()}
-		for field := range slices.Chunk(append(usual, headers...), 2) {
-			encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
-		}
-		frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: body == nil})
+		frames := c.beginInHTTP2(t, address, slot, headers, body == nil)
 		for i, part := range body {
 			time.Sleep(300 * time.Millisecond)
 			frames.WriteData(1, i == len(body)-1, []byte(part))
 		}
-		for {
-			frame, err := frames.ReadFrame()
-			if err != nil || slices.Contains([]http2.FrameType{http2.FrameHeaders, http2.FrameRSTStream, http2.FrameGoAway}, frame.Header().Type) {
-				return
-			}
+		awaitAnswer(frames)
+	}
+}
+
+// beginInHTTP2 sends a proposal's headers.
+func (c *cluster) beginInHTTP2(t *testing.T, address, slot string, headers []string, end bool) *http2.Framer {
+	conn := c.dial(t, address, "h2")
+	io.WriteString(conn, http2.ClientPreface)
+	frames := http2.NewFramer(conn, conn)
+	frames.WriteSettings()
+	var block bytes.Buffer
+	encoder := hpack.NewEncoder(&block)
+	usual := []string{":method", "PUT", ":scheme", "https", ":authority", "verdict", ":path", "/v1/slots/" + slot, "authorization", "Bearer " + c.Client.Token()}
+	for field := range slices.Chunk(append(usual, headers...), 2) {
+		encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
+	}
+	frames.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: block.Bytes(), EndHeaders: true, EndStream: end})
+	return frames
+}
+
+func awaitAnswer(frames *http2.Framer) {
+	for {
+		frame, err := frames.ReadFrame()
+		if err != nil || slices.Contains([]http2.FrameType{http2.FrameHeaders, http2.FrameRSTStream, http2.FrameGoAway}, frame.Header().Type) {
+			return
 		}
 	}
 }
@@ -236,6 +246,8 @@ func TestTheShippedProxiesDecideNothingThatANodeRefuses(t *testing.T) {
 		"an-expectation":    inHTTP1("1.1", "Content-Length: 5\r\nExpect: a-dry-run\r\n", "hello"),
 		"no-body":           inHTTP2([]string{"content-length", "5"}),
 		"too-short":         inHTTP2([]string{"content-length", "9"}, "hello"),
+		"not-empty":         inHTTP2([]string{"content-length", "0"}, "hello"),
+		"not-empty-at-last": inHTTP2([]string{"content-length", "0"}, "", "", "hello"),
 		"too-long":          inHTTP2([]string{"content-length", "3"}, "hel", "lo"),
 		"large-and-longer":  inHTTP2([]string{"content-length", "65000"}, part, part, part, part, part, "x"),
 		"chunks-in-2":       inHTTP2([]string{"transfer-encoding", "chunked"}, chunks),
@@ -257,8 +269,26 @@ func TestTheShippedProxiesDecideNothingThatANodeRefuses(t *testing.T) {
 		c.holds(way+"//x/../1.0").is(t, "value", "hello")
 		inHTTP2(nil, "hel", "lo")(t, c, address, way+"//x/../2")
 		c.holds(way+"//x/../2").is(t, "value", "hello")
+		zero := []string{"content-length", "0"}
+		for i, empty := range []proposer{inHTTP1("1.1", "Content-Length: 0\r\n", ""), inHTTP2(nil), inHTTP2(zero), inHTTP2(zero, "")} {
+			empty(t, c, address, fmt.Sprint(way, "/empty", i))
+			c.holds(fmt.Sprint(way, "/empty", i)).is(t, "value", "")
+		}
 	}
 	proposing.Wait()
+}
+
+func TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg", "inspect-delay 11s", "inspect-delay 3s", "int ge 10", "int ge 2")
+	zero := []string{"content-length", "0"}
+	reset := c.beginInHTTP2(t, address, "reset", zero, false)
+	silent := c.beginInHTTP2(t, address, "silent", zero, false)
+	time.Sleep(300 * time.Millisecond)
+	reset.WriteRSTStream(1, http2.ErrCodeCancel)
+	awaitAnswer(silent)
+	c.holds("reset").is(t, "Undecided")
+	c.holds("silent").is(t, "Undecided")
 }
 
 func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfNginx(t *testing.T) {
