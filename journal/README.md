@@ -183,6 +183,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
+- [Behind nginx, one bad node used up a package's retries](bug-balancer-spent-the-retries.md)
 - [A batch stayed with a node that refused its calls](bug-batch-stays.md)
 - [Go never repeated a posted call](bug-posted-call-never-retried.md)
 - [A Java call outlived its timeout](bug-java-call-never-ends.md)

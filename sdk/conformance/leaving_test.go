@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -59,6 +60,44 @@ func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, name string) {
 		drivers[name].begin("proposeMany", patience, name+"/batch", "v").result().is(t, "won", "v")
 		drivers[name].propose(name+"/alone", "v").is(t, "won", "v")
+	})
+}
+
+// nginx goes on giving requests to a node that is cut off, and the client cannot steer them.
+func TestCallsThatABalancerGivesToARefusingNodeDoNotUseUpTheRetries(t *testing.T) {
+	const callers, each = 8, 50
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, append(f.environment, endpoints(f.servers[0].Listener.Addr().String()))...)
+		d.read(name).is(t, "Undecided")
+		var refusedAt sync.Map // by path
+		var turn, refused, heldBack atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if at, again := refusedAt.LoadAndDelete(r.URL.Path); again && time.Since(at.(time.Time)) >= time.Second {
+				heldBack.Add(1)
+			}
+			if turn.Add(1)%3 == 0 {
+				refused.Add(1)
+				refusedAt.Store(r.URL.Path, time.Now())
+				return refuse(503, "unavailable")(node, w, r)
+			}
+			return answerWith(200, "application/octet-stream", "v")(node, w, r)
+		})
+		var calling sync.WaitGroup
+		for i := range callers {
+			calling.Go(func() {
+				for j := range each {
+					if r := d.read(fmt.Sprint(i, "-", j)); r.kind() != "value" {
+						t.Errorf("got %q", r)
+					}
+				}
+			})
+		}
+		calling.Wait()
+		if heldBack.Load() > 2*callers { // a busy machine may hold up every caller once or twice
+			t.Errorf("%d of %d refused calls waited a second or more", heldBack.Load(), refused.Load())
+		}
 	})
 }
 

@@ -148,6 +148,9 @@ class Call {
   // The next attempt is made at #due. Before #free, it must be paid for from the budget.
   #due = 0;
   #free = 0;
+  #firstSent = Infinity;
+  #paid = 0;
+  #shed = false;
   #refusal?: VerdictError;
   #rejection?: VerdictError;
   #timer?: NodeJS.Timeout;
@@ -194,7 +197,11 @@ class Call {
       this.#due = now + pauseAfter(now - this.#began);
       return;
     }
-    if (now < this.#free) this.pace.budget--;
+    if (now < this.#free) {
+      this.pace.budget--;
+      this.#paid++;
+    }
+    this.#firstSent = Math.min(this.#firstSent, now);
     this.#due = now + this.pace.hedgeDelay() * 2 ** this.#open.size;
     this.#free = Infinity;
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
@@ -227,6 +234,7 @@ class Call {
     if (error instanceof UnavailableError) {
       const now = performance.now();
       this.#refusal = error;
+      this.#shed ||= response.status === 429;
       attempt.node.refused();
       this.#due = now + pauseAfter(now - this.#began);
       this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
@@ -239,6 +247,9 @@ class Call {
 
   #answered({node, sent}: Attempt, response: Response | undefined): void {
     this.request.answeredBy = node;
+    if (sent > this.#firstSent && !this.#shed) { // one node was in trouble, and not the cluster
+      this.pace.budget = Math.min(this.pace.budget + this.#paid, RETRY_BUDGET);
+    }
     if (!this.request.wait) {
       this.pace.observe(performance.now() - sent);
       for (const other of this.#open) other.node.suspect ||= other.sent < sent; // it was overtaken

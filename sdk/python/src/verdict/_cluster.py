@@ -257,6 +257,7 @@ class _Call:
         self._rejection: VerdictError | None = None
         # The next attempt is made at _due. Before _free, it must be paid for from the budget.
         self._began = self._due = self._free = monotonic()
+        self._first_sent, self._paid, self._shed = math.inf, 0, False
         self._timer: asyncio.TimerHandle | None = None
         pace.budget = min(pace.budget + _RETRY_SHARE, _RETRY_BUDGET)
         self.answer.add_done_callback(self._finish)
@@ -288,6 +289,8 @@ class _Call:
             return
         if now < self._free:
             self._pace.budget -= 1
+            self._paid += 1
+        self._first_sent = min(self._first_sent, now)
         self._due, self._free = now + self._pace.hedge_delay() * 2 ** len(self._open), math.inf
         if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
             self._due = self._free = math.inf if self._open else self._due
@@ -323,6 +326,7 @@ class _Call:
         elif isinstance(error := error_of(problem), Conflict):
             self.answer.set_exception(error)
         elif isinstance(error, Unavailable):
+            self._shed |= response.status == 429
             self._refused(error, node)
         else:
             self._rejection = error
@@ -337,6 +341,8 @@ class _Call:
     def _answered(self, response: Response | None, node: _Node, sent: float) -> None:
         self._request.answered_by = node
         self.answer.set_result(response)
+        if sent > self._first_sent and not self._shed:  # one node was in trouble, and not the cluster
+            self._pace.budget = min(self._pace.budget + self._paid, _RETRY_BUDGET)
         if not self._request.wait:
             self._pace.latencies.append(monotonic() - sent)
             for other, other_sent in self._open.values():

@@ -182,6 +182,9 @@ final class Cluster {
     private final double began = now();
     private double due; // when the next attempt is made
     private double free; // until then, it must be paid for from the budget
+    private double firstSent = NEVER;
+    private int paid;
+    private boolean shed;
     private int inDoubt;
     private volatile double heardAt = -NEVER; // when part of a reply last arrived
     private Node answeredBy;
@@ -264,6 +267,7 @@ final class Cluster {
       }
       if (now < free) {
         pace.budget--;
+        paid++;
       }
       due = now + pace.hedgeDelay() * Math.pow(2, open.size());
       free = NEVER;
@@ -272,6 +276,7 @@ final class Cluster {
       }
       var attempt = new Attempt();
       attempt.node = node;
+      firstSent = Math.min(firstSent, attempt.sent);
       attempt.cancel = node.send(request, limit.deadline - now, () -> heardAt = now(), response -> guard(() -> ended(attempt, response)));
       open.add(attempt);
       tried.merge(node, 1, Integer::sum);
@@ -310,6 +315,7 @@ final class Cluster {
         finish(null, error);
       } else if (error instanceof Unavailable) {
         refusal = error;
+        shed |= response.statusCode() == 429;
         attempt.node.refused();
         due = now() + pauseAfter(now() - began);
         free = Math.min(free, now() + 1000 * (1 + Math.random()));
@@ -321,6 +327,9 @@ final class Cluster {
 
     private void answered(Attempt attempt, HttpResponse<byte[]> response) {
       answeredBy = attempt.node;
+      if (attempt.sent > firstSent && !shed) { // one node was in trouble, and not the cluster
+        pace.budget = Math.min(pace.budget + paid, RETRY_BUDGET);
+      }
       if (request.hold() == 0) {
         pace.observe(now() - attempt.sent);
         open.forEach(other -> other.node.suspect |= other.sent < attempt.sent); // it was overtaken
