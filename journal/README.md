@@ -190,6 +190,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Python resolved no name once the main thread had ended](bug-python-threads-outlive-main.md)
 - [A large batch was given up while its answer arrived](bug-large-batch-never-ends.md)
 - [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
+- [Clients believed a node whose certificate was revoked](bug-clients-believed-a-revoked-node.md)
 - [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)

@@ -3,18 +3,12 @@
 package conformance
 
 import (
-	"crypto/tls"
 	"fmt"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
-	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
@@ -52,25 +46,5 @@ func TestKnownIssueAnUnpinnedClientThatReachesOnlyTheWrongClusterUsesIt(t *testi
 	localtest.Apply(t, ours.Cluster, "kill", 0)
 	known.Issue(t, secondWinners(whoWins(t, "second", func(t *testing.T, name string) *driver {
 		return startDriver(t, name, endpoints(ours.Nodes[0].Addr, stranger.Nodes[0].Addr))
-	})))
-}
-
-// The thief has a node's key, and has diverted the client's connections to a cluster of its own.
-func TestKnownIssueClientsBelieveANodeWhoseCertificateIsRevoked(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	c.decideEachClientsSlot(t)
-	stolen, err := tls.LoadX509KeyPair(c.file("node-n0.pem"), c.file("node-n0.pem"))
-	must(t, err)
-	rights, err := os.ReadFile(c.file("access.yaml"))
-	must(t, err)
-	must(t, os.WriteFile(c.file("access.yaml"), fmt.Appendf(rights, "revoked: [%q]\n", stolen.Leaf.SerialNumber.Text(16)), 0o600))
-	eventually(t, "the other nodes shut the stolen key out", func() bool { return strings.Contains(c.Nodes[1].LogTail(), "revoked") })
-
-	thief := httptest.NewUnstartedServer(httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: startPlain(t, 3).Nodes[0].Addr}))
-	thief.EnableHTTP2, thief.TLS = true, &tls.Config{Certificates: []tls.Certificate{stolen}, NextProtos: []string{"h2", "http/1.1"}}
-	thief.StartTLS()
-	t.Cleanup(thief.Close)
-	known.Issue(t, secondWinners(whoWins(t, "second", func(t *testing.T, name string) *driver {
-		return c.driver(t, name, endpoints(thief.Listener.Addr().String()))
 	})))
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 )
 
@@ -51,6 +52,30 @@ func LoadClient(caFile, credentialFile string) (c Client, err error) {
 		err = c.loadCredential(credentialFile)
 	}
 	return c, err
+}
+
+// refuseRevoked has each new connection checked against an access file, before a token is sent.
+// What the file has once revoked stays so, since it may be missing or half written for a moment.
+func (c *Client) refuseRevoked(path string) error {
+	var revoked sync.Map
+	reload := func() error {
+		serials, err := readRevoked(path)
+		for _, serial := range serials {
+			revoked.Store(serial.String(), true)
+		}
+		return err
+	}
+	c.TLS.VerifyConnection = func(state tls.ConnectionState) error {
+		_ = reload()
+		if _, is := revoked.Load(state.PeerCertificates[0].SerialNumber.String()); is {
+			return fmt.Errorf("its certificate is revoked in %s", path)
+		}
+		return nil
+	}
+	if err := reload(); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
 }
 
 // readPEM reads a file, and adds to a tls.crt the tls.key beside it. If the two are caught

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -33,11 +34,15 @@ func (s Settings) OrEnvironment() Settings {
 
 // Client loads the files. It speaks TLS if there is one, or if an endpoint begins with https://.
 // The credential is read again for each connection, so that a long-running program sees it renewed.
+// So is any access file beside the authority's, for the certificates that it revokes.
 func (s Settings) Client() (Client, error) {
 	if s.CA == "" && s.Credential == "" && !strings.Contains(s.Endpoints, "https://") {
 		return Client{}, nil
 	}
 	first, err := LoadClient(s.CA, s.Credential)
+	if err == nil && s.CA != "" {
+		err = first.refuseRevoked(filepath.Join(filepath.Dir(s.CA), AccessFile))
+	}
 	if err != nil || s.Credential == "" {
 		return first, err
 	}

@@ -20,6 +20,8 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -106,6 +108,40 @@ const policyHeader = `# Who may do what. Copy it to every node; they read it aga
 # To revoke a token, delete its entry. To revoke a certificate, list its serial number.
 `
 
+func parseSerials(revoked []string) (serials []*big.Int, _ error) {
+	for i, text := range revoked {
+		serial, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
+		if !ok {
+			return nil, fmt.Errorf("entry %d of revoked is no serial number in hex", i+1)
+		}
+		serials = append(serials, serial)
+	}
+	return serials, nil
+}
+
+// A client reads just one list of the access file, as the packages do, so a mistake elsewhere in it stops no client.
+var (
+	notContent  = regexp.MustCompile(`^\x{FEFF}|#.*`)
+	revokedList = regexp.MustCompile(`(?m)(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^]]*]|(?:\s*-.*)*)`)
+	serialText  = regexp.MustCompile(`[\w:]+`)
+)
+
+// readRevoked returns what an access file revokes. A client need not have the file, nor the right to read a node's.
+func readRevoked(path string) ([]*big.Int, error) {
+	file, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	var revoked []string
+	for _, list := range revokedList.FindAllStringSubmatch(notContent.ReplaceAllString(string(file), ""), -1) {
+		revoked = append(revoked, serialText.FindAllString(list[1], -1)...)
+	}
+	return parseSerials(revoked)
+}
+
 func parsePolicy(file []byte) (*policy, error) {
 	p := &policy{Identities: map[string]*Identity{}, bearers: map[tokenHash]bearer{}}
 	decoder := yaml.NewDecoder(bytes.NewReader(file))
@@ -115,12 +151,9 @@ func parsePolicy(file []byte) (*policy, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	for i, text := range p.Revoked {
-		serial, ok := new(big.Int).SetString(strings.ReplaceAll(text, ":", ""), 16)
-		if !ok {
-			return nil, fmt.Errorf("entry %d of revoked is no serial number in hex", i+1)
-		}
-		p.revoked = append(p.revoked, serial)
+	var err error
+	if p.revoked, err = parseSerials(p.Revoked); err != nil {
+		return nil, err
 	}
 	for name, id := range p.Identities {
 		if id == nil { // a name alone has no rights, and may still read the node's own metrics

@@ -1,7 +1,8 @@
 // Gets a request answered by some node: balancing, hedging and retries.
 // sdk/README.md describes the policy, which the Python and Java packages share.
 import {readFileSync} from 'node:fs';
-import {createSecureContext} from 'node:tls';
+import {dirname, join} from 'node:path';
+import {checkServerIdentity, createSecureContext, type PeerCertificate} from 'node:tls';
 
 import {Binding} from './binding.js';
 import {ConflictError, DeniedError, InvalidError, UnavailableError, type VerdictError} from './errors.js';
@@ -268,6 +269,19 @@ class Call {
   }
 }
 
+/** Returns the list `revoked` of the access file beside the authority's. A client need not have that, nor the right to read a node's. */
+function readRevoked(caFile: string): bigint[] {
+  let text;
+  try {
+    text = readFileSync(join(dirname(caFile), 'access.yaml'), 'utf8').replace(/^\uFEFF|#.*/g, '');
+  } catch (error) {
+    if (['ENOENT', 'EACCES', 'EPERM'].includes((error as NodeJS.ErrnoException).code!)) return [];
+    throw error;
+  }
+  const lists = [...text.matchAll(/(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^\]]*\]|(?:\s*-.*)*)/gm)].map(match => match[1]).join(' ');
+  return (lists.match(/[\w:]+/g) ?? []).map(serial => BigInt(`0x${serial.replaceAll(':', '')}`));
+}
+
 function loadCredentials(caFile: string | undefined, credentialFile: string | undefined): Credentials {
   try {
     const ca = caFile ? readFileSync(caFile) : undefined;
@@ -275,8 +289,11 @@ function loadCredentials(caFile: string | undefined, credentialFile: string | un
     const token = secret && !/\s/.test(secret) ? secret : undefined;
     if (token && !/^[!-~]+$/.test(token)) throw new Error('a token is printable ASCII');
     const pair = token ? undefined : secret;
-    return {tls: {secureContext: createSecureContext({ca, cert: pair, key: pair, minVersion: 'TLSv1.3'})}, token};
+    const revoked = caFile ? readRevoked(caFile) : [];
+    const check = (host: string, certificate: PeerCertificate): Error | undefined =>
+      revoked.includes(BigInt(`0x${certificate.serialNumber}`)) ? new Error('its certificate is revoked') : checkServerIdentity(host, certificate);
+    return {tls: {secureContext: createSecureContext({ca, cert: pair, key: pair, minVersion: 'TLSv1.3'}), checkServerIdentity: check}, token};
   } catch (cause) {
-    throw new InvalidError(`cannot load the authority ${caFile} or the credential ${credentialFile}: ${cause}`, {cause});
+    throw new InvalidError(`cannot load the authority ${caFile}, the access.yaml beside it or the credential ${credentialFile}: ${cause}`, {cause});
   }
 }

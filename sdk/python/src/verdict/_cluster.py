@@ -17,7 +17,7 @@ from time import monotonic
 from typing import Any
 
 from ._binding import MAP_PATH, Binding
-from ._http2 import Connection, Response, connect
+from ._http2 import Connection, Response, Trust, connect
 from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 
 # Times are in seconds.
@@ -102,7 +102,7 @@ class _Pace:
 
 
 class _Node:
-    def __init__(self, host: str, port: int, tls: ssl.SSLContext | None, token: str | None, binding: Binding) -> None:
+    def __init__(self, host: str, port: int, tls: Trust | None, token: str | None, binding: Binding) -> None:
         self.address = f"{host}:{port}"
         self._binding = binding
         self.up = False  # it answered the last probe, and no connection has broken since
@@ -356,17 +356,28 @@ class _Call:
                 reply.cancel()
 
 
-def _load_tls(ca: str | Path | None, credential: str | Path | None) -> tuple[ssl.SSLContext, str | None]:
+def _read_revoked(ca: str | Path) -> set[int]:
+    """Return the list `revoked` of the access file beside the authority's. A client need not have that, nor the right to read a node's."""
+    try:
+        text = re.sub("#.*", "", Path(ca).with_name("access.yaml").read_text("utf-8-sig"))
+    except (FileNotFoundError, PermissionError):
+        return set()
+    lists = re.findall(r"""(?:^|[{,]\s*)["']?revoked["']? *:(\s*\[[^]]*]|(?:\s*-.*)*)""", text, re.M)
+    return {int(serial.replace(":", ""), 16) for serial in re.findall(r"[\w:]+", " ".join(lists))}
+
+
+def _load_tls(ca: str | Path | None, credential: str | Path | None) -> tuple[Trust, str | None]:
     try:
         tls = ssl.create_default_context(cafile=ca or None)
         tls.minimum_version = ssl.TLSVersion.TLSv1_3
         tls.set_alpn_protocols(["h2"])
+        trust = Trust(tls, _read_revoked(ca) if ca else set())
         if credential:
             if len(words := Path(credential).read_text("utf-8-sig").split()) == 1:
                 if not re.fullmatch("[!-~]+", words[0]):
                     raise ValueError("a token is printable ASCII")
-                return tls, words[0]
+                return trust, words[0]
             tls.load_cert_chain(credential)
-        return tls, None
+        return trust, None
     except (OSError, ValueError) as error:
-        raise Invalid(f"cannot load the authority {ca} or the credential {credential}: {error}") from error
+        raise Invalid(f"cannot load the authority {ca}, the access.yaml beside it or the credential {credential}: {error}") from error

@@ -21,6 +21,12 @@ _CANCEL = 8  # the error code of a stream that is no longer needed
 
 
 @dataclass
+class Trust:
+    context: ssl.SSLContext
+    revoked: set[int]  # the serial numbers of nodes' certificates
+
+
+@dataclass
 class Response:
     status: int = 0
     content_type: bytes = b""
@@ -171,13 +177,17 @@ class Connection(asyncio.Protocol):
         return True
 
 
-async def connect(host: str, port: int, tls: ssl.SSLContext | None) -> Connection:
+async def connect(host: str, port: int, tls: Trust | None) -> Connection:
     """Connect to the first of the host's addresses that will have it."""
     failure = OSError("the host has no address")
     for address in await _resolve(host):
         try:
-            dial = asyncio.get_running_loop().create_connection(Connection, address, port, ssl=tls, server_hostname=host if tls else None)
-            return (await dial)[1]
+            dial = asyncio.get_running_loop().create_connection(Connection, address, port, ssl=tls.context if tls else None, server_hostname=host if tls else None)
+            transport, connection = await dial
+            if tls and int(transport.get_extra_info("peercert")["serialNumber"], 16) in tls.revoked:
+                connection.close("its certificate is revoked")
+                raise ConnectionError("its certificate is revoked")
+            return connection
         except OSError as error:
             failure = error
     raise failure
