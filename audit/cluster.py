@@ -1,13 +1,13 @@
 """A cluster of node processes in the working directory, with mutual TLS and a core for each, and the log of what is done to it."""
-import contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time, urllib.request
+import collections, contextlib, http.client, json, os, shutil, signal, ssl, subprocess, sys, time, urllib.request
 from pathlib import Path
 
 AUDIT = Path(__file__).resolve().parent
 NODE_GROUP = 40_000  # node i runs in the Unix group NODE_GROUP + i, so that a firewall rule can tell its packets
 
 
-def verdict(*args, **options):
-    return subprocess.run([os.environ["VERDICT_BIN"], *map(str, args)], **{"text": True, "stdout": subprocess.PIPE, **options})
+def verdict(*args, binary=None, **options):
+    return subprocess.run([binary or os.environ["VERDICT_BIN"], *map(str, args)], **{"text": True, "stdout": subprocess.PIPE, **options})
 
 
 def report(*args):
@@ -27,21 +27,23 @@ def within(seconds, holds, pause=0.1):
 
 
 class Cluster:
-    def __init__(self, zones=("",) * 5):
+    def __init__(self, zones=("",) * 5, binary=None):
+        """The binary founds the cluster, and runs each node until self.binaries names another."""
+        self.binaries = collections.defaultdict(lambda: binary or os.environ["VERDICT_BIN"])
         self.members, self.processes, self.recorders, self.cores = list(range(len(zones))), {}, [], sorted(os.sched_getaffinity(0))
         self.endpoints = ",".join(map(address, self.members))
-        Path("cluster.yaml").write_text(verdict("init", *(f"n{i}={address(i)}{zone}" for i, zone in enumerate(zones)), check=True).stdout)
-        self.certify()
-        verdict("certs", "--client", "audit", "--propose", "", check=True)
-        verdict("certs", "--client", "web", "--token", "--propose", "", check=True)
+        Path("cluster.yaml").write_text(verdict("init", *(f"n{i}={address(i)}{zone}" for i, zone in enumerate(zones)), binary=binary, check=True).stdout)
+        self.certify(binary)
+        verdict("certs", "--client", "audit", "--propose", "", binary=binary, check=True)
+        verdict("certs", "--client", "web", "--token", "--propose", "", binary=binary, check=True)
         os.environ.update(VERDICT_CA="certs/ca.pem", VERDICT_CREDENTIAL="certs/client-admin.pem", VERDICT_ENDPOINTS=self.endpoints)
         Path("faults.json").touch()
         os.sched_setaffinity(0, self.cores[5:])
         self.start(*self.members, log=False)
-        assert within(60, lambda: verdict("status").returncode == 0), "the cluster does not form"
+        assert within(60, lambda: verdict("status", binary=binary).returncode == 0), "the cluster does not form"
 
-    def certify(self):
-        verdict("certs", "--host", "verdict.example.com", check=True)
+    def certify(self, binary=None):
+        verdict("certs", "--host", "verdict.example.com", binary=binary, check=True)
 
     @contextlib.contextmanager
     def fault(self, do, *nodes, **more):
@@ -50,11 +52,11 @@ class Cluster:
         with open("faults.json", "a") as log:
             print(json.dumps({"at_s": began, "until_s": time.time(), "do": do, "nodes": nodes, **more}), file=log)
 
-    def start(self, *nodes, log=True):
+    def start(self, *nodes, log=True, under=()):
         with self.fault("start", *nodes) if log else contextlib.nullcontext():
             for i in nodes:
                 self.processes[i] = subprocess.Popen(
-                    ["taskset", "-c", str(self.cores[i % 5]), os.environ["VERDICT_BIN"], "serve", "--cluster", "cluster.yaml", "--node", f"n{i}",
+                    ["taskset", "-c", str(self.cores[i % 5]), *under, self.binaries[i], "serve", "--cluster", "cluster.yaml", "--node", f"n{i}",
                      "--data", f"data.{i}", "--rollback-counter-dir", f"data.{i}.counter", "--tls", "certs"], group=NODE_GROUP + i,
                     env={**os.environ, "XDG_STATE_HOME": os.path.abspath(f"data.{i}.state")}, stdout=subprocess.DEVNULL, stderr=open(f"n{i}.log", "a"))
 
@@ -70,6 +72,11 @@ class Cluster:
     def kill(self, *nodes): self.signal("kill", signal.SIGKILL, nodes)
     def pause(self, *nodes): self.signal("pause", signal.SIGSTOP, nodes)
     def resume(self, *nodes): self.signal("resume", signal.SIGCONT, nodes)
+
+    def stop(self, *nodes):
+        self.signal("stop", signal.SIGTERM, nodes)
+        for i in nodes:
+            probe("SIGTERM stops a node cleanly", self.processes[i].wait(30) == 0)
 
     def reboot(self, *nodes):
         self.signal("reboot", signal.SIGKILL, nodes)
@@ -93,11 +100,11 @@ class Cluster:
         with self.fault("heal"):
             subprocess.run(["nft", "delete table inet audit"], check=True)
 
-    def ask(self, node, method, path, body=None):
+    def ask(self, node, method, path, body=None, headers={}):
         """Returns a status and a body. The status is 0 if there was no answer."""
         connection = http.client.HTTPSConnection(address(node), timeout=5, context=ssl.create_default_context(cafile="certs/ca.pem"))
         try:
-            connection.request(method, path, body, {"Authorization": "Bearer " + Path("certs/client-web.token").read_text().strip()})
+            connection.request(method, path, body, {"Authorization": "Bearer " + Path("certs/client-web.token").read_text().strip(), **headers})
             answer = connection.getresponse()
             return answer.status, answer.read()
         except (OSError, http.client.HTTPException) as error:

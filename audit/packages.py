@@ -30,10 +30,10 @@ class Package:
             number, *results = line.decode().rstrip("\n").split("\t")
             self.calls.pop(number).set_result([result.split(",") for result in results])
 
-    async def call(self, op, *args):
-        number = str(next(numbers))
+    async def call(self, op, *args, number=None, patience_ms=PATIENCE_MS):
+        number = str(next(numbers)) if number is None else number
         self.calls[number] = answer = asyncio.get_running_loop().create_future()
-        self.process.stdin.write(("\t".join([number, op, str(PATIENCE_MS), *(arg.hex() for arg in args)]) + "\n").encode())
+        self.process.stdin.write(("\t".join([number, op, str(patience_ms), *(arg.hex() for arg in args)]) + "\n").encode())
         return await answer
 
     def record(self, slot, key, start, kind, field=""):
@@ -57,12 +57,15 @@ async def contest(packages, slot):
     await last.ask(slot, random.choice(["first", "second"]))
 
 
+def drivers(sdks):
+    return [("python", sys.executable, f"{sdks}/python/driver.py", "sync"),
+            ("asyncio", sys.executable, f"{sdks}/python/driver.py", "asyncio"),
+            ("node", "node", f"{sdks}/node/driver.mjs"),
+            ("java", "java", "-cp", f"{sdks}/java:{sdks}/java/verdict-client.jar", "Driver")]
+
+
 async def main(sdks):
-    packages = await asyncio.gather(
-        Package().start("python", sys.executable, f"{sdks}/python/driver.py", "sync"),
-        Package().start("asyncio", sys.executable, f"{sdks}/python/driver.py", "asyncio"),
-        Package().start("node", "node", f"{sdks}/node/driver.mjs"),
-        Package().start("java", "java", "-cp", f"{sdks}/java:{sdks}/java/verdict-client.jar", "Driver"))
+    packages = await asyncio.gather(*(Package().start(*driver) for driver in drivers(sdks)))
     stop = asyncio.Event()
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop.set)
     prefix, slots, contests = os.urandom(4).hex(), [], []
@@ -80,4 +83,5 @@ async def main(sdks):
         await package.process.wait()
 
 
-asyncio.run(main(sys.argv[1]))
+if __name__ == "__main__":
+    asyncio.run(main(sys.argv[1]))

@@ -1,0 +1,190 @@
+"""What checks each row of promises.md, and what the scenes' reports say of it.
+
+A row names any of these:
+    a promise of the judge's, by its word below    in every scene
+    a scene                                        all that it tested
+    SCENE:WORDS                                    those of its promises that contain the words
+    TestSomething                                  the tests whose names begin so; they run in the group "tests"
+    Known:Something                                a TestKnownIssue..., while it exists. Name the test that takes its place.
+    (words)                                        what of the row none of these reaches
+"""
+import functools, re, subprocess
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+JUDGED = {
+    "same": "every answer for a slot is the same value", "proposed": "the decided value was proposed for that slot",
+    "winner": "exactly one proposal wins, and is told so for ever", "linearizable": "answers are linearizable, undecided included",
+    "allowed": "every answer is one that the contract allows", "minority": "a minority refuses rather than guesses",
+    "read-back": "every confirmed decision is read back from every node", "no-exit": "no node exits unless it is told to",
+    "exported": "an export holds, once, all that was told before it",
+    "owed": "a majority up for 5 s answers within 2 s", "owed-impaired": "an impaired majority up for 5 s answers within 2 s",
+    "late": "a node answers or refuses within 2 s", "late-proxy": "the proxy answers or refuses within 2 s",
+    "not-recovered": "a node catches up and votes again unaided", "readyz": "a node is ready once it must vote, and not in a minority",
+}
+ROWS = {
+    1: "same, Known:AMajorityPutBack, Known:ANodeResumed, Known:NewMachines, TestAnEditedFileWithANewChecksum",
+    2: "proposed",
+    3: "same, linearizable",
+    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:SlowDisks",
+    5: "minority",
+    6: "replays:replays, TestNoMethodReportsAViolationThatDoesNotReplay, TestAnEndingIsSearchedAsItIsReplayed, TestEveryMessageAndEventHasATrace",
+    7: "peak-kill.all:majority up, TestFortyRivalsOverAllNodes, (a thousand rivals)",
+    8: "blackout.all:read back, regions-power-loss:read back, TestAPowerLossAtAnySync, (a real loss of power)",
+    9: "fill, peak-kill.all:majority up, (50 million slots: it keeps half a million)",
+    10: "TestEveryMixOfReductionsAgreesOnRandomPrograms, TestLamportsPaxos, TestNoSearchFallsIntoATrap, TestTheCheckerCatchesAVote, proofs",
+    11: "TestTheFirstStepsOfTheREADME, TestTheReleaseIsWholeStatic",
+    12: "TestInitAndServeRejectMistakes",
+    13: "not-recovered",
+    14: "no-exit, upgrade.all:SIGTERM, TestANodeOutlivesTheReaderOfItsLog",
+    15: "allowed",
+    16: "winner, TestAKeyThatBeginsLike, Known:AnOldKeyThatBeginsLike, Known:AProxyThatMerges",
+    17: "linearizable",
+    18: "read-back, Known:AMajorityPutBack",
+    19: "late",
+    20: "linearizable, TestAWaitEndsWithTheDecision",
+    21: "readyz, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHangIsNotReady",
+    22: "TestEveryProtocolTellsTheSameStory, TestWhatIsTooLargeIsRefused",
+    23: "TestWhatIsRejectedChangesNothing, TestNothingIsDecidedByARequestThatIsSmuggled, TestTheShippedProxiesDecideNothing, TestHAProxyDoesNotDecideAnEmpty",
+    24: "allowed, TestEveryErrorIsAProblem",
+    25: "doors:If-None-Match, doors:Verdict-Timeout",
+    26: "allowed, TestRivalsInOneBatch, TestABatchOfAnySize, Known:TheOldBatch",
+    27: "TestTheAlertsHaveTheirSeries, TestEverySeriesThatIsAskedFor, TestADiskThatHangsWhileIdle",
+    28: "TestProposeReadAndStatusExit, TestScripts",
+    29: "TestAListingHasEveryDecision, TestEveryListingIsComplete, TestAReaderListsItsOwnPrefix",
+    30: "peak-kill.all, peak-two-down.all, freeze-one-8s.all",
+    31: "peak-cut-off.all, minority, (cuts that are long or partial)",
+    32: "frozen-majority:majority up, frozen-majority.http2:majority up, frozen-majority.go:majority up, three-return:majority up, far-outage:majority up, "
+        "freeze-three-8s.all:majority up, freeze-three-20s.all:majority up, Known:ACrowdWaits, Known:CallersInHTTP2",
+    33: "hung-reads.all, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHang, TestANodeWhoseLogIsBlocked, Known:ADiscardNeedsRoom",
+    34: "far-slow-disks.all:majority up",
+    35: "TestANodeWhoseFlushFails, TestNoFailedReadCostsASoundStore, TestNoSingleFailedWrite",
+    36: "not-recovered, Known:ACatchUpOverASlowLink",
+    37: "TestDamagedFilesAreKeptAside",
+    38: "rolled-back-machine.all:same value, two-rollbacks-long-pause.all:same value, TestTwoMachinesThatAreRolledBackWhole",
+    39: "blackout.all:catches up, three-return:catches up, Known:AMajorityWaitsAfterReboots",
+    40: "TestANodeThatWasAwayGetsItsCopies, Known:ACatchUpOverASlowLink",
+    41: "some-groups-down.all:majority up, TestGroupsWithoutAMajority",
+    42: "reboot-during-replace.all, TestAGroupOfThreeKeeps, Known:ARebootNeedsANewcomer",
+    43: "clock-jumps.all, (with TLS, a clock outside the dates of the certificates)",
+    44: "moved-directory, TestACopyThatNobodyFlushed, TestAnOldCopyThatNobodyFlushed, (a real loss of power)",
+    45: "TestARebootWithTwoAwayWaits, TestThreeLostDisksWait",
+    46: "TestOnlyTwoFlagsSpare, TestNeitherFlagLets, Known:ATrustedDiskWaits",
+    47: "mistyped-data.all:read back, mistyped-data.all:same value, mistyped-data.all:accepted loss, TestAnAcceptedLoss",
+    48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
+    49: "conflict, conflict-settled-under-faults, Known:ADecisionThatSurvivesOnly",
+    50: "surge.all, Known:ASurgeInHTTP1, Known:FullLinks",
+    51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all",
+    52: "interrupted-changes.all",
+    53: "removed-node, (passing requests on, which is given up with TLS)",
+    54: "spare-records",
+    55: "TestANodeMovesToAnotherAddress, TestAnEditedFileWithANewChecksum",
+    56: "zones",
+    57: "regions-move.all, TestHomeRulesChangeUnderLoad",
+    58: "regions-cut-off.all:majority up, regions-power-loss:majority up",
+    59: "exported, TestEveryExportIsComplete, TestAnExportCutAtAnyByte, TestAnExportToAFileIsComplete",
+    60: "TestAnExportCarriesEveryWin, TestAnInterruptedImport",
+    61: "upgrade.all, TestAnUpgradeUnderLoad, TestTheDataOfEveryRelease",
+    62: "TestADirectoryOfAnotherFormat, TestAPeerOfAnotherProtocol",
+    63: "TestProposeReadAndStatusExit, TestHungDisksLetNoThirdNodeStop, TestADiskThatHangsWhileIdle",
+    64: "TestAnUpdateWaitsWhileItsPod, TestByDefaultRestoringEveryClaim, (Kubernetes itself: the pods are processes)",
+    65: "TestTheReleaseIsWholeStatic, TestThePackageHoldsAUnit, TestTheShippedProxies, same-bytes, (systemd itself)",
+    66: "winner, TestAWinnerWhoseReplyIsLost",
+    67: "packages:majority up, packages-nginx:majority up, packages-haproxy:majority up, TestAFrozenOrKilledNodeCosts, TestAClientBehindABalancerLeaves",
+    68: "TestTheGoClientSaysWhatBecame, TestAMinorityGivesNoAnswer, TestARefusalIsRetried, TestAProposalThatNginxSendsAgain, TestAProxysOwnRejection",
+    69: "TestNoAnswerComesFromAnotherCluster, TestOnlyAWholeReply, TestANodeThatTheAuthorityDidNot, TestProcessesWithOneStale, TestSilenceDoesNotLeave, Known:AnUnpinnedClient",
+    70: "TestAwkwardNames, TestAnNginxThatCleansPaths",
+    71: "TestAClusterThatRefusesOrStalls, TestAPythonClient, TestAWaitEndsWithTheDecisionIts, TestManyCallsAtOnce",
+    72: "packages-once:same result, packages-once:at most once, TestOnceRunsOnce, TestOnceRecordsAFailure, TestAnOwnerIsKilledAtEachStep",
+    73: "packages-once:fencing, packages-once:highest, packages-once:mismatch, TestAnOwnerThatWasOnlySlow, TestTakeoversUnderFaults",
+    74: "same, winner, TestRivalsWhoseProxyIsKilled, TestTheProxyMeansWhatANodeMeans",
+    75: "late-proxy",
+    76: "doors:the proxy, TestNoCallerTakesTheProxyPast",
+    77: "TestBothPortsSpeakOnlyTLS13, TestACrowdOfHandshakes",
+    78: "TestEachRouteNeedsItsRight, TestEveryRouteTurnsAway",
+    79: "TestEachRouteNeedsItsRight, TestARevokedNodeIsCutOffAnd, TestAnIdentityDoesNotInherit, Known:AnIdentityInherits, TestANodesContainerHoldsOnly, Known:APodHoldsKeys, TestClientsSendNothingToANodeWhose",
+    80: "TestARevocationReaches, TestARevokedNodeIsCutOffAnd",
+    81: "doors:in a log",
+    82: "doors:audit log, TestTheAuditLogNamesActs, TestEachChangeOfMembersIsLogged",
+    83: "TestARateLimitHolds, TestAFloodInHTTP2IsRead, Known:AFloodingTenant",
+    84: "TestNoClientTakesANodePast, TestRivalsWithLargeBatches, TestStrangersAtBothPorts",
+    85: "TestWhatIsTooLarge, TestASlowSenderIsCutOff, TestASlowReaderIsCutOff, TestAGRPCConnectionIsTold, TestANodeHoldsItsWaitingReads, TestManyHealthChecks",
+    86: "TestAFloodOfConnections, TestACrowdOfHandshakes, Known:ATenantsStorm, Known:AFloodOfHellos",
+    87: "doors:without TLS, TestAPanicWhileServing",
+    88: "TestTheCheckerExitsAsPromised, TestASearchThatIsStoppedIsNoPass",
+    89: "replays:certificate, TestACertificateHoldsOnly",
+    90: "proofs, (the rows that take over 100 s)",
+    91: "replays:planted, replays:damaged, TestAViolationBecomesAShortStory, (all but four of the planted bugs)",
+    92: "TestNondeterministicHandlers, TestNoSearchOrVerifierIsFooled, TestASpecificationIsGivenFaithful, TestTwoInstancesOfAGeneric, TestAHandlerThatNeverReturns",
+    93: "simulator, Known:FailingLinks",
+    94: "judge, TestEachRuleOfSafetyCanFail, TestOnlyWhatLeavesNoTime, TestARecorderThatFellShort",
+    95: "(the figures need the machines that they name)",
+}
+
+
+def checks(row):
+    return re.findall(r"\(.*?\)|[^,\s][^,]*", ROWS[row])
+
+
+def prefix(check):
+    return check.replace("Known:", "TestKnownIssue")
+
+
+@functools.cache
+def all_tests():
+    found = subprocess.run(["git", "grep", "-oE", r"^func Test\w+", "--", "*_test.go"], cwd=ROOT, text=True, stdout=subprocess.PIPE, check=True).stdout
+    # Of two tests of one name, that with real processes counts.
+    return {name: package for package, name in sorted(re.findall(r"^(.*)/[^/]+:func (\w+)$", found, re.M), key=lambda test: test[0].startswith(("test", "sdk")))}
+
+
+def tests():
+    """Returns the package of each test that a row names."""
+    prefixes = tuple(prefix(check) for row in ROWS for check in checks(row) if check.startswith(("Test", "Known:")))
+    return {name: package for name, package in all_tests().items() if name.startswith(prefixes)}
+
+
+def result(row, counts):
+    """Returns a row's result and the reasons for it, given what each scene counted for each promise."""
+    broken, known, missing, beyond, kept = [], [], [], [], False
+    for check in checks(row):
+        if check.startswith("("):
+            beyond.append(check[1:-1])
+            continue
+        scene, _, words = check.partition(":")
+        if check.startswith(("Test", "Known:")):
+            parts = {name: [counts[s][name] for s in counts if name in counts[s]] for name in all_tests() if name.startswith(prefix(check))}
+            if check.startswith("Known:"):
+                broken += [f"`{name}`" for name, found in parts.items() if any(c["broken"] for c in found)]
+                known += [f"`{name}`" for name, found in parts.items() if not any(c["broken"] for c in found)]
+                continue
+        elif check in JUDGED:
+            parts = {check: [found[JUDGED[check]] for found in counts.values() if JUDGED[check] in found]}
+        else:
+            parts = {scene: [c for promise, c in counts.get(scene, {}).items() if words in promise]}
+        for name, found in (parts or {check: []}).items():
+            if breaches := sum(c["broken"] - c["in_doubt"] for c in found):
+                broken.append(f"`{name}` {breaches:,} of {sum(c['tested'] for c in found):,}")
+            elif any(c["tested"] for c in found):
+                kept = True
+            else:
+                missing.append(f"`{name}`")
+    if broken:
+        return "broken", ", ".join(broken)
+    if known:
+        return "open", "not shown by this run: " + ", ".join(known)
+    if not kept or missing:
+        return "unchecked", ", ".join([f"no result of {name}" for name in missing] + beyond)
+    return ("kept in part", "not checked: " + ", ".join(beyond)) if beyond else ("kept", "")
+
+
+def write(results, commit):
+    """Puts the results in the last column of promises.md."""
+    path = ROOT / "audit/promises.md"
+
+    def cell(match):
+        word, why = results[int(match[2])]
+        why = re.sub(r"`TestKnownIssue\w+`(, `TestKnownIssue\w+`)*", lambda names: "known issues" if names[1] else "a known issue", why)  # they go when it is mended
+        return f"{match[1]}| {({'broken': '**broken**', 'open': '*open*'}.get(word, word))}{'; ' * bool(why)}{why} |"
+
+    text = re.sub(r"^(\| P(\d+) \|.*)\|[^|]*\|$", cell, path.read_text(), flags=re.M)
+    path.write_text(re.sub(r"at `\w+` \|$", f"at `{commit}` |", text, flags=re.M))
