@@ -6,7 +6,7 @@
 pause had no bound.
 
 **Fix.** In HTTP/1.1, which both shipped balancers speak to the nodes, the refusal itself is held back instead. The debt is at most 10 s.
-A connection in HTTP/2 is still paused until a second identity is seen on it. nginx keeps 2,048 idle connections
+A connection in HTTP/2 is still [paced](bug-flood-began-unpaced.md) until a second identity is seen on it. nginx keeps 2,048 idle connections
 and not 256: after a stall it closed the rest, and their new handshakes stalled it again.
 
 **Test.** `TestAFloodersRefusalDoesNotHoldUpTheNextCallerOnItsConnection`, `TestAFloodIsNotPaidForLongAfterItsEnd`.

@@ -78,7 +78,7 @@ action and never by slot or address, which the caller chooses.
 
 Each identity has a registry of its own, so `/metrics` can go on taking any credential and still show a tenant no other's name.
 
-## A regression that is not mended
+## A regression
 
 `BenchmarkFloodingTenant` was not run while the collapse on two cores was being mended. Afterwards the other tenant's p99 was, in ms
 (the last two runs of `c95de61` were in turn with those of `08e36e2`):
@@ -89,7 +89,7 @@ Each identity has a registry of its own, so `/metrics` can go on taking any cred
 | `c95de61` | 3.5, 3.1, 2.6 | 22, 3.1, 6.2 | 34, 42, 3.4 |
 
 We suspect `83e3386`, and have not shown it: it has every connection's input wait in one line, the flooder's included, and halved
-the threads of a small node.
+the threads of a small node. [A cause that fits](bug-flood-began-unpaced.md) has since been found and mended.
 
 ## Wrong guesses
 

@@ -1,0 +1,20 @@
+# A flood in HTTP/2 was begun before it was slowed
+
+**How it showed.** A tenant with a rate of 100 took its neighbour's p99 from 3 ms to 22 to 42, in some runs and not in others. Counted at the node, a flooder
+that is allowed 350 requests a second had 275 begun in its first 0.12 s, and 633 in 0.39 s.
+
+**Cause.** A connection was paused only by the handlers of refused calls, and beneath TLS. By the time that they ran, `net/http` had
+begun whatever it had read, and one TLS record can hold a thousand requests. With fewer threads (`83e3386`) handlers run later, which
+would explain the regression; that was not shown. And calls that were also forbidden, batches and other routes paused nothing.
+
+**Fix.** The reader asks the identity's limiter before each request, above TLS (`server/tenant.go`). A connection begins 16 requests
+until one has shown whose they are, also if it has a certificate. A batch counts by its size.
+
+**Test.** `TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows`.
+
+**Cost.** For an identity with a rate, all requests in HTTP/2 count towards that rate and 250 more a second, such as those for metrics. On any new
+connection with TLS, the seventeenth request waits until the first has reached its handler.
+
+**What remains.** The neighbour's p99 has not been measured again on a quiet machine, so `TestKnownIssueAFloodingTenantSlowsItsNeighbour` stays.
+A flooder that holds two identities can make its connection pass for a load balancer's, which is never slowed. Nor are frames that begin no request,
+such as pings, or requests without a credential.
