@@ -197,6 +197,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
+- [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
+- [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)
+- [A node that loses its disk twice may be put out by its own claim (no bug)](bug-put-out-by-its-own-claim.md)
 - [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
 
 ## Words

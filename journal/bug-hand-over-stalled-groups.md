@@ -21,6 +21,4 @@ machine up, also with `--redirect` and `--crossing`, and finds seven planted bug
 **Cost.** One more source in a new holder's last copy, and some 20 bytes in a header or a page for each seat that has changed hands. 0.1.0 reads both, but
 does not keep them up, so nothing is inherited in a group with such a node. A catch-up among rebooted disks now waits for a seat's old holder too.
 
-**What remains.** A new holder that had claimed its seat, and is then removed, may have voted. Its node no longer runs the replica, so the seat
-counts as dead until the next holder votes: `TestKnownIssueARebootNeedsANewcomerThatWasRemovedAfterItsClaim`. To mend that, the map would have to keep
-every such node as a member until the hand-over ends.
+**Since then.** [A newcomer that is removed after its claim](bug-removed-newcomer-counted-as-dead.md) and [`--trust-disk`](bug-trust-missed-a-hand-over.md) have entries of their own.

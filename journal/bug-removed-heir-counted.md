@@ -6,9 +6,9 @@ sixteen.
 **Cause.** A newcomer that had copied its seat's old holder was then removed. Its last page still counted as a current
 disk in the explanation, though not in any vote.
 
-**Fix.** A newcomer to which the map gives no part in the seat is left out of the count (`node/trouble.go`).
+**Fix.** A node to which the map gives no part in the seat is left out of the count (`node/trouble.go`), whether it had voted or not.
+One that [stays for the seat's sake](bug-removed-newcomer-counted-as-dead.md) runs its replica, and counts.
 
-**Test.** The refusal that `TestKnownIssueARebootNeedsANewcomerThatWasRemovedAfterItsClaim` requires. It meets this case
-only in some runs.
+**Test.** The refusals that `TestAGroupThatWaitsForARemovedNewcomerNamesBothCures` requires. It meets this case only in some runs.
 
 **Cost.** None.

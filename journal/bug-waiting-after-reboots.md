@@ -32,5 +32,18 @@ Larger quorums would only move the conflict: four votes in five break promise 4 
 Only something that is never put back tells the runs apart: an operator's word, or the device of `--sync-rollback-counter`.
 `TestKnownIssueAMajorityWaitsAfterReboots` plays the left column.
 
-A node that is up, but has not read its disk yet, has said nothing of what that holds. So the same argument covers a fifth whose store is slow to open,
-which is what seed 95462 of the third 100,000 showed.
+**A fifth whose store is slow to open** has said nothing of what its disk holds, so the same argument covers it. That is what seed 95462 of the third 100,000 showed.
+The wait could be shorter, though never bounded. We counted some 120 calls in turn that read, in opening a store of four tables. Half of them open, list or look at a file,
+and most of the rest read a table's footer and index. About 75 are Pebble's own. The simulator charges each call in full, where a kernel answers most from its cache.
+To go on within seven seconds at 100 ms a call would take a cache of our own under Pebble, and the next slower disk would miss again. None was built.
+
+**A fifth whose flushes hang** is waited for too, and so is one that `SIGTERM` has ended in that state. Once it has ended, it is c in the second row. That it stopped
+cleanly says nothing of a and b, and a lasting counter goes back with its machine. While it still runs it could be read, but it cannot flush the others' claims, and a copy
+without that fences nothing:
+
+1. The first a is only cut off. It has b's vote for x, and waits for c's. Copies of a and b from before that vote start, and claim their seats.
+2. They copy c, which has no vote for x, and go on. With d they decide y.
+3. c restarts, without the claims. It votes for x, and the first a tells its caller that x has won.
+
+Only two disks have forgotten there, so promise 1 must hold. c could note outside its disk that it must not vote after a restart, by spoiling its rollback counter.
+That would be safe, as far as we can see, and would help only while its reads still work. It needs a second way through the flush gate, and was not built.

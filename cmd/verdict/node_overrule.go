@@ -14,7 +14,7 @@ func newVouchCommand() *cobra.Command {
 votes again once it has compared notes with enough others, and waits if too many
 of them are down. This command ends the wait. A seat that the node is just
 taking over rests on the old holder's disk too, so there the command acts only if
---also names that node.
+--also names that node, and any other that the 503 names with it.
 
 WARNING: if the disk was restored from a backup or snapshot, or lost flushed
 writes, a slot may be decided twice. Bringing the other nodes back is always safe.`)

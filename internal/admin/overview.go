@@ -123,7 +123,7 @@ type Group struct {
 	Voters int    `json:"voters"`
 	// Conflicts is the most that any of its replicas holds.
 	Conflicts int `json:"conflicts,omitempty"`
-	// Replicas are in order of seat. A seat that is being handed over has two.
+	// Replicas are in order of seat. A seat that is being handed over has two or more.
 	Replicas []Replica `json:"replicas"`
 	// Trouble is what a replica of a stopped group says an operator can do.
 	Trouble string `json:"trouble,omitempty"`
@@ -222,8 +222,8 @@ func Assess(layout *topology.Map, seenFrom string, reports map[uint32]NodeReport
 		a.nodes[n.ID] = &o.Nodes[i]
 		total.add(reports[n.ID].Rates, 1)
 	}
-	for id, seats := range layout.Groups {
-		g := a.group(uint32(id), seats)
+	for id := range layout.Groups {
+		g := a.group(layout, uint32(id))
 		o.Groups = append(o.Groups, g)
 		o.Counts[g.Health]++
 		o.Conflicts += g.Conflicts
@@ -263,13 +263,13 @@ func (a assessment) describe(n topology.Node) Node {
 }
 
 // group assesses one group, and adds its replicas to their nodes' figures.
-func (a assessment) group(id uint32, seats []topology.Seat) Group {
+func (a assessment) group(layout *topology.Map, id uint32) Group {
 	var g Group
 	var holders []uint32
 	var voting paxos.Seats
 	var inReach []int // for each replica, how many voters it reaches if it votes itself
-	for i, seat := range seats {
-		for _, holder := range slices.Compact([]topology.Seat{seat.Incumbent(), {Node: seat.Node, Term: seat.Term}}) {
+	for i := range layout.Groups[id] {
+		for _, holder := range a.holders(layout, id, paxos.Seat(i)) {
 			status := a.status(id, holder)
 			if inReach = append(inReach, 0); status.State == node.Voting {
 				voting, inReach[len(inReach)-1] = voting.With(paxos.Seat(i)), status.Voters
@@ -293,6 +293,26 @@ func (a assessment) group(id uint32, seats []topology.Seat) Group {
 		a.credit(a.nodes[holder], &g, g.Replicas[i], left)
 	}
 	return g
+}
+
+// holders returns those who run a replica in a seat, or should, the oldest first.
+func (a assessment) holders(layout *topology.Map, group uint32, i paxos.Seat) []topology.Seat {
+	seat := layout.Groups[group][i]
+	holders := []topology.Seat{seat.Incumbent()}
+	if !seat.Moving() {
+		return holders
+	}
+	for _, n := range layout.Nodes {
+		if !n.Leaving || !layout.Lingers(group, i, n.ID) {
+			continue
+		}
+		for _, s := range a.reports[n.ID].Replicas {
+			if s.Group == group && paxos.Seat(s.Seat) == i {
+				holders = append(holders, topology.Seat{Node: n.ID, Term: s.Term})
+			}
+		}
+	}
+	return append(holders, topology.Seat{Node: seat.Node, Term: seat.Term})
 }
 
 // status returns what a seat's holder reports of its replica.

@@ -112,7 +112,7 @@ func (g *group) decode(body any) replica.Message {
 // config returns what the cluster map tells a node. Once a move has settled,
 // the map no longer names the old holder.
 func (g *group) config(id int, settled bool) replica.Config {
-	cfg := replica.Config{Self: nodeID(id), Seat: paxos.Seat(id)}
+	cfg := replica.Config{Self: nodeID(id), Seat: paxos.Seat(id), Trusted: g.Trusted}
 	for seat := range g.Replicas {
 		cfg.Holders[seat].Holder = nodeID(seat)
 	}

@@ -35,7 +35,7 @@ func (g *group) owesProgress(connected []*node) bool {
 			voters++
 		}
 	}
-	if g.Vouches || g.AcceptLoss {
+	if g.Vouches || g.Trusted || g.AcceptLoss {
 		voters = intact
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
@@ -55,15 +55,19 @@ func (n *node) isSucceededIn(other *node) bool {
 }
 
 // isOrphan reports whether n's seat may have no disk to inherit, although none was lost. Either a map has dropped the
-// old holder before the new one voted, which a cluster does not do. Or the seat has been sent on from a new holder
-// that had claimed it, and nothing can show that this one never voted.
+// old holder before the new one voted, which a cluster does not do. Or the seat has been sent on from two new holders
+// that had claimed it and never voted, and an heir passes over only one.
 func (n *node) isOrphan(all []*node) bool {
-	own := n.replica.Header()
-	sentOn := func(other *node) bool {
-		return other.replica.Header().Seat == own.Seat && other.replica.Header().Term > own.Term
+	passed := 0
+	for _, other := range all {
+		sentOn := func(later *node) bool {
+			return later.replica.Header().Seat == other.replica.Header().Seat && later.replica.Header().Term > other.replica.Header().Term
+		}
+		if h := other.replica.Header(); !h.Joined && h.Epoch[h.Seat].Term >= h.Term && slices.ContainsFunc(all, sentOn) {
+			passed++
+		}
 	}
-	claimed := own.Epoch[own.Seat].Term >= own.Term
-	return n.settled || !own.Joined && claimed && slices.ContainsFunc(all, sentOn)
+	return n.settled || passed > 1
 }
 
 // isLeftBehind reports whether n's seat has passed on, and too few of the holders that it knows are connected to make

@@ -36,7 +36,7 @@ func standard() []rung {
 		byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
-		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[1:]), []rung{{Scenario: slowInheritance, byCases: true}},
+		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[1:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
@@ -165,12 +165,20 @@ var movingCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, Move: true, Claimed: true, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 5, Proposers: 2, Reboots: 2, Move: true, Claimed: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Reboots: 2, Move: true, Claimed: true, Trusted: true, Prompt: true, Progress: true},
 })
 
 // inheritances test when an heir may stand for the old holder.
 var inheritances = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Redirect: true, Prompt: true},               // another heir has voted
 	{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, Move: true, Claimed: true, DiskLosses: 1, Prompt: true}, // either holder has forgotten
+})
+
+// lateWords let a disk be lost after an heir has taken another's word for it, or the operator's.
+var lateWords = withoutJoins([]Scenario{
+	{Replicas: 3, Proposers: 1, Reads: 1, Crashes: 1, DiskLosses: 1, Move: true, Claimed: true, Redirect: true, Prompt: true},
+	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 1, DiskLosses: 1, Wipes: true, Move: true, Claimed: true, Trusted: true, Prompt: true},
 })
 
 // slowInheritance lets an heir's page outrun the flush of what it has inherited. If hurried, the search does not end.

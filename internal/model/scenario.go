@@ -56,6 +56,8 @@ type Scenario struct {
 	Renewal bool
 	// Vouches lets an operator vouch, truthfully, for a disk after a reboot.
 	Vouches bool
+	// Trusted starts every node with an operator's standing word for its disk.
+	Trusted bool
 	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
 	AcceptLoss bool
 	// Salvage lets the second node's disk be damaged. It starts empty, and reads all of the damaged files when it likes.
@@ -133,6 +135,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "forming", Flag: &s.Forming, Help: "start before the group has formed"},
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
+		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
 		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
 		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
 		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
@@ -212,6 +215,8 @@ func (s Scenario) Validate() error {
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
 		return errors.New("vouches needs wipes: to vouch for a disk that was put back is unsafe")
+	case s.Trusted && s.DiskLosses > 0 && !s.Wipes:
+		return errors.New("trusted needs wipes: to trust a disk that was put back is unsafe")
 	case s.Vouches && s.DiskLosses > 0 && s.Move:
 		return errors.New("vouches cannot go with both move and disk losses: the word for a new holder covers the old one's disk, which may be lost")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):

@@ -120,6 +120,9 @@ func pageText(p *replica.PullReply) string {
 	if p.Heir {
 		text += ", taking the seat over"
 	}
+	if p.Trusted {
+		text += ", trusted"
+	}
 	text += successionText(", ", p.Succession)
 	if p.Unsalvaged {
 		text += ", with damaged files to read"
@@ -136,13 +139,20 @@ func successionText(prefix string, s replica.Succession) string {
 		return fmt.Sprintf("%s#%d/%d/%x", nodeName(int(l.Holder)-1), l.Term, l.Count, l.Boot)
 	}
 	var parts []string
-	for _, former := range s.Former {
-		if former.Holder != 0 {
-			parts = append(parts, "formerly "+name(former))
+	add := func(words string, l replica.Incarnation) {
+		if l.Holder != 0 {
+			parts = append(parts, words+name(l))
 		}
 	}
-	if s.Inherited.Holder != 0 {
-		parts = append(parts, "has inherited "+name(s.Inherited))
+	for seat := range s.Former {
+		add("formerly ", s.Former[seat])
+		add("before that ", s.Earlier[seat])
+	}
+	add("no vote by ", s.Passed)
+	if s.Trusted {
+		add("has inherited ", s.Inherited)
+	} else {
+		add("has inherited the doubtful ", s.Inherited)
 	}
 	if s.Standing != replica.Current {
 		parts = append(parts, "an heir's disk that is "+s.Standing.String())

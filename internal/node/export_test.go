@@ -56,3 +56,14 @@ func (n *Node) Occupy(places int) (release func()) {
 func (rd *RecordReader) SpreadSettlement(ctx context.Context, slot string, settled paxos.Record) ([]string, error) {
 	return rd.spreadSettlement(ctx, slot, settled)
 }
+
+// Holders returns the nodes that hold a group's seats, as this node's replica knows them.
+func (n *Node) Holders(group uint32) (holders []uint32) {
+	if g := n.replicas.group(group); g.enter() {
+		defer g.mu.Unlock()
+		for _, incarnation := range g.replica.Header().Epoch {
+			holders = append(holders, incarnation.Holder)
+		}
+	}
+	return holders
+}

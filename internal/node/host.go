@@ -209,9 +209,9 @@ func (n *Node) openStore() (*store.Store, error) {
 // has just been opened, rather than the map changed.
 func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	disk := h.store.Group(id)
-	cfg, _ := seating(layout, id, h.node.id)
+	cfg, _ := h.seating(layout, id)
 	cfg.Boot = rand.Uint64() | 1
-	cfg.Unsalvaged = h.damaged
+	cfg.Unsalvaged, cfg.Trusted = h.damaged, h.node.cfg.TrustDisk
 	if len(layout.Groups) > 1 {
 		cfg.NodePast = replica.Unheard
 	}
@@ -222,9 +222,6 @@ func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
 	}
 	memory := newMemory(disk)
 	r := replica.Start(cfg, memory, saved, evidence)
-	if h.node.cfg.TrustDisk {
-		r.Vouch()
-	}
 	g := newGroup(h, id, memory, r)
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -14,7 +14,7 @@ import (
 )
 
 // A node runs a replica wherever its map names it, as a seat's holder or as the
-// one handing it over. To stop one is, to the protocol, a crash. Its records
+// one handing it over, and where it has claimed a seat that has since been sent elsewhere. To stop one is, to the protocol, a crash. Its records
 // stay on the disk for the time being (seating.go).
 
 // storedMap is the key under which the store keeps the newest map.
@@ -50,19 +50,32 @@ func (n *Node) recallMap(s *store.Store) error {
 // seating returns the replica that the map gives a node in a group, if any.
 func seating(layout *topology.Map, group, node uint32) (cfg replica.Config, ok bool) {
 	cfg.Self, cfg.Homes = node, layout.HomesOf(group)
-	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
-		return cfg, false
-	}
 	seats := layout.Groups[group]
-	if cfg.Term = seats[cfg.Seat].Term; seats[cfg.Seat].Node != node {
-		cfg.Term = seats[cfg.Seat].FromTerm
-	}
 	for i, seat := range seats {
 		// Name the previous holder of a seat that is being handed over. Naming the new one would fence the
 		// previous one before its records were copied.
 		cfg.Holders[i] = replica.Incarnation{Term: seat.Incumbent().Term, Holder: seat.Incumbent().Node}
 	}
+	if cfg.Seat, ok = layout.SeatOf(group, node); !ok {
+		return cfg, false
+	}
+	if cfg.Term = seats[cfg.Seat].Term; seats[cfg.Seat].Node != node {
+		cfg.Term = seats[cfg.Seat].FromTerm
+	}
 	return cfg, true
+}
+
+// seating adds the seats that this node had claimed when it was removed. It may have voted in them, and
+// until the next holder does, only its disk can show whether it has.
+func (h *host) seating(layout *topology.Map, group uint32) (cfg replica.Config, ok bool) {
+	cfg, ok = seating(layout, group, h.node.id)
+	if self, _ := layout.Node(h.node.id); ok || !self.Leaving || !slices.Contains(h.store.Groups(), group) {
+		return cfg, ok
+	}
+	saved, _ := h.store.Group(group).Saved()
+	cfg.Seat, cfg.Term = saved.Seat, saved.Term
+	seat, claimed := layout.Groups[group][saved.Seat], saved.Epoch[saved.Seat].Term >= saved.Term
+	return cfg, claimed && seat.Moving() && seat.FromTerm < saved.Term && saved.Term < seat.Term
 }
 
 // followMap stores each new map, and starts and stops replicas to match it.
@@ -106,7 +119,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 	var missing []uint32
 	var surplus []*group
 	for id := range uint32(len(h.groups)) {
-		want, wanted := seating(layout, id, h.node.id)
+		want, wanted := h.seating(layout, id)
 		g := h.groups[id].Load()
 		has, running := g.status()
 		switch {
@@ -123,7 +136,7 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		case running:
 			surplus = append(surplus, g)
 		}
-		if wanted {
+		if wanted || running {
 			missing = append(missing, id)
 		}
 	}
@@ -134,7 +147,9 @@ func (h *host) reseat(ctx context.Context, layout *topology.Map) (err error) {
 		}
 	})
 	for _, id := range missing {
-		h.startReplica(layout, id, false)
+		if _, wanted := h.seating(layout, id); wanted { // its last flush may have held a claim
+			h.startReplica(layout, id, false)
+		}
 	}
 	h.flusher.Wake()
 	h.repair.wake()

@@ -115,7 +115,7 @@ func (g *group) census() census {
 			state = accepting
 		case own && g.heir(), !own && !(g.node.up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
-		case !own && heir && g.dismissed(paxos.Seat(seat), incarnation.Holder):
+		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder) && !layout.Lingers(g.id, paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
 		case !own && s.accepting:
 			state = accepting
@@ -130,10 +130,9 @@ func (g *group) census() census {
 		}
 		holder, _ := layout.Node(incarnation.Holder)
 		reach[state] = append(reach[state], holder.Address)
-		if other := succession.Inherited.Holder; state == Unknown && heir && other != incarnation.Holder {
-			name := g.node.nameOf(other)
-			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+name+", whose seat it is taking over)")
-			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.Replace(name, "#", `\#`, 1))
+		if names := g.node.alsoInDoubt(succession, incarnation.Holder); state == Unknown && heir && len(names) > 0 {
+			reach[suspects] = append(reach[suspects], holder.Address+" (or of "+strings.Join(names, " or ")+", whose seat it is taking over)")
+			reach[vouches] = append(reach[vouches], holder.Address+" --also "+strings.ReplaceAll(strings.Join(names, " --also "), "#", `\#`))
 		} else if state == Unknown {
 			reach[suspects], reach[vouches] = append(reach[suspects], holder.Address), append(reach[vouches], holder.Address)
 		}
@@ -141,9 +140,24 @@ func (g *group) census() census {
 	return reach
 }
 
+// alsoInDoubt names the other nodes on whose disks an heir's inheritance rests.
+func (n *Node) alsoInDoubt(s *replica.Succession, heir uint32) (names []string) {
+	for _, other := range []uint32{s.Inherited.Holder, s.Passed.Holder} {
+		if other != 0 && other != heir {
+			names = append(names, n.nameOf(other))
+		}
+	}
+	return names
+}
+
 // formerHolder returns the node whose disk the heir of a seat has to copy, or 0.
 func (g *group) formerHolder(seat paxos.Seat) uint32 {
-	return cmp.Or(g.replica.Header().Succession.Former[seat].Holder, g.node.Map().Groups[g.id][seat].From)
+	header := g.replica.Header()
+	known := header.Succession
+	if seat != header.Seat {
+		known.Passed = g.copying.seats[seat].succession.Passed
+	}
+	return cmp.Or(known.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
 }
 
 // formersAway names the former holders that are out of reach, of the seats that an heir has claimed and does not vote in yet.
@@ -210,8 +224,10 @@ func (g *group) awaitsFounder() bool {
 type missing struct {
 	away  []string // out of this node's reach
 	stuck []string // in reach, but their disks are full, have hung or are not open
-	// removed had claimed their seats, but the map has given those to others, so they run no replica to copy.
+	// removed had claimed their seats, but the map has given those to others, and they run no replica to copy.
 	removed []string
+	// lingering are those of them that would run one, on their own disks.
+	lingering []string
 	// A replica which cannot vote has yet to copy these to their end.
 	inReach []string
 	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
@@ -223,8 +239,10 @@ func (g *group) missing() (m missing) {
 		for _, node := range slices.Compact([]uint32{header.Epoch[seat].Holder, g.lastClaimant(seat)}) {
 			switch name := g.node.nameOf(node); {
 			case node == 0:
-			case g.dismissed(seat, node):
+			case g.dismissed(seat, node) && !g.node.Map().Lingers(g.id, seat, node):
 				m.removed = append(m.removed, name)
+			case g.dismissed(seat, node) && !(g.node.reaches(node) && g.hearsOf(seat, node)):
+				m.removed, m.lingering = append(m.removed, name), append(m.lingering, name)
 			case !g.node.reaches(node):
 				m.away = append(m.away, name)
 			case g.node.abstains(node):
@@ -248,6 +266,11 @@ func (g *group) missing() (m missing) {
 	return m
 }
 
+// hearsOf reports whether a node that has been sent away from a seat is known to run that replica.
+func (g *group) hearsOf(seat paxos.Seat, node uint32) bool {
+	return node == g.node.id || g.replica.Holder(seat) == node && g.heardFrom(seat)
+}
+
 // inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
 // back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.Settle.
 func inDoubt(c census, m missing, size int) bool {
@@ -265,7 +288,9 @@ func cures(c census, m missing, size int) string {
 	if len(m.stuck) > 0 {
 		text += " Mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open."
 	}
-	if len(m.removed) > 0 {
+	if len(m.lingering) > 0 {
+		text += " Start " + commas(m.lingering) + " once more on its own disk, though it has been removed."
+	} else if len(m.removed) > 0 {
 		text += " The seat of " + commas(m.removed) + " has been given to another node since, so that wait will not end."
 	} else if c.current()+len(c[Unknown]) > majority {
 		text += " If its disk is lost for good, start " + commas(awaited) + " on an empty disk."
@@ -350,8 +375,9 @@ type Overruled struct {
 // An heir stands for the disk that it has inherited too, so it takes the word only if that node is named as well.
 func (rs *Replicas) Vouch(also ...string) int {
 	count := rs.eachGroup(func(g *group) bool {
-		other := g.replica.Header().Succession.Inherited.Holder
-		return (other == 0 || other == rs.node.id || slices.Contains(also, rs.node.nameOf(other))) && g.replica.Vouch()
+		succession := g.replica.Header().Succession
+		unnamed := func(name string) bool { return !slices.Contains(also, name) }
+		return !slices.ContainsFunc(rs.node.alsoInDoubt(&succession, rs.node.id), unnamed) && g.replica.Vouch()
 	})
 	rs.node.log.Warn("an operator vouched for the disk", "replicas", count, "also", also)
 	return count
@@ -367,11 +393,11 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 			return false
 		}
 		var named, formers paxos.Seats
-		for seat := range paxos.Seat(paxos.MaxSeats) {
+		for seat := range paxos.Seat(len(g.node.Map().Groups[g.id])) {
 			if slices.Contains(without, g.holderName(seat)) {
 				named = named.With(seat)
 			}
-			if former := g.replica.Header().Succession.Former[seat].Holder; slices.Contains(without, g.node.nameOf(former)) {
+			if slices.Contains(without, g.node.nameOf(g.formerHolder(seat))) {
 				formers = formers.With(seat)
 			}
 		}

@@ -97,7 +97,7 @@ func (m *Map) Begin(change Change) (*Map, error) {
 	} else {
 		p.plan()
 	}
-	next.dropLeavers()
+	next.dropLeavers(m)
 	next.assignHomes()
 	return next, nil
 }
@@ -124,7 +124,7 @@ func (m *Map) Settle() *Map {
 		}
 	}
 	newPlanner(next).plan()
-	next.dropLeavers()
+	next.dropLeavers(m)
 	next.assignHomes()
 	return next
 }
@@ -169,8 +169,16 @@ func (m *Map) remove(name string) error {
 	return nil
 }
 
-// dropLeavers removes the leaving nodes that have handed everything over.
-func (m *Map) dropLeavers() {
+// dropLeavers removes the leaving nodes that have handed everything over. It keeps them while a hand-over of the
+// previous version goes on. One of them may have claimed that seat, which no map shows, and the group may need its disk.
+func (m *Map) dropLeavers(previous *Map) {
+	for group, seats := range m.Groups {
+		for i, seat := range seats {
+			if was := previous.Groups[group][i]; was.Moving() && seat.Moving() && was.Incumbent() == seat.Incumbent() {
+				return
+			}
+		}
+	}
 	m.Nodes = slices.DeleteFunc(m.Nodes, func(n Node) bool {
 		gone := n.Leaving && len(m.GroupsOf(n.ID)) == 0
 		if gone {

@@ -138,7 +138,10 @@ func TestRemovingANodeThatNeverCameGivesItsSeatsBack(t *testing.T) {
 			}
 		}
 	}
-	if !m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
+	if leaver, _ := m.NodeNamed("new"); !m.Moving() || !leaver.Leaving || !slices.Contains(m.Neighbours(1), leaver.ID) {
+		t.Errorf("moving: %v, and the newcomer, whose disk may be needed, is %+v", m.Moving(), leaver)
+	}
+	if m = m.Settle(); m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
 		t.Errorf("moving: %v, removed: %v", m.Moving(), m.Removed)
 	}
 }

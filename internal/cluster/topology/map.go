@@ -141,6 +141,14 @@ func (m *Map) SeatOf(group, node uint32) (paxos.Seat, bool) {
 	return paxos.Seat(max(i, 0)), i >= 0
 }
 
+// Lingers reports whether a node is leaving, and is kept for the sake of a seat that it may have claimed before
+// that was sent elsewhere. If it has, it runs that replica until the hand-over ends.
+func (m *Map) Lingers(group uint32, seat paxos.Seat, node uint32) bool {
+	n, _ := m.Node(node)
+	_, seated := m.SeatOf(group, node)
+	return n.Leaving && !seated && m.Groups[group][seat].Moving()
+}
+
 // GroupsOf returns the groups in which the node has a seat, in order.
 func (m *Map) GroupsOf(node uint32) []uint32 {
 	var groups []uint32
@@ -152,12 +160,25 @@ func (m *Map) GroupsOf(node uint32) []uint32 {
 	return groups
 }
 
-// Neighbours returns the other nodes with which the node shares a group, in order.
+// Neighbours returns the other nodes with which the node shares a group, in order. A node that is leaving counts
+// for every group in which a seat is changing hands, since it may have claimed that.
 func (m *Map) Neighbours(node uint32) []uint32 {
-	var others []uint32
-	for _, group := range m.GroupsOf(node) {
-		for _, seat := range m.Groups[group] {
+	var others, leaving []uint32
+	for _, n := range m.Nodes {
+		if n.Leaving {
+			leaving = append(leaving, n.ID)
+		}
+	}
+	for _, seats := range m.Groups {
+		before := len(others)
+		for _, seat := range seats {
 			others = append(others, seat.Node, seat.Incumbent().Node)
+		}
+		if slices.ContainsFunc(seats, Seat.Moving) {
+			others = append(others, leaving...)
+		}
+		if !slices.Contains(others[before:], node) {
+			others = others[:before]
 		}
 	}
 	slices.Sort(others)

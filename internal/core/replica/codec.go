@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
@@ -53,7 +55,7 @@ const wrapped = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff"
 
 func (h *Header) wrap(cursor Cursor) Cursor {
 	b := h.Epoch.append(wire.AppendUint([]byte(wrapped), uint64(h.Term)))
-	return Cursor(wire.AppendString(h.Succession.append(b), string(cursor)))
+	return Cursor(wire.AppendString(h.Succession.append(b, h.Seat), string(cursor)))
 }
 
 func (h *Header) unwrap() error {
@@ -73,24 +75,32 @@ func (h *Header) unwrap() error {
 	return nil
 }
 
-func (s *Succession) append(b []byte) []byte {
-	for _, former := range s.Former {
-		b = former.appendIfAny(b)
+// append writes a list for each seat, which ends at the first zero: Former, Earlier and, in the own seat, Passed.
+// A last list has Inherited, twice if it is Trusted. A reader that knows only the first of each list is safe.
+func (s *Succession) append(b []byte, own paxos.Seat) []byte {
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		list := Epoch{s.Former[seat], s.Earlier[seat]}
+		if seat == own {
+			list[2] = s.Passed
+		}
+		b = list.append(b)
 	}
-	return wire.AppendUint(s.Inherited.appendIfAny(b), uint64(s.Standing))
+	inherited := Epoch{s.Inherited}
+	if s.Trusted {
+		inherited[1] = s.Inherited
+	}
+	return wire.AppendUint(inherited.append(b), uint64(s.Standing))
 }
 
 func readSuccession(r *wire.Reader) (s Succession) {
 	for seat := range s.Former {
-		s.Former[seat] = readIncarnationIfAny(r)
+		list := readEpoch(r)
+		s.Former[seat], s.Earlier[seat], s.Passed = list[0], list[1], cmp.Or(s.Passed, list[2])
 	}
-	s.Inherited, s.Standing = readIncarnationIfAny(r), Standing(r.UpTo(uint64(Behind)))
+	inherited := readEpoch(r)
+	s.Inherited, s.Trusted, s.Standing = inherited[0], inherited.Size() > 1, Standing(r.UpTo(uint64(Behind)))
 	return s
 }
-
-func (l Incarnation) appendIfAny(b []byte) []byte { return (&Epoch{l}).append(b) }
-
-func readIncarnationIfAny(r *wire.Reader) Incarnation { return readEpoch(r)[0] }
 
 // appendHomes ends a header, a pull or a page. A cluster with no home rules spends nothing on it.
 func appendHomes(b []byte, id paxos.HomesID) []byte {
@@ -139,7 +149,7 @@ func (m *Message) Append(b []byte) []byte {
 	case Page:
 		pull := m.Pull
 		if pull.Have = ""; m.Page.Succession != (Succession{}) {
-			pull.Have = Summary(m.Page.Succession.append(nil))
+			pull.Have = Summary(m.Page.Succession.append(nil, m.Seat))
 		}
 		return appendHomes(m.Page.append(pull.append(b)), m.Homes)
 	}
@@ -212,8 +222,8 @@ func readPull(r *wire.Reader) PullRequest {
 }
 
 // flags returns the fields of a page that share one byte, from its lowest bit up.
-func (p *PullReply) flags() [5]*bool {
-	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir, &p.Hesitant}
+func (p *PullReply) flags() [6]*bool {
+	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir, &p.Hesitant, &p.Trusted}
 }
 
 func (p *PullReply) append(b []byte) []byte {

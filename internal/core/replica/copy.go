@@ -43,6 +43,7 @@ func (r *Replica) servePull(m *Message) {
 	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting() || r.lacksFormer()
 	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Hesitant = r.hesitates()
+	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown
 	if m.Pull.Blank {
 		page.Page.Founders = r.header.Founders
 	}

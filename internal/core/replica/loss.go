@@ -57,7 +57,8 @@ func (r *Replica) Accepting() bool {
 			return false
 		}
 		s, former := &r.sources[seat], r.header.Succession.Former[seat].Holder
-		if s.orphan && former != s.inherited.Holder && former != r.loss.without[seat] && former != r.loss.formers[seat] {
+		copied := r.header.Succession.predecessor(seat, s.passed).Holder == s.inherited.Holder
+		if s.orphan && !copied && former != r.loss.without[seat] && former != r.loss.formers[seat] {
 			return false
 		}
 	}

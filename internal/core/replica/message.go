@@ -82,4 +82,6 @@ type PullReply struct {
 	Succession Succession
 	// Hesitant is set if the source has never joined, and its node does not know itself to be new.
 	Hesitant bool
+	// Trusted is set if the source has lost its seat, and only Config.Trusted speaks for its disk.
+	Trusted bool
 }

@@ -47,6 +47,8 @@ type Config struct {
 	Homes paxos.Homes
 	// Unsalvaged is set if the node has damaged files that it has yet to read: see EndSalvage.
 	Unsalvaged bool
+	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
+	Trusted bool
 	// NodePast holds until the first SetNodePast. It must be Unheard if the node may sit in other groups.
 	NodePast Past
 }
@@ -72,6 +74,7 @@ type Replica struct {
 	renewed bool
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
+	trusted bool
 	loss    acceptedLoss
 	// heir is set if the process began under a map that still names the seat's previous holder.
 	heir bool
@@ -109,7 +112,7 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged, nodePast: cfg.NodePast}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged, nodePast: cfg.NodePast, trusted: cfg.Trusted}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()
@@ -118,14 +121,14 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	h := &r.header
 	if saved.Epoch.Size() == 0 || saved.Term < cfg.Term {
 		h.Seat, h.Term, h.Joined, h.Founders = cfg.Seat, cfg.Term, false, Epoch{}
-		h.Succession = Succession{Former: h.Succession.Former}
+		h.Succession = h.Succession.holders()
 		if cfg.Term > 0 {
 			h.Standing = Behind // earlier holders of the seat cast votes that this disk never saw
 		}
 	}
 	h.Standing = max(h.Standing, evidence)
 	r.learn(&cfg.Holders)
-	if r.holdsSeat() {
+	if r.holdsSeat() || r.Retired() {
 		r.doubtInheritance(evidence)
 	}
 	r.Rehome(cfg.Homes)
@@ -137,8 +140,11 @@ func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
 	doubted := h.Standing == Behind || h.Standing == Unknown && h.Joined
 	if r.holdsSeat() && (doubted || r.incarnation().Count == 0) {
 		r.claim()
-	} else if r.incarnation().Term < h.Term && r.incarnation().Holder == r.self {
+	} else if r.incarnation().Term < h.Term && (r.incarnation().Holder == r.self || cfg.Holders[cfg.Seat].Holder == r.self) {
 		r.takeBack(&saved, evidence)
+	}
+	if r.trusted {
+		r.Vouch()
 	}
 	return r
 }

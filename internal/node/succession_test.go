@@ -1,0 +1,160 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/lab/history"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// decidesInTime checks that a node gets a new decision within the time of promise 4, with no operator.
+func (c *cluster) decidesInTime(at int) {
+	c.t.Helper()
+	for end := time.Now().Add(history.Settling + history.Patience); ; time.Sleep(50 * time.Millisecond) {
+		if got := c.do(at, propose("new", "key", "v")); got.Outcome == node.Won {
+			return
+		} else if time.Now().After(end) {
+			c.t.Fatalf("the group refuses: %s", got.Reason)
+		}
+	}
+}
+
+func TestARebootNeedsNoOperatorThoughANewcomerWasRemovedAfterItsClaim(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.stop(1)
+	c.reboot(1)
+	c.start(1, 3)
+	c.join(4, 2)
+	c.decidesInTime(2)
+	c.ready(1, 2, 4)
+	c.challenge(4, "s", 20)
+	c.unready(3, "has been removed")
+}
+
+// The newcomer is away, and may have decided slots with the rebooted node alone.
+func TestAGroupThatWaitsForARemovedNewcomerNamesBothCures(t *testing.T) {
+	for name, cure := range map[string]func(*cluster){
+		"it returns": func(c *cluster) { c.start(3) },
+		"a vouch":    func(c *cluster) { c.members[1].Replicas().Vouch() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := stopAfterTheClaim(t)
+			c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+			c.stop(1)
+			c.reboot(1)
+			c.start(1)
+			c.join(4, 2)
+			c.refuses(2, read("fresh"), "Start n3 once more")
+			c.refuses(2, read("fresh"), "verdict node vouch --endpoints "+c.layout.Nodes[1].Address)
+			cure(c)
+			c.ready(1, 2, 4)
+			c.challenge(4, "s", 20)
+		})
+	}
+}
+
+// stopNewcomersAfterTheirClaims has each newcomer claim the seat of n0, stop before it votes, and be replaced by the next.
+func stopNewcomersAfterTheirClaims(t *testing.T, count int) *cluster {
+	c := newCluster(t, 3, 1)
+	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
+	c.start(0, 1, 2)
+	c.claimAndStop(stalls[0], stalls[1])
+	for version := 2; version <= count; version++ {
+		next := len(c.members)
+		c.changeUntil(2, topology.Change{Remove: fmt.Sprint("n", next-1), Add: c.newcomer()}, begun)
+		c.follow(uint32(version), 1, 2)
+		c.holds(20+uint64(version), 1, 2)
+		func() {
+			defer stalls[1]()()
+			c.join(next, 2)
+			c.eventually(func() error {
+				if !slices.Contains(c.members[2].Holders(0), uint32(next+1)) {
+					return errors.New("the claim has not been heard")
+				}
+				return nil
+			})
+			c.stop(next)
+		}()
+	}
+	return c
+}
+
+// The first newcomer comes back only when the second has claimed the seat, so it can never vote.
+func TestANewHolderPassesOverANewcomerThatNeverVoted(t *testing.T) {
+	c := stopNewcomersAfterTheirClaims(t, 2)
+	c.stop(1)
+	c.reboot(1)
+	c.start(1, 4)
+	c.refuses(2, read("fresh"), "Start n3 once more")
+	c.start(3)
+	c.decidesInTime(2)
+	c.ready(1, 2, 4)
+	c.challenge(4, "s", 20)
+}
+
+func TestAnOldHolderTakesItsSeatBackFromANewcomerThatNeverVoted(t *testing.T) {
+	c := newCluster(t, 3, 2)
+	stalls := []func() func(){c.stallable(0), c.stallable(1), c.stallable(2)}
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.follow(1, 0, 1, 2)
+	c.holds(21, 0, 1, 2)
+	layout := c.members[0].Map()
+	group := layout.Arrivals()[4][0]
+	old := int(layout.Groups[group][slices.IndexFunc(layout.Groups[group], topology.Seat.Moving)].From) - 1
+	rebooted, sound := (old+1)%3, (old+2)%3
+	func() {
+		defer stalls[old]()()
+		defer stalls[rebooted]()()
+		c.join(3, 0)
+		c.eventually(func() error {
+			if s, _ := c.members[old].Replicas().StatusOf(group); s.State != node.Retired {
+				return errors.New("the old holder has not heard of the claim")
+			}
+			return nil
+		})
+		c.stop(3)
+	}()
+	c.stop(old)
+	c.changeUntil(sound, topology.Change{Remove: "n3"}, begun)
+	c.stop(rebooted)
+	c.reboot(rebooted)
+	c.start(old, rebooted)
+	c.unready(sound, "Start n3 once more")
+	c.start(3)
+	c.changeUntil(sound, topology.Change{Remove: "n3"}, done)
+	c.ready(0, 1, 2)
+	c.challenge(old, "s", 20)
+}
+
+// Without the change of members, the two trusted disks would be a majority.
+func TestATrustedDiskNeedsNoVouchWhileItsSeatChangesHands(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.stop(0, 1, 2)
+	c.reboot(0, 2, 3)
+	for _, m := range c.members {
+		m.trustDisk = true
+	}
+	c.start(0, 2, 3)
+	c.decidesInTime(2)
+	c.ready(3)
+	c.challenge(3, "s", 20)
+}
+
+func TestANewHoldersTrustIsNoWordForTheOldOne(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.stop(0, 1, 2)
+	c.reboot(0)
+	c.members[3].trustDisk = true
+	c.start(0, 2, 3)
+	c.refuses(2, read("fresh"), "--also n0")
+	c.staysStopped(2)
+}
