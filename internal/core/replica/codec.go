@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
@@ -64,7 +62,7 @@ func (h *Header) unwrap() error {
 			continue
 		}
 		r := wire.NewReader([]byte(cursor[len(wrapped):]))
-		term, epoch, succession := r.Uint32(), readEpoch(&r), readSuccession(&r)
+		term, epoch, succession := r.Uint32(), readEpoch(&r), readSuccession(&r, h.Seat)
 		if h.Cursors[seat] = Cursor(r.Text()); paxos.Seat(seat) == h.Seat && term == h.Term && epoch == h.Epoch {
 			h.Succession = succession
 		}
@@ -92,10 +90,12 @@ func (s *Succession) append(b []byte, own paxos.Seat) []byte {
 	return wire.AppendUint(inherited.append(b), uint64(s.Standing))
 }
 
-func readSuccession(r *wire.Reader) (s Succession) {
-	for seat := range s.Former {
+func readSuccession(r *wire.Reader, own paxos.Seat) (s Succession) {
+	for seat := range paxos.Seat(paxos.MaxSeats) {
 		list := readEpoch(r)
-		s.Former[seat], s.Earlier[seat], s.Passed = list[0], list[1], cmp.Or(s.Passed, list[2])
+		if s.Former[seat], s.Earlier[seat] = list[0], list[1]; seat == own {
+			s.Passed = list[2]
+		}
 	}
 	inherited := readEpoch(r)
 	s.Inherited, s.Trusted, s.Standing = inherited[0], inherited.Size() > 1, Standing(r.UpTo(uint64(Behind)))
@@ -201,7 +201,7 @@ func DecodeMessage(from, to NodeID, b []byte) (Message, error) {
 	case Page:
 		m.Pull, m.Page, m.Homes = readPull(&r), readPage(&r), readHomes(&r)
 		if inner := wire.NewReader([]byte(m.Pull.Have)); inner.Len() > 0 {
-			if m.Page.Succession, m.Pull.Have = readSuccession(&inner), ""; inner.Finish() != nil {
+			if m.Page.Succession, m.Pull.Have = readSuccession(&inner, m.Seat), ""; inner.Finish() != nil {
 				r.Fail()
 			}
 		}

@@ -19,6 +19,7 @@ var (
 
 	someSuccession = replica.Succession{
 		Former: [paxos.MaxSeats]replica.Incarnation{1: {Term: 1, Holder: 2, Count: 4, Boot: 6}}, Inherited: replica.Incarnation{Holder: 2, Count: 1}, Standing: replica.Unknown,
+		Earlier: [paxos.MaxSeats]replica.Incarnation{1: {Holder: 9, Count: 1}}, Trusted: true,
 	}
 )
 
@@ -37,7 +38,7 @@ func messageOfEachKind() []replica.Message {
 		{Kind: replica.Pull, Pull: somePull},
 		{Kind: replica.Page, Pull: replica.PullRequest{Boot: 8, After: "cursor", Probe: true, Blank: true}, Page: &replica.PullReply{
 			Succession: someSuccession,
-			Standing:   replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true, Hesitant: true,
+			Standing:   replica.Unknown, Joined: true, Founders: someEpoch, Unreachable: 0b10010, Unsalvaged: true, Hesitant: true, Trusted: true,
 			Changes: replica.Changes{Next: "next", End: true, Entries: []replica.Entry{
 				{Slot: "s", Record: paxos.Decision(someProposal)},
 				{Slot: "t", Record: paxos.Record{Promised: someBallot, Voted: otherBallot, Proposal: someProposal}},
@@ -104,6 +105,14 @@ func FuzzHeader(f *testing.F) {
 			t.Fatalf("%+v came back as %+v, %v", h, again, err)
 		}
 	})
+}
+
+func TestAHolderThatWasPassedOverIsStored(t *testing.T) {
+	saved := replica.Header{Seat: 1, Term: 2, Epoch: someEpoch, Succession: someSuccession}
+	saved.Succession.Passed = saved.Succession.Former[1]
+	if got, err := replica.DecodeHeader(saved.Append(nil)); err != nil || got != saved {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }
 
 // Release 0.1.0 keeps the bytes of a succession, and does not bring them up to date.

@@ -70,6 +70,10 @@ func (a action) replaceMany() {
 func (a action) strikeAtClaim() {
 	select {
 	case heir := <-a.claimed:
+		if a.r.IntN(4) == 0 && a.joining(heir) && !a.leaving(heir) {
+			a.removeAtClaim(heir)
+			return
+		}
 		if a.nodes = []*machine{heir}; a.r.IntN(3) > 0 {
 			others := a.allBut(a.nodes)
 			a.r.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
@@ -96,6 +100,24 @@ func (a action) strikeAtClaim() {
 	}
 	a.strike(how, a.nodes...)
 	a.perhapsStart(a.nodes)
+}
+
+// removeAtClaim kills a newcomer that has just claimed a seat, and removes or replaces it. It may be back soon,
+// and a fault may strike the next claim.
+func (a action) removeAtClaim(heir *machine) {
+	a.result.Faults["removed-at-a-claim"]++
+	a.killAll([]*machine{heir})
+	c := a.askForChange(pick(a.r, "remove", "replace"), heir, a.r.IntN(2) == 0)
+	if c == nil || !a.awaitBegun() {
+		return
+	}
+	if a.r.IntN(2) == 0 {
+		a.startAll([]*machine{heir})
+	}
+	if c.joining != nil {
+		a.startAll([]*machine{c.joining})
+	}
+	a.strikeAtClaim()
 }
 
 // awaitBegun waits a little for all changes to be in the map, and reports whether they are.

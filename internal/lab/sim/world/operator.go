@@ -216,6 +216,7 @@ func (w *world) mayVouchFor(m *machine) bool {
 	rebooted := m.harm.rebooted
 	for _, s := range m.replicas {
 		if h := &s.header; h.Term > 0 && !h.Joined {
+			rebooted = rebooted || h.Succession.Passed.Holder != 0 // which counts like a reboot
 			for _, old := range []uint32{h.Succession.Former[h.Seat].Holder, h.Succession.Inherited.Holder} {
 				rebooted = rebooted || old != 0 && w.machines[old-1].harm.rebooted
 			}
