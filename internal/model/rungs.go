@@ -31,12 +31,12 @@ func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
 		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:1]), byCases(inheritances), rungs(2*pairSamples, lossesOnTheMove), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(2*pairSamples, lossesOnTheMove), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
 		byCases(fences[1:]), byCases(losses[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
-		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[1:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
+		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
 		rungs(0, pairs(twoRivals, faultless, mild)), rungs(0, large), narrow(pairSamples, triples(threeRivals, faultless, mild, heavy)),
 	)
 }
@@ -162,11 +162,11 @@ var wideCalms = withoutJoins([]Scenario{
 // movingCalms have many sets of nodes that may be connected, so each run is slow.
 var movingCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 1, Reboots: 1, Move: true, Claimed: true, Crossing: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Prompt: true, Progress: true},
+	{Replicas: 3, Proposers: 1, Reboots: 2, Move: true, Claimed: true, Trusted: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Redirect: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 2, Move: true, Claimed: true, Vouches: true, Prompt: true, Progress: true},
 	{Replicas: 5, Proposers: 2, Reboots: 2, Move: true, Claimed: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Move: true, Claimed: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 1, Reboots: 2, Move: true, Claimed: true, Trusted: true, Prompt: true, Progress: true},
 })
 
 // inheritances test when an heir may stand for the old holder.
