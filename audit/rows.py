@@ -6,7 +6,7 @@ A row names any of these:
     SCENE:WORDS                                    those of its promises that contain the words
     TestSomething                                  the tests whose names begin so; they run in the group "tests"
     Known:Something                                a TestKnownIssue..., while it exists. Name the test that takes its place.
-    (words)                                        what of the row none of these reaches
+    (words)                                        what of the row none of these reaches; "(given up ...)" breaks it
 """
 import functools, re, subprocess
 from pathlib import Path
@@ -76,7 +76,7 @@ ROWS = {
     50: "surge.all, Known:ASurgeInHTTP1, Known:FullLinks",
     51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all",
     52: "interrupted-changes.all",
-    53: "removed-node, (passing requests on, which is given up with TLS)",
+    53: "removed-node, (given up with TLS: it passes no request on)",
     54: "spare-records",
     55: "TestANodeMovesToAnotherAddress, TestAnEditedFileWithANewChecksum",
     56: "zones",
@@ -145,10 +145,10 @@ def tests():
 
 def result(row, counts):
     """Returns a row's result and the reasons for it, given what each scene counted for each promise."""
-    broken, known, missing, beyond, kept = [], [], [], [], False
+    broken, known, doubtful, missing, beyond, kept = [], [], [], [], [], False
     for check in checks(row):
         if check.startswith("("):
-            beyond.append(check[1:-1])
+            (broken if check.startswith("(given up") else beyond).append(check[1:-1])
             continue
         scene, _, words = check.partition(":")
         if check.startswith(("Test", "Known:")):
@@ -164,6 +164,8 @@ def result(row, counts):
         for name, found in (parts or {check: []}).items():
             if breaches := sum(c["broken"] - c["in_doubt"] for c in found):
                 broken.append(f"`{name}` {breaches:,} of {sum(c['tested'] for c in found):,}")
+            elif breaches := sum(c["in_doubt"] for c in found):
+                doubtful.append(f"`{name}` has {breaches:,} breaches beside a stall of the recorder")
             elif any(c["tested"] for c in found):
                 kept = True
             else:
@@ -172,6 +174,8 @@ def result(row, counts):
         return "broken", ", ".join(broken)
     if known:
         return "open", "not shown by this run: " + ", ".join(known)
+    if doubtful:
+        return "unsure", ", ".join(doubtful)
     if not kept or missing:
         return "unchecked", ", ".join([f"no result of {name}" for name in missing] + beyond)
     return ("kept in part", "not checked: " + ", ".join(beyond)) if beyond else ("kept", "")
