@@ -135,6 +135,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
 - [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
 - [Calls were given up early, or ended late](bug-one-deadline.md)
+- [Groups without a majority held up the others](bug-hung-groups-took-every-place.md)
+- [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
 - [A backup that was written over a killed node's files passed for current](bug-restored-in-place.md)

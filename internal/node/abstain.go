@@ -33,8 +33,9 @@ const (
 
 // abstention is the latest that a node has said of that.
 type abstention struct {
-	at     time.Time
-	closed time.Time // when it last said that its store was closed. What its replicas said before is out of date.
+	at          time.Time
+	cannotFlush bool
+	closed      time.Time // when it last said that its store was closed. What its replicas said before is out of date.
 }
 
 // abstentions holds them by node.
@@ -51,14 +52,14 @@ func (a *abstentions) of(node uint32) abstention {
 
 func (a *abstentions) hear(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
-	node, closed := r.Uint32(), r.Bool()
+	node, closed, cannotFlush := r.Uint32(), r.Bool(), r.Bool()
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	said := a.last[node]
-	if said.at = time.Now(); closed {
+	if said.at, said.cannotFlush = time.Now(), cannotFlush; closed {
 		said.closed = said.at
 	}
 	a.last[node] = said
@@ -76,6 +77,17 @@ func (n *Node) abstains(id uint32) bool {
 
 // full reports whether the disk has no room for a vote.
 func (h *host) full() bool { return h.flusher.full.Load() || h.probe.full.Load() }
+
+// cannotFlush reports whether a node, which may be this one, is known to have a disk whose flushes do not end.
+// One whose reads hang may still vote for new slots.
+func (n *Node) cannotFlush(id uint32) bool {
+	if id == n.id {
+		h := n.replicas.host.Load()
+		return h != nil && h.flusher.running() > hungDisk
+	}
+	said := n.abstentions.of(id)
+	return said.cannotFlush && time.Since(said.at) < abstentionLasts
+}
 
 // hung reports whether the disk has long left a flush, the reads of records or a probe unanswered.
 func (h *host) hung() bool {
@@ -131,7 +143,7 @@ func (n *Node) announceAbstention(ctx context.Context) {
 		if last = h; !closed && !n.abstains(n.id) {
 			continue
 		}
-		question := wire.AppendBool(wire.AppendUint(nil, uint64(n.id)), closed)
+		question := wire.AppendBool(wire.AppendBool(wire.AppendUint(nil, uint64(n.id)), closed), n.cannotFlush(n.id))
 		out := n.outbox.Begin()
 		for _, id := range n.neighbours() {
 			if id != n.id && n.up(id) {

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/node"
@@ -93,6 +97,68 @@ func TestGroupsWithoutAMajorityTakeNoPlacesFromThoseWithOne(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Three of seven nodes fail, so some groups keep a majority. The calls of the others would fill every place.
+func TestGroupsWithoutAMajorityDoNotNarrowTheDoorForThoseWithOne(t *testing.T) {
+	for _, fault := range []string{"stopped", "hung"} {
+		t.Run(fault, func(t *testing.T) {
+			c, failing := newCluster(t, 7, 14), []int{4, 5, 6}
+			var hung atomic.Bool
+			mended := make(chan struct{})
+			defer close(mended)
+			for _, i := range failing {
+				c.beforeEachCall(i, func(op errorfs.Op) error {
+					if hung.Load() && op.Kind == errorfs.OpFileSyncData {
+						<-mended
+					}
+					return nil
+				})
+			}
+			c.start(c.all()...)
+			c.ready(c.all()...)
+			if hung.Store(fault == "hung"); fault == "stopped" {
+				c.stop(failing...)
+			}
+			slots := 0
+			proposal := func(withMajority bool) node.Request {
+				for {
+					slots++
+					slot, failed := fmt.Sprint("slot/", slots), 0
+					for rank := range 5 {
+						if slices.Contains(failing, int(c.seatHolder(slot, rank))-1) {
+							failed++
+						}
+					}
+					if withMajority == (failed < 3) {
+						return propose(slot, "key", "value")
+					}
+				}
+			}
+			const places = 16
+			defer c.members[0].Occupy(node.MaxCalls - places)()
+			c.eventually(func() (err error) {
+				var crowd, owed []<-chan node.Result
+				for range 8 * places {
+					crowd = append(crowd, c.begin(0, proposal(false)))
+				}
+				for range places {
+					owed = append(owed, c.begin(0, proposal(true)))
+				}
+				for _, result := range owed {
+					if r := <-result; r.Outcome != node.Won {
+						err = fmt.Errorf("behind calls that have no majority, one that has gets %+v", r)
+					}
+				}
+				for _, result := range crowd {
+					if r := <-result; r.Outcome < node.Unavailable {
+						t.Fatalf("a call that has no majority gets %+v", r)
+					}
+				}
+				return err
+			})
+		})
+	}
 }
 
 // standInsFor takes the place of every replica of a slot, in the slot's order.

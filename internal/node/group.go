@@ -216,12 +216,13 @@ func (g *group) canRunRound() bool {
 }
 
 // reachesMajority reports whether a majority of the seats are in reach, leaving out those that said in their last
-// page that they do not vote. Such a seat is probed several times a second, so its return is soon known.
+// page that they do not vote, and those whose disks hang. The return of either is soon known.
 func (g *group) reachesMajority() bool {
 	epoch, reached := g.replica.Header().Epoch, 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
 		s := &g.copying.seats[seat]
-		if incarnation.Holder == g.node.id || g.node.up(incarnation.Holder) && (s.heard.IsZero() || s.voting()) {
+		inReach := incarnation.Holder == g.node.id || g.node.up(incarnation.Holder) && (s.heard.IsZero() || s.voting())
+		if inReach && !g.node.cannotFlush(incarnation.Holder) {
 			reached++
 		}
 	}

@@ -152,7 +152,7 @@ func TestAReadDoesNotWaitForRoundsThatWereAbandoned(t *testing.T) {
 		r.read()
 		time.Sleep(roundTrip)
 		r.hear(replica.Message{Kind: replica.HasVote})
-		if r.roundAfter(aLook) != 1 {
+		if r.roundAfter(aLook-roundTrip) != 1 {
 			t.Fatal("the read waits for a vote to be followed up, though its proposer was never heard")
 		}
 
@@ -272,7 +272,7 @@ func TestAReadLeavesARivalAtWorkTimeForTwoSlowFlushes(t *testing.T) {
 			if r.roundAfter(9*roundTrip) != 1 {
 				t.Errorf("the read undoes a round that asked for a vote %s", when)
 			}
-			if r.roundAfter(5*roundTrip) == 1 {
+			if r.roundAfter(roundTrip) == 1 {
 				t.Error("the read never finishes the round")
 			}
 		})
