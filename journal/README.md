@@ -107,6 +107,8 @@ The entries use the words of [docs/concepts.md](../docs/concepts.md), and [some 
 One short entry for each: how it showed, its cause, the fix, its test, and what the fix cost.
 
 - [A pause of three seconds changed an answer](bug-a-pause-changed-an-answer.md)
+- [Full links collapsed the cluster](bug-full-links-collapsed.md)
+- [A catch-up over a slow link copied everything three or four times](bug-slow-link-copied-again.md)
 - [A hand-over stalled groups, and could hide a vote](bug-hand-over-stalled-groups.md)
 - [A true word for one disk covered another](bug-vouch-covered-another-disk.md)
 - [`accept-loss` waited for ever for a node that had no seat](bug-accepted-loss-waited-for-ever.md)

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"runtime"
 	"sync"
+	"time"
 )
 
 // Admission has one rule. A node works on at most maxCalls calls at once. The others wait for a
@@ -12,6 +13,8 @@ import (
 // The first baseCalls places are given out at once. The rest exist for when calls are slow because of disks or
 // distance. On a node that is short of processor time, more calls at once would only make every one late, so those
 // places are given out only as fast as the scheduler has time to spare (see fill).
+//
+// A call first waits until the links have room for it (links.go), within the same maxQueueWait.
 //
 // A call keeps its place until the replicas have answered, so the rule holds whichever machine or
 // disk is the slow one. A refusal comes late on purpose. It costs a node nearly as much as an
@@ -27,6 +30,11 @@ const (
 	maxQueueWait = Deadline - roundLasts
 	// busyCalls is how many make background work give way: repair, and the polls of waiting reads.
 	busyCalls = 64
+	// roomCheck is how often the links are looked at while calls wait for them.
+	roomCheck = time.Millisecond
+	// heldInOrder and heldLookedAt are explained at nextWithRoom.
+	heldInOrder  = 100 * time.Millisecond
+	heldLookedAt = 64
 )
 
 // admission counts the calls at work, and queues the rest. The server bounds their memory.
@@ -35,12 +43,26 @@ type admission struct {
 	working int
 	queue   list.List // of *call
 	filling bool      // fill is running
+
+	held    list.List // of the calls that wait for room on the links
+	feeding bool      // feed is running
 }
 
 // enter reports whether c has a place. If not it is queued, until leave returns it or it is withdrawn.
 func (a *admission) enter(c *call) bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if c.req.large() && a.held.Len() > 0 || !c.hasRoom() {
+		if c.queued, c.heldSince = a.held.PushBack(c), time.Now(); !a.feeding {
+			a.feeding = true
+			go a.feed()
+		}
+		return false
+	}
+	return a.takePlace(c)
+}
+
+func (a *admission) takePlace(c *call) bool {
 	if a.working < baseCalls && a.queue.Len() == 0 {
 		a.working++
 		return true
@@ -48,6 +70,46 @@ func (a *admission) enter(c *call) bool {
 	c.queued = a.queue.PushBack(c)
 	a.startFilling()
 	return false
+}
+
+// feed lets the calls that wait for the links go on, one at a time, since each uses up room.
+func (a *admission) feed() {
+	for {
+		a.mu.Lock()
+		if a.feeding = a.held.Len() > 0; !a.feeding {
+			a.mu.Unlock()
+			return
+		}
+		next := a.nextWithRoom()
+		admitted := next != nil && a.takePlace(next)
+		a.mu.Unlock()
+		if admitted {
+			out := next.node.outbox.Begin()
+			next.admit(out)
+			out.End()
+		} else if next == nil {
+			time.Sleep(roomCheck)
+		}
+	}
+}
+
+// nextWithRoom dequeues the oldest call whose links have room. Once that has waited for heldInOrder it takes the newest:
+// some must then be refused, and the links are better spent on those that have the time to cross them.
+//
+// It looks at only so many, which is enough that calls for a full link do not hold up those for the others.
+func (a *admission) nextWithRoom() *call {
+	e, step := a.held.Front(), (*list.Element).Next
+	if time.Since(e.Value.(*call).heldSince) > heldInOrder {
+		e, step = a.held.Back(), (*list.Element).Prev
+	}
+	for left := heldLookedAt; e != nil && left > 0; e, left = step(e), left-1 {
+		if c := e.Value.(*call); c.hasRoom() {
+			a.held.Remove(e)
+			c.queued = nil
+			return c
+		}
+	}
+	return nil
 }
 
 func (a *admission) startFilling() {
@@ -89,7 +151,8 @@ func (a *admission) withdraw(c *call) bool {
 	if c.queued == nil {
 		return false
 	}
-	a.queue.Remove(c.queued)
+	a.queue.Remove(c.queued) // each does nothing unless c is in that list
+	a.held.Remove(c.queued)
 	c.queued = nil
 	return true
 }

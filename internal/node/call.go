@@ -189,6 +189,7 @@ type call struct {
 	// refuseFrom is a little before the node's own deadline. A call that has no majority by then is owed no answer.
 	refuseFrom time.Time
 	queued     *list.Element // guarded by the node's admission
+	heldSince  time.Time     // likewise; when it began to wait for the links
 
 	mu       sync.Mutex
 	done     func(Result) // nil once called
@@ -316,7 +317,7 @@ func (c *call) hopeful(now time.Time) (hopeful bool) {
 		case a.state != waiting:
 		case a.node != c.node.id && c.node.peers.BrokeWithin(a.node, waited):
 			a.state = unasked
-		case waited < Patience && !c.avoids(a.node):
+		case waited < Patience && !c.avoids(a.node), c.waitsForLinks(a.node, waited):
 			hopeful = true
 		}
 	}
@@ -325,7 +326,9 @@ func (c *call) hopeful(now time.Time) (hopeful bool) {
 
 // avoids reports whether a node is suspected, and the group can do without those that are. If it
 // cannot, as when this node's own links have slowed, no other replica would be quicker.
-func (c *call) avoids(id uint32) bool { return c.node.suspects(id) && c.majorityIsWell() }
+func (c *call) avoids(id uint32) bool {
+	return c.node.suspects(id) && c.majorityIsWell() || c.behindSlowLink(id)
+}
 
 func (c *call) majorityIsWell() bool {
 	well := 0
@@ -429,6 +432,9 @@ func (c *call) unavailable() Result {
 	c.mu.Lock()
 	reason := c.refusal
 	c.mu.Unlock()
+	if reason == linksFull {
+		return Result{Outcome: Overloaded}
+	}
 	if reason == "" {
 		reason = c.node.replicas.WhyUnavailable(c.route.Group)
 	}
@@ -510,7 +516,7 @@ func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) err
 	if !n.replicas.Has(group) {
 		n.sendVersion(out, from) // one of the two may have a stale map
 	}
-	asker := forwarder{node: from, id: id}
+	asker := forwarder{links: n.links, node: from, id: id}
 	if _, seated := n.Map().SeatOf(group, from); !seated {
 		asker.group = n.replicas.group(group)
 	}
@@ -520,8 +526,9 @@ func (n *Node) receiveForward(out *OutputBatch, from uint32, r *wire.Reader) err
 
 // forwarder is another node that waits for an answer.
 type forwarder struct {
-	node uint32
-	id   uint64
+	links failureDetector
+	node  uint32
+	id    uint64
 	// group is set if that node has no replica of it, and so must be told the reason for a refusal.
 	group *group
 }
@@ -530,6 +537,9 @@ type forwarder struct {
 func (f forwarder) Answered(out *OutputBatch, outcome replica.Outcome, value string) {
 	if outcome == replica.Refused && value == "" && f.group != nil {
 		value = f.group.node.replicas.WhyUnavailable(f.group.id)
+	}
+	if (outcome == replica.Chosen || outcome == replica.Lost) && len(value) >= peer.Large && jammed(f.links.Load(f.node)) {
+		outcome, value = replica.Refused, linksFull
 	}
 	b := wire.AppendUint(wire.AppendWord(out.Message(TagReply), f.id), uint64(outcome))
 	out.Send(f.node, peer.Urgent, wire.AppendString(b, value))

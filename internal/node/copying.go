@@ -23,8 +23,13 @@ const (
 	// fewEntries is the size up to which a fetch is small. After a larger one the replica waits for a flush, so
 	// that its summary shows the new records and the next seat does not send them again.
 	fewEntries = 16
-	// pullTimeout is when a pull is taken for lost.
+	// entryBytes is how much of their names and values counts as one more entry there.
+	entryBytes = 1 << 10
+	// pullTimeout is how long a node may take to send a page. The time that the page then spends on a slow link does
+	// not count: to take it for lost would copy its records twice, and make the other pages later still.
 	pullTimeout = time.Second
+	// slowLasts is how long a node is the last choice to fetch from, after a page of its was late.
+	slowLasts = time.Minute
 	// probeTimeout replaces pullTimeout for the probes of a replica that cannot vote. A node whose store is still
 	// opening drops them, and the group's majority may depend on this replica's catching up.
 	probeTimeout = pullTimeout / 5
@@ -43,11 +48,13 @@ type copying struct {
 	fetching *source
 	brought  int       // the entries of this fetch so far
 	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
+	race     race
 }
 
 // source is another seat, as seen through its pages.
 type source struct {
-	asked  time.Time // zero if no pull is out
+	asked  time.Time      // zero if no pull is out
+	after  replica.Cursor // of the latest pull
 	due    time.Time
 	misses int // probes that found a difference, since the last end
 	synced syncTimes
@@ -154,7 +161,7 @@ func (g *group) needs(seat paxos.Seat) bool {
 func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) {
 	c, urgent := &g.copying, g.replica.CatchingUp()
 	s := &c.seats[seat]
-	if !s.asked.IsZero() && now.Sub(s.asked) > g.timeoutFor(s) {
+	if !s.asked.IsZero() && now.Sub(s.asked) > g.timeoutFor(s) && !g.awaitsPage(seat, now) {
 		g.giveUp(s)
 	}
 	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !g.node.Busy())
@@ -170,6 +177,44 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	return idleTick
 }
 
+// awaitsPage reports whether the page for a pull that is overdue is still on its way, and worth the wait.
+//
+// It is not if the fetch has only begun, and another seat that has the records may be quicker. But the slow link may be
+// this node's own. So the other node counts as slow too, and no further fetch moves there, until it has won the race.
+func (g *group) awaitsPage(seat paxos.Seat, now time.Time) bool {
+	c, repair, holder := &g.copying, g.host.repair, g.replica.Holder(seat)
+	s := &c.seats[seat]
+	if !g.node.links.Underway(holder, s.asked, g.timeoutFor(s)) {
+		return false
+	}
+	if c.fetching != s {
+		return true
+	}
+	repair.late.Store(holder, now)
+	best, found := g.bestSource(now)
+	if c.brought > 0 || !found || !c.seats[best].asked.IsZero() || repair.slow(g.replica.Holder(best), now) {
+		return true
+	}
+	repair.late.Store(g.replica.Holder(best), now)
+	c.race = race{left: holder, received: g.node.links.BulkReceived(holder)}
+	return false
+}
+
+// race compares a fetch with the one that was given up for it.
+type race struct {
+	left     uint32 // the node that was left, or 0
+	received int64  // from there, at the time
+}
+
+// judgeRace takes in the size of a page. Its sender has won if the node that was left has sent far less meanwhile.
+func (g *group) judgeRace(from uint32, size int) {
+	r := &g.copying.race
+	if r.left != 0 && r.left != from && int64(size) > 4*(g.node.links.BulkReceived(r.left)-r.received) {
+		g.host.repair.late.Delete(from)
+	}
+	*r = race{}
+}
+
 func (g *group) timeoutFor(s *source) time.Duration {
 	if g.replica.Voting() || g.copying.fetching == s {
 		return pullTimeout
@@ -183,7 +228,10 @@ func (g *group) beginFetch(now time.Time) {
 	if c.fetching != nil || now.Before(c.notUntil) {
 		return
 	}
-	seat, found := g.bestSource()
+	seat, found := g.bestSource(now)
+	if found && g.replica.Voting() && g.node.majorityNeeds(g.id, queues) {
+		return // most of what it lacks is in those queues
+	}
 	if found && c.seats[seat].asked.IsZero() && repair.mayFetch(g.replica.CatchingUp()) && repair.beginFetch(g.replica.Voting()) {
 		c.fetching, c.brought = &c.seats[seat], 0
 		g.pull(seat, now)
@@ -193,9 +241,9 @@ func (g *group) beginFetch(now time.Time) {
 // bestSource chooses which of the seats that differ to fetch from. It prefers one whose change log can be followed
 // to one that may have to be scanned. Last comes a seat that has lost its data and is itself catching up: it
 // differs in much, and has little to give. A voting replica does not fetch from such a seat at all, nor from one
-// that lags far behind. It waits for those to copy first.
-func (g *group) bestSource() (best paxos.Seat, found bool) {
-	const follow, scan, filling, none = 0, 1, 2, 3
+// that lags far behind. It waits for those to copy first. Among equals, it prefers one whose pages have not been late.
+func (g *group) bestSource(now time.Time) (best paxos.Seat, found bool) {
+	const follow, scan, filling, none = 0, 2, 4, 6
 	least := none
 	for seat, cursor := range g.replica.Header().Cursors {
 		s, cost := &g.copying.seats[seat], follow
@@ -206,6 +254,9 @@ func (g *group) bestSource() (best paxos.Seat, found bool) {
 			cost = filling
 		case store.Scanning(cursor):
 			cost = scan
+		}
+		if cost < none && g.host.repair.slow(g.replica.Holder(paxos.Seat(seat)), now) {
+			cost++
 		}
 		if cost < least {
 			best, least = paxos.Seat(seat), cost
@@ -224,7 +275,7 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 		}
 		return
 	}
-	s.asked = now
+	s.asked, s.after = now, g.replica.Header().Cursors[seat]
 	g.replica.Pull(seat, c.fetching != s)
 }
 
@@ -251,13 +302,20 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 		return
 	}
 	c, repair, now := &g.copying, g.host.repair, time.Now()
+	// The answer to an earlier pull must not lead to another, or two pulls would be out from then on.
+	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	g.replica.Receive(m)
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)
 		repair.copied.Add(entries)
-		c.brought += int(entries)
+		size := 0
+		for i := range m.Page.Entries {
+			size += len(m.Page.Entries[i].Slot) + len(m.Page.Entries[i].Record.Proposal.Value)
+		}
+		c.brought += int(entries) + size/entryBytes
+		g.judgeRace(m.From, size)
 		if !g.replica.CatchingUp() && !m.Page.End {
 			repair.charge(entries-int64(learned), store.Scanning(m.Page.Next))
 		}
@@ -271,7 +329,10 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 
 	s := &c.seats[m.Seat]
 	voted := s.voting()
-	s.asked, s.heard, s.joined, s.standing = time.Time{}, now, m.Page.Joined, m.Page.Standing
+	if !earlier || m.Page.End {
+		s.asked = time.Time{}
+	}
+	s.heard, s.joined, s.standing = now, m.Page.Joined, m.Page.Standing
 	s.accepting, s.heir, s.succession = m.Page.Accepting, m.Page.Heir, m.Page.Succession
 	if !voted && s.voting() {
 		g.solicitAgain() // it has dropped what it was asked until now
@@ -279,6 +340,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	switch {
 	case m.Page.End:
 		g.reachedEnd(s, now)
+	case earlier:
 	case c.fetching != s:
 		s.due = now.Add(reprobeDelay << min(s.misses, maxReprobeDoublings))
 		s.misses++

@@ -9,6 +9,7 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // fakeLinks is a failure detector that says what a test has set.
@@ -27,6 +28,10 @@ func (f *fakeLinks) Suspects(id uint32, _ time.Duration) bool        { return f.
 func (f *fakeLinks) BrokeWithin(id uint32, while time.Duration) bool { return f.brokeWithin(id, while) }
 func (f *fakeLinks) RoundTrip(id uint32) time.Duration               { return f.roundTrip(id) }
 func (f *fakeLinks) LongestTimeout() time.Duration                   { return f.longestTimeout() }
+func (f *fakeLinks) Load(uint32) peer.Load                           { return peer.Load{} }
+func (f *fakeLinks) Crowded() bool                                   { return false }
+func (f *fakeLinks) BulkReceived(uint32) int64                       { return 0 }
+func (f *fakeLinks) Underway(uint32, time.Time, time.Duration) bool  { return false }
 
 func (g *group) fakeLinks() *fakeLinks { return g.node.links.(*fakeLinks) }
 

@@ -184,6 +184,8 @@ func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
+	case g.jams(req):
+		out.Answer(from, replica.Refused, linksFull)
 	default:
 		g.ask(req, from)
 	}

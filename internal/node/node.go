@@ -12,6 +12,7 @@
 // The others are:
 //
 //   - retry.go: when a round is tried again, and when it gives way to another
+//   - links.go: what is not begun while the links between nodes are full
 //   - identity.go: a retry whose key has gained or lost an identity since it won
 //   - wait.go: reads that wait for a decision
 //   - host.go, lookup.go: opening the store, and reading it without blocking a replica
@@ -51,7 +52,8 @@ type Config struct {
 	Name         string
 	Dir          string
 	PeerListener net.Listener
-	Guard        *access.Guard // nil for plain text
+	Guard        *access.Guard                          // nil for plain text
+	Dial         func(address string) (net.Conn, error) // as in peer.Config
 
 	// FS, CounterDir, SyncCounter and StateDirs are as in store.Options.
 	FS          vfs.FS
@@ -109,6 +111,10 @@ type failureDetector interface {
 	BrokeWithin(node uint32, while time.Duration) bool
 	RoundTrip(node uint32) time.Duration
 	LongestTimeout() time.Duration
+	Load(node uint32) peer.Load
+	Crowded() bool
+	BulkReceived(node uint32) int64
+	Underway(node uint32, sent time.Time, patience time.Duration) bool
 }
 
 // Start opens the store and joins the cluster. It does not wait for any peer.
@@ -173,6 +179,7 @@ func (n *Node) connect() {
 		Self:        n.id,
 		Listener:    n.cfg.PeerListener,
 		Address:     n.peerAddress,
+		Dial:        n.cfg.Dial,
 		Guard:       n.cfg.Guard,
 		CheckName:   func(id uint32, name string) error { return n.Map().CheckClaim(id, name) },
 		Farewell:    n.farewell,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -53,6 +54,13 @@ type repair struct {
 	waste       atomic.Int64 // in records; drains at wastePerSecond
 	copied      atomic.Int64 // records fetched since the start
 	flooded     atomic.Bool
+	late        sync.Map // when a page was last overdue, by node
+}
+
+// slow reports whether a node's pages have been late.
+func (r *repair) slow(node uint32, now time.Time) bool {
+	last, ok := r.late.Load(node)
+	return ok && now.Sub(last.(time.Time)) < slowLasts
 }
 
 func newRepair(h *host) *repair { return &repair{host: h, wakeUp: make(chan struct{}, 1)} }

@@ -144,7 +144,7 @@ func (g *group) look(out *OutputBatch, slot string, s *openSlot) {
 	case len(s.parked) > 0:
 		s.began, s.asked = now, now
 		g.unpark(slot)
-	case needsBallot || waited >= Patience || g.linkBrokeWithin(waited):
+	case needsBallot || waited >= Patience && !g.waitsForLinks(waited) || g.linkBrokeWithin(waited):
 		if s.asked = now; needsBallot {
 			s.began = now
 		}

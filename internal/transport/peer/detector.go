@@ -169,6 +169,8 @@ type pulse struct {
 	theirs  instant // their latest Sent
 	arrived instant // when it came
 	owes    bool    // it has not been echoed yet
+
+	heardUpTo instant // all that they sent before this, by our clock, has arrived
 }
 
 func (p *pulse) send(now instant, ask bool) stamps {
@@ -184,6 +186,9 @@ func (p *pulse) send(now instant, ask bool) stamps {
 func (p *pulse) receive(s stamps, now instant) (advances bool) {
 	if s.asks() {
 		p.theirs, p.arrived, p.owes = s.Sent, now, true
+	}
+	if s.Echo != 0 && s.Echo <= p.asked {
+		p.heardUpTo = s.Echo + instant(s.Held)
 	}
 	if advances = p.proven < s.Echo && s.Echo <= p.asked; advances {
 		p.proven, p.missed = s.Echo, 0

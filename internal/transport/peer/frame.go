@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -86,6 +87,9 @@ type frameReader struct {
 	in    *bufio.Reader
 	bytes []byte
 	last  received
+
+	partial atomic.Bool  // a frame has begun to arrive, and has not ended
+	total   atomic.Int64 // bytes so far, counted as the parts of a frame arrive
 }
 
 func newFrameReader(in io.Reader) *frameReader {
@@ -107,8 +111,13 @@ func (r *frameReader) next() (*received, error) {
 	}
 	size := headerSize + int(length)
 	r.bytes = slices.Grow(r.bytes[:0], size)[:size]
-	if _, err := io.ReadFull(r.in, r.bytes); err != nil {
-		return nil, err
+	r.partial.Store(true)
+	defer r.partial.Store(false)
+	for part := range slices.Chunk(r.bytes, echoEvery) {
+		if _, err := io.ReadFull(r.in, part); err != nil {
+			return nil, err
+		}
+		r.total.Add(int64(len(part)))
 	}
 	return &r.last, r.last.decode(r.bytes)
 }

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"sync"
@@ -29,20 +30,67 @@ type link struct {
 	resets   int // a dial from before the latest one is no longer waited for
 	closed   bool
 	queue    frame
-	spare    frame // the buffer that the next queue will use
-	due      bool  // a frame must go out, even an empty one
-	probing  bool  // the next frame asks to be echoed at once
-	writing  bool  // someone is in write's loop, and will see due
+	window   window // what waits to join the queue
+	spare    frame  // the buffer that the next queue will use
+	due      bool   // a frame must go out, even an empty one
+	probing  bool   // the next frame asks to be echoed at once
+	writing  bool   // someone is in write's loop, and will see due
 }
 
 func (l *link) enqueue(message []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	room := maxFrame
+	w, room := &l.window, maxFrame
 	if l.conn != nil {
 		room -= l.conn.outlet.Backlog()
 	}
-	return !l.closed && l.queue.add(message, room)
+	switch {
+	case l.closed:
+		return false
+	case l.lane == Urgent && len(message) < Large:
+		return l.queue.add(message, room)
+	}
+	d, now := digestOf(message), l.network.now()
+	switch {
+	case l.lane == Urgent && w.repeats(d):
+	case len(l.queue.bytes)+w.heldBytes+headerSize+binary.MaxVarintLen32+len(message) > room:
+		return false
+	case len(w.held) == 0 && l.hasRoom(now):
+		l.board(d, message)
+	default:
+		w.hold(d, message, now)
+	}
+	return true
+}
+
+// hasRoom reports whether a large message may join the queue. The Bulk lane has no window, and keeps its order.
+func (l *link) hasRoom(now instant) bool {
+	return len(l.queue.bytes) < frameTarget && (l.lane == Bulk || l.window.large.flying < l.window.size(now))
+}
+
+func (l *link) board(d digest, message []byte) {
+	if !l.queue.add(message, maxFrame) {
+		l.metrics.dropped.Inc()
+	} else if l.lane == Urgent {
+		l.window.board(d)
+	}
+}
+
+// refill moves held messages to the queue as far as there is room, and reports whether it moved any.
+func (l *link) refill(now instant) (moved bool) {
+	for w := &l.window; len(w.held) > 0; {
+		if l.lane == Urgent && time.Duration(now-w.held[0].since) > maxHeld {
+			w.unhold()
+			l.metrics.dropped.Inc()
+		} else if l.hasRoom(now) {
+			m := w.unhold()
+			l.board(m.digest, m.bytes)
+			moved = true
+		} else {
+			break
+		}
+	}
+	return moved
 }
 
 func (l *link) flush() {
@@ -93,14 +141,19 @@ func (l *link) write() {
 	}
 	l.writing = true
 	for l.due && l.conn != nil {
-		c, f, now := l.conn, l.queue, l.network.now()
-		l.queue, l.spare, l.due = l.spare, frame{}, false
+		// Each frame has a stamp of its own, even on a coarse clock, or one echo would stand for several.
+		c, f, now := l.conn, l.queue, max(l.network.now(), l.conn.pulse.asked+1)
+		l.queue, l.spare = l.spare, frame{}
 		if d := &l.remote.detector; l.lane == Urgent {
+			if l.probing = l.window.depart(len(f.bytes), now) || l.probing; l.window.small.flying >= leastSmall {
+				l.network.crowded.Store(int64(now))
+			}
 			// A frame that leaves anyway carries the probe, so that a silent node is suspected before anybody asks.
 			if _, overdue := d.judge(now); overdue && d.probed.CompareAndSwap(0, int64(now)) {
 				l.probing = true
 			}
 		}
+		l.due = l.refill(now)
 		stamps := c.pulse.send(now, f.messages > 0 || l.probing || l.steady.Load())
 		if stamps.Probe, l.probing = l.probing, false; stamps.asks() {
 			l.remote.used.Store(int64(now))
@@ -131,12 +184,21 @@ func (l *link) heard(c *conn, s stamps) {
 	defer l.mu.Unlock()
 	if c.pulse.receive(s, now) && l.lane == Urgent {
 		l.remote.detector.echoed(s, now, c.pulse.waiting())
+		if c == l.conn {
+			if l.window.echoed(s, now); l.refill(now) {
+				l.write()
+			}
+		}
 	}
 }
 
 func (l *link) beat() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if c := l.conn; c != nil && l.lane == Bulk && c.frames.total.Load() > c.counted {
+		// The echo may be behind many pages. The Urgent lane notices a cut in one direction.
+		c.pulse.missed, c.counted = 0, c.frames.total.Load()
+	}
 	if l.conn != nil && l.conn.pulse.beat() > maxMissedBeats[l.lane] {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
 		l.fail(errNoEcho)
@@ -208,6 +270,7 @@ func (l *link) adopt(c *conn) {
 	if l.conn = c; l.remote.state() == down {
 		l.noteBreak() // what was sent until now was dropped
 	}
+	l.refill(l.network.now())
 	if l.lane == Urgent {
 		l.remote.found(nil)
 		l.probing = true // which measures the round trip, and replaces any probe that was lost
@@ -262,7 +325,8 @@ func (l *link) fail(cause error) {
 		l.conn.close()
 	}
 	l.metrics.dropped.Add(float64(l.queue.messages))
-	l.conn, l.queue = nil, l.queue.emptied()
+	l.metrics.dropped.Add(float64(len(l.window.held)))
+	l.conn, l.queue, l.window = nil, l.queue.emptied(), window{}
 	l.noteBreak()
 	if l.lane == Urgent && !l.closed {
 		l.remote.found(cause)
@@ -270,8 +334,11 @@ func (l *link) fail(cause error) {
 }
 
 func (l *link) noteBreak() {
-	if l.lane == Urgent {
-		l.remote.broke.Store(int64(l.network.now()))
+	now := l.network.now()
+	if l.window.disconnect(now); l.lane == Urgent {
+		l.remote.broke.Store(int64(now))
+	} else {
+		l.remote.bulkBroke.Store(int64(now))
 	}
 }
 

@@ -85,6 +85,9 @@ func (names *hostNames) of(host string) *hostName {
 
 // connect opens a TCP connection to whichever of a host's addresses answers first.
 func (n *Network) connect(address string) (net.Conn, error) {
+	if n.config.Dial != nil {
+		return n.config.Dial(address)
+	}
 	host, port, err := net.SplitHostPort(address)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,6 @@
 // Package peer carries batches of opaque messages between nodes over TCP, and
 // says which nodes can be reached and which are slow (detector.go). A message may be lost or, when a connection
-// is replaced, overtaken; it is never altered or delivered to the wrong node.
+// is replaced or a link is full (window.go), overtaken; it is never altered or delivered to the wrong node.
 //
 // From the top: a Network has a remote for each node that it talks to, a remote
 // has a link for each Lane, and a link outlives the connections that it uses.
@@ -56,6 +56,8 @@ type Config struct {
 	Address func(node uint32) (string, bool)
 	// LookUp returns the addresses of a host name. The default is the system's resolver.
 	LookUp func(ctx context.Context, host string) ([]string, error)
+	// Dial, if set, takes the place of TCP. Tests use it for a network on a simulated clock.
+	Dial func(address string) (net.Conn, error)
 	// Guard, if set, makes every connection mutual TLS. CheckName then says why
 	// the holder of a certificate for a name may not speak as a node.
 	Guard     *access.Guard
@@ -77,6 +79,7 @@ type Network struct {
 	names   hostNames
 
 	nearest, farthest atomic.Int64 // the smoothed round trips to those neighbours
+	crowded           atomic.Int64 // the instant at which a link last had leastSmall in flight
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -229,6 +232,8 @@ type remote struct {
 	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us, in case our map lacks it
+
+	bulkBroke atomic.Int64 // like broke, for the Bulk lane
 }
 
 func newRemote(n *Network, id uint32) *remote {

@@ -43,6 +43,7 @@ type setup struct {
 	Far           time.Duration // added between zones
 	Homes         []topology.HomeRule
 	Window        int           // bytes that a connection holds unread
+	Bandwidth     int           // bytes a second that a connection between machines carries, or 0 for any number
 	Sync, Read    time.Duration // of a sound disk
 	Counter       string
 	TrustDisk     bool
@@ -81,6 +82,9 @@ func drawSetup() setup {
 	s.Far = min(pick(r, 0, 0, 0, 10*ms, 25*ms), 25*ms-s.Latency)
 	for _, prefix := range prefixes[:pick(r, 0, 0, 1, 2)] {
 		s.Homes = append(s.Homes, topology.HomeRule{Prefix: prefix, Zone: zoneOf(r.IntN(zones))})
+	}
+	if hook.Starved { // full links shed calls, so only the seeds that owe no answers in time have them
+		s.Bandwidth = pick(hook.Random("bandwidth"), 0, 100_000, 100_000, 1_000_000)
 	}
 	// Most bugs show in a small run, and many small runs meet more cases than a few large ones.
 	switch size := r.IntN(500); {

@@ -64,6 +64,17 @@ func (w *world) noteLinks(reset []*machine) {
 	}
 }
 
+// sent returns when so many bytes will have left, behind those that the connection has yet to send. TCP shares a link
+// out among its connections, so each has a speed of its own.
+func (c *conn) sent(size int) time.Time {
+	now, speed := time.Now(), c.world.setup.Bandwidth
+	if c.process.machine == nil || c.peer.process.machine == nil || speed == 0 {
+		return now
+	}
+	c.free = now.Add(max(c.free.Sub(now), 0) + time.Duration(size)*time.Second/time.Duration(speed))
+	return c.free
+}
+
 // transit draws how long a segment is under way.
 func (w *world) transit(from, to *machine) time.Duration {
 	link, base := w.link(from, to), w.setup.Latency
@@ -132,6 +143,7 @@ type conn struct {
 	unsent []segment // lost on the way from this end, and waiting to be sent again
 	unread int       // bytes written here that the peer has not read
 	last   time.Time // when the last segment from this end arrives
+	free   time.Time // when it will have left
 	closed bool
 	broken error // by a reset
 
@@ -193,7 +205,7 @@ func (c *conn) deliver(s segment) {
 		}
 		return
 	}
-	if s.arrives = time.Now().Add(c.world.transit(from, to)); s.arrives.Before(c.last) {
+	if s.arrives = c.sent(len(s.data)).Add(c.world.transit(from, to)); s.arrives.Before(c.last) {
 		s.arrives = c.last
 	}
 	c.last = s.arrives

@@ -1,6 +1,6 @@
-//go:build known && linux
+//go:build long && linux
 
-package deadlines
+package links
 
 import (
 	"bytes"
@@ -14,13 +14,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/load"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
+
+func TestMain(m *testing.M) { localtest.Main(m) }
 
 // wire is one direction of a node's network card. Its connections take turns, and it loses nothing.
 type wire struct {
@@ -119,8 +120,7 @@ func randomBytes(size int) []byte {
 }
 
 // Each node has 100 Mbit/s. Twenty callers fill that with values of 64 KiB, and a hundred must get at least half as much done.
-func TestKnownIssueFullLinksCollapseTheCluster(t *testing.T) {
-	takeCores(t)
+func TestFullLinksDoNotCollapseTheCluster(t *testing.T) {
 	cluster, cards := behindCards(t)
 	for i := range cards {
 		cards[i].out.bytesPerSecond.Store(100e6 / 8)
@@ -147,17 +147,14 @@ func TestKnownIssueFullLinksCollapseTheCluster(t *testing.T) {
 	}
 	few, many := decide(20, 5*time.Second), decide(100, 20*time.Second)
 	t.Logf("%.0f and %.0f decisions a second", few, many)
-	var collapse error
 	if few == 0 {
 		t.Fatal("nothing was decided")
 	} else if many < few/2 {
-		collapse = fmt.Errorf("20 callers got %.0f decisions a second, and 100 got %.0f", few, many)
+		t.Errorf("20 callers got %.0f decisions a second, and 100 got %.0f", few, many)
 	}
-	known.Race(t, collapse)
 }
 
-func TestKnownIssueACatchUpOverASlowLinkCopiesEverythingAgain(t *testing.T) {
-	takeCores(t)
+func TestACatchUpOverASlowLinkDoesNotCopyEverythingAgain(t *testing.T) {
 	const callers, slots, size, bytesPerSecond = 100, 60_000, 1024, 20e6 / 8
 	cluster, cards := behindCards(t)
 	var all sync.WaitGroup
@@ -184,12 +181,10 @@ func TestKnownIssueACatchUpOverASlowLinkCopiesEverythingAgain(t *testing.T) {
 	before, began := link.carried.Load(), time.Now()
 	localtest.Apply(t, cluster, "start", 4)
 
-	var waste error
-	for waste == nil && cluster.Nodes[4].Ready(t.Context()) != nil {
+	for cluster.Nodes[4].Ready(t.Context()) != nil {
 		time.Sleep(100 * time.Millisecond)
 		if carried := link.carried.Load() - before; carried > 2*slots*size || time.Since(began).Seconds() > 3*slots*size/bytesPerSecond {
-			waste = fmt.Errorf("the node is not ready after %.0f s, in which its link carried %d MB to copy %d", time.Since(began).Seconds(), carried/1e6, slots*size/1000_000)
+			t.Fatalf("the node is not ready after %.0f s, in which its link carried %d MB to copy %d", time.Since(began).Seconds(), carried/1e6, slots*size/1000_000)
 		}
 	}
-	known.Race(t, waste)
 }

@@ -1,0 +1,53 @@
+//go:build known
+
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/known"
+)
+
+// In a lasting overload a call may take twice its usual time, and 200 ms on top.
+func TestKnownIssueAtTwiceCapacityTheCallsThatAreServedAreNotPrompt(t *testing.T) {
+	var slow error
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		const speed, size = 20 * mbit, 4 << 10
+		most := capacity(speed, size)
+		w.limit(speed)
+		usual := w.offer(10, time.Second, w.all(), values(size))().longestAnswer
+		if got := w.offer(2*most, 4*time.Second, w.all(), values(size))(); got.longestAnswer > 2*usual+200*time.Millisecond {
+			slow = fmt.Errorf("a call takes up to %v as a rule, but at twice capacity: %v", usual, got)
+		}
+	})
+	known.Issue(t, slow)
+}
+
+// Callers that give up after a second hang up and connect again, which costs more than their calls did.
+func TestKnownIssueCallsWaitLongAsAnOverloadBegins(t *testing.T) {
+	var slow error
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		const speed, size = 20 * mbit, 16 << 10
+		most := capacity(speed, size)
+		w.limit(speed)
+		if got := w.offer(2*most, 6*time.Second, w.all(), values(size))(); max(got.longestAnswer, got.longestRefusal) > 600*time.Millisecond || got.answered < most*59/10 {
+			slow = fmt.Errorf("at twice a capacity of %d a second: %v", most, got)
+		}
+	})
+	known.Issue(t, slow)
+}
+
+func TestKnownIssueSmallValuesOverloadAVerySlowLink(t *testing.T) {
+	var collapse error
+	onWires(t, 5, 7, func(t *testing.T, w *wired) {
+		const speed, size = 3 * mbit, 250
+		most := capacity(speed, size)
+		w.limit(speed)
+		if got := w.offer(3*most, 4*time.Second, w.all(), values(size))(); got.answered < 4*most*3/4 || got.failed > got.shed/4 {
+			collapse = fmt.Errorf("at three times a capacity of %d a second: %v", most, got)
+		}
+	})
+	known.Issue(t, collapse)
+}

@@ -1,0 +1,27 @@
+# Full links collapsed the cluster
+
+**How it showed.** Five nodes had 100 Mbit/s each. Twenty callers with values of 64 KiB got 70 decisions a second, and a hundred got 8, with no `429`.
+
+**Cause.** Admission counted calls and no bytes, so seconds of data queued in each connection. Then every timer fired: calls went to a second
+replica, rounds sent their values again, and repair fetched what was still in the queues. Heartbeats waited behind all that, so links were given up.
+
+**Fix.** Each link has [a window](../docs/flow-control.md#one-rule-for-full-links), sized by what it has lately delivered, and calls wait for room in it.
+It uses the echoes that frames always had, so the protocol is unchanged. The hundred callers now get 77 a second, and small calls beside them are all answered.
+
+What else was tried, on a simulated clock, at twice the capacity of 100 Mbit/s:
+
+- A queue of 200 ms kept the throughput, but 3% of the answers that were begun came too late. With 100 ms none did.
+- A least window of 128 KiB had links of 10 Mbit/s taken for dead.
+- Frames that left in one tick of the clock shared a stamp, so that one echo stood for several, and the window grew. Each now has its own.
+
+**Tests.** `TestFullLinksDoNotCollapseTheCluster` has the case, on real processes. `internal/node/links_test.go` has its variants on a simulated clock: groups of three,
+one node for all callers, reads, one slow link, long links, and recovery.
+
+**Cost.** A large message costs a checksum and an entry in a map, and every 16 KiB of them an echo. An idle link starts at 64 KiB for each round trip and doubles,
+so a burst of large values over a long link takes a few round trips more. A route that becomes longer while its connection lasts is taken for a full link for a second, and
+after that a load of large values that rises quickly over it may still lose a few calls in a hundred.
+A node whose link is too slow for the load misses decisions, and copies them later. While a majority's links are full, a lost message is repeated after 1 s and not 0.5.
+
+**Still open.** Under a lasting overload the calls that are served wait in those queues, so they are not prompt. Small messages have no window, and hold calls back only
+from 128 KiB in flight, which is too late on a link of 5 Mbit/s. A lower mark would also be reached when it is the processor that is behind, and we have not measured that.
+An overload of the processor is [as it was](admission.md#twice-capacity-with-tls).
