@@ -30,7 +30,7 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 |---|---|---|
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
-| 13 | Tests of outcomes under overload went with their rules. | Not brought back. The known issues about surges and full links show two such outcomes. Twice the capacity has no test. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
+| 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 14 | Four tests on real nodes gave way to the simulation. | Not brought back. `audit/run safety` plays their faults on real nodes, but for the order of reply and flush. |
 | 18 | A test of failed reads tries every tenth start. | Not looked into. |
 | 16, 17 | The checker's hostile tests stop the clock, and three proofs in CI have narrower bounds. | Not looked into. |
