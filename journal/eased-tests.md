@@ -1,8 +1,7 @@
 # Tests that had been eased, and what became of each
 
 A review of the history up to `21d62ee` found 22 places where a test, the judge or a job had been made easier. This is where each stands. The
-judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-waiting-after-reboots.md). Those of [the simulator](simulating-whole-nodes.md) (7 to 10) were not
-taken up here: it still owes no deadline behind tiny memtables, and none for a catch-up whose pages it has made slow.
+judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-waiting-after-reboots.md).
 
 ## Undone
 
@@ -12,6 +11,11 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 | 4 | The judge's bounds were narrower than the pages'. | [Mended](bug-judge-excused-breaches.md). The simulator has the pages' bounds for flushes, but does not judge an impaired majority. |
 | 5 | No deadline was judged across a stall, or in the reading back. | Both are. The first 5 s are granted by promise 4. `/readyz` is still judged only with a fault log, as in `audit/run`. |
 | 6 | Both nodes of a moving seat counted as absent. | For `replace` they are one seat, on the line of an impaired majority. |
+| 7 | In seeds with tiny limits, a slot that could not be read back was excused. | It is asked for again, and must be answered within the minute of a recovery. |
+| 8 | With any drawn constant, a simulated recovery had five minutes. | It has one, as on real nodes. |
+| 14 | Four tests on real nodes gave way to the simulation. | Three are back as they were. The fourth, that slow disks draw no rival, failed by chance on a real clock; the simulator's `slow-all-disks` holds the same bound. |
+| 17 | A broken lemma counted as a catch of a planted bug. | Only a broken promise does. |
+| 18 | A run of ten failed reads began at every tenth read. | It begins at every one. |
 
 ## As strict as before
 
@@ -23,6 +27,9 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 | 21 | The recorder sends keep-alives after 4 s. | A caller cannot learn otherwise that a machine lost power. A frozen node answers them, and is still waited for. |
 | 15 | A test of memory asks up to five times after a late `429`. | What it tests is the budget, which holds the same waits at each try, and so would refuse all five. A prompt `429` fails it at once. It runs alone since all nodes in the process watch one memory. |
 | 22 | The five-minute test of idle connections and the benchmark of a flooding tenant are not in CI. | `TestAConnectionIsClosedAfterFiveIdleMinutes` runs the node's HTTP server on a fake clock. `TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows` counts what a flood may begin, which a busy machine cannot spoil. |
+| 7, 8 | The simulator judges no deadline behind tiny memtables, nor for a catch-up that tiny pages have made slow. | Promise 4 is about the shipped constants, and these seeds have others. They judge safety, and that the cluster becomes whole. |
+| 16 | The checker's hostile tests stop the clock. | Their programs share memory, so it was they that raced. Each method that `Run` could start, and that can say "safe", is run on them by itself. |
+| 17 | Three proofs in CI were given `--restarted --no-joins`. | The model had [always had those two restrictions](finding-deep-bugs.md#claims-that-said-less-than-they-seemed-to). The flags came when it lost them, so the bounds are the same. |
 
 ## Left
 
@@ -31,8 +38,6 @@ taken up here: it still owes no deadline behind tiny memtables, and none for a c
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
-| 14 | Four tests on real nodes gave way to the simulation. | Not brought back. `audit/run safety` plays their faults on real nodes, but for the order of reply and flush. |
-| 18 | A test of failed reads tries every tenth start. | Not looked into. |
-| 16, 17 | The checker's hostile tests stop the clock, and three proofs in CI have narrower bounds. | Not looked into. |
+| 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |
 | 21 | One schedule for six machines was split. | It needs separate machines. |
 | 22 | Jobs skip on small machines. | CI's summary names each job that it skipped. |

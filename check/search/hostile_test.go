@@ -1,6 +1,7 @@
 package search_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -84,9 +85,13 @@ func requireNoPass(t *testing.T, newSystem func() *check.System, invalid string,
 	if newSystem().Try(run) == nil {
 		t.Fatal("the program is not broken")
 	}
-	for i, method := range []search.Method{search.Run, search.Merge, search.Exhaustive, search.Stateless, search.ByCases} {
-		// These programs share memory, so only one goroutine may run them. On a slow
-		// machine Run would start a second method, but not while the clock stands still.
+	mergePlainly := func(ctx context.Context, sys *check.System, opts search.Options) (check.Report, error) {
+		opts.Without = search.Dead | search.Twins | search.Noise | search.Approximation | search.Covers
+		return search.Merge(ctx, sys, opts)
+	}
+	for i, method := range []search.Method{search.Run, search.Merge, mergePlainly, search.Exhaustive, search.Stateless, search.ByCases} {
+		// These programs share memory, so only one goroutine may run them. On a slow machine Run would start
+		// a second method, but not while the clock stands still. So each that could say "safe" runs by itself.
 		synctest.Test(t, func(t *testing.T) {
 			report, err := method(t.Context(), newSystem(), search.Options{Workers: 1})
 			if invalid == "" && report.Outcome != check.Violated || invalid != "" && !(errors.Is(err, check.ErrInvalid) && strings.Contains(err.Error(), invalid)) {

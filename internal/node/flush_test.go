@@ -8,7 +8,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/node"
@@ -112,5 +114,49 @@ func TestThousandsOfWritesShareOneFlush(t *testing.T) {
 	// a change of log file and for the cursors of repair.
 	if used := syncs.Load() - before; used > 10 {
 		t.Errorf("%d waiting writes took %d syncs", slots, used)
+	}
+}
+
+func TestNoReplyPrecedesItsFlush(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	for cut := range 3 {
+		for i := range c.members {
+			// A slow sync leaves time for an early reply to reach the client.
+			c.beforeSync(i, func() error { time.Sleep(20 * time.Millisecond); return nil })
+		}
+		c.start(c.all()...)
+		c.ready(c.all()...)
+
+		var mu sync.Mutex
+		var confirmed []string
+		var disks []*vfs.MemFS
+		each(fmt.Sprint("cut-", cut, "/"), 300, func(slot string) {
+			result := c.insist(len(slot)%5, propose(slot, "first", slot))
+			mu.Lock()
+			defer mu.Unlock()
+			if result.Outcome != node.Won || disks != nil {
+				return
+			}
+			if confirmed = append(confirmed, slot); len(confirmed) == 200 {
+				for i := range c.members {
+					disks = append(disks, c.snapshot(i))
+				}
+			}
+		})
+		if disks == nil {
+			t.Fatalf("only %d slots were decided", len(confirmed))
+		}
+
+		// Go back to the moment of the cut, with only what had been synced.
+		c.stop(c.all()...)
+		c.reboot(c.all()...)
+		for i, disk := range disks {
+			c.setDisk(i, disk)
+		}
+		c.start(c.all()...)
+		for _, slot := range confirmed {
+			c.expect(0, propose(slot, "rival", "other"), node.Lost, slot)
+		}
+		c.stop(c.all()...)
 	}
 }

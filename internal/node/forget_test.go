@@ -402,3 +402,34 @@ func TestANodeRefusesAClusterFileWhosePlacementWasEdited(t *testing.T) {
 	c.start(c.all()...)
 	c.challenge(0, "slot/", 20)
 }
+
+func TestADiskThatForgotDoesNotVoteUntilItHasCaughtUp(t *testing.T) {
+	for _, disk := range []string{"old", "empty"} {
+		for _, mark := range []string{"kept", "lost"} {
+			t.Run(disk+" disk, mark "+mark, func(t *testing.T) {
+				c := startCluster(t, 5, 4)
+				c.stop(1, 2)
+				returned := vfs.NewCrashableMem()
+				if disk == "old" {
+					returned = c.snapshot(0)
+				}
+				c.decide(0, "missed/", 1500)
+				c.stop(0, 3, 4)
+				c.setDisk(0, returned)
+				if mark == "lost" {
+					c.reboot(0)
+				}
+
+				// None of these three knows of the decisions.
+				c.start(0, 1, 2)
+				c.refuses(0, propose("missed/1", "rival", "other"), "2 of 5 replicas")
+				c.refuses(1, read("missed/1"), "2 of 5 replicas")
+
+				c.start(3)
+				c.ready(0)
+				c.stop(3)
+				c.challenge(0, "missed/", 1500)
+			})
+		}
+	}
+}

@@ -113,7 +113,7 @@ func TestNoFailedReadCostsASoundStore(t *testing.T) {
 				t.Parallel()
 				n := agedNode(t)
 				disk := n.backup()
-				step := times // a run of failures covers the reads that it steps over
+				step := int32(1)
 				if testing.Short() {
 					step = 7 * times
 				}

@@ -25,13 +25,16 @@ func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
 	}
 }
 
-// hunt requires a plain "verdict check" to find the bug, and the same steps to
+// hunt requires a plain "verdict check" to make the bug break a promise, and the same steps to
 // be harmless on the real code, which this test is built from.
 func hunt(t *testing.T, bug plant.Bug) plant.Catch {
 	t.Helper()
 	caught, err := bug.Hunt(t.Context(), t.TempDir(), unhurried)
 	if err != nil {
 		t.Fatal(err)
+	}
+	if strings.HasPrefix(caught.Trace.Property, "the lemma") {
+		t.Errorf("only %s was broken, and no promise", caught.Trace.Property)
 	}
 	scenario, err := model.Parse(caught.Trace.System)
 	if err != nil {

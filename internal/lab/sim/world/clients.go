@@ -219,8 +219,11 @@ func (w *world) readBackFrom(m *machine, s *slot) bool {
 		return true
 	}
 	a := w.ask(m.number, s, s.read())
-	if hook.Starved && a.Err != nil {
-		return true
+	if hook.Starved && a.Err != nil { // such a node may refuse a call, but not for ever
+		w.await(100*time.Millisecond, func() bool {
+			a = w.ask(m.number, s, s.read())
+			return a.Err == nil
+		})
 	}
 	return w.judge(history.Durable, a.Outcome == load.Decided && string(a.Value) == s.value, s.name, "node %s says %.40q, with the error %v", m.name, a.Value, a.Err)
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
 // What an operator does, through the routes that the verdict command uses.
@@ -33,15 +32,10 @@ func (w *world) admin() *admin.Client {
 	return c
 }
 
-// await reports whether something comes to hold in the time that a recovery may take. Drawn
-// constants can make a copy take a round trip for each record, so they earn it more.
+// await reports whether something comes to hold in the time that a recovery may take.
 func (w *world) await(every time.Duration, holds func() bool) bool {
-	limit := local.RecoveryTime
-	if len(hook.Constants) > 0 {
-		limit *= 5
-	}
 	for began := time.Now(); !holds(); time.Sleep(every + time.Since(began)/20) {
-		if time.Since(began) > limit {
+		if time.Since(began) > local.RecoveryTime {
 			return false
 		}
 	}
