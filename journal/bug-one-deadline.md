@@ -20,5 +20,6 @@ Two cases differ, each in favour of promise 4:
 **Cost.** One more system call for each request over HTTP. In an overload calls wait up to 0.85 s in place of 0.4 s, and in HTTP/1.1 hold their connections
 for as long. Only Linux tells the wait and the distance, and no node sees a dial that the kernel dropped, or a wait in a balancer.
 
-**What remains.** With three to five disks at 450 ms a flush, 100 simulated runs that judged impaired majorities too missed no answer. Two phases on such disks leave
+**What remains.** With three to five disks at 450 ms a flush, 100 simulated runs that judged impaired majorities too missed no answer.
+On real nodes at 150 slots a second, with one down and four at 450 ms, one run missed none of 8,870, where one before the fix missed 229. Two phases on such disks leave
 only 50 ms, and the simulator has neither the peak's load nor TLS. So `TestKnownIssueSlowDisksCostAnswers` stays until that scene has held on real nodes.
