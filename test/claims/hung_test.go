@@ -50,7 +50,7 @@ func TestANodeWhoseReadsHangPassesRequestsOn(t *testing.T) {
 		}
 		app.awaitStatus(201, 'a', "PUT", fmt.Sprint(slots, "new", i), "k", "v")
 	}
-	app.awaitStatus(200, 'a', "GET", "/readyz", "", "")
+	app.awaitStatus(503, 'a', "GET", "/readyz", "", "")
 	if !strings.Contains(c.read("calls"), "pread64") {
 		t.Error("no read has hung")
 	}
