@@ -83,7 +83,7 @@ var attacks = map[string]struct {
 	"a stranger's unfinished health checks": {20, func(a attacker) {
 		a.openStreams(16000, []byte("\x00\x00\x40\x00\x00x"), grpcCall("/grpc.health.v1.Health/Check", "")...)
 	}},
-	"a stranger's requests that wait to begin": {800, func(a attacker) {
+	"a stranger's requests that wait to begin": {1500, func(a attacker) {
 		a.openStreams(100, append([]byte("\x00\x00\x40\x00\x00"), largest[:15<<10]...), grpcCall("/grpc.health.v1.Health/Check", "")...)
 	}},
 	"a stranger's records, completed at once": {400, func(a attacker) { a.completeRecord() }},
