@@ -12,6 +12,10 @@ until one has shown whose they are, also if it has a certificate. A batch counts
 
 **Test.** `TestAFloodInHTTP2IsReadNoFasterThanItsRateAllows`.
 
+The first fix had two faults, both shown on a node. It took two pauses minutes apart for one long flood, and closed the connection
+(`TestTwoPausesFarApartAreNoLastingFlood`). And behind a balancer that speaks HTTP/2, it counted strangers' requests as those of the identity
+that shared their connection (`TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake`). Now each of those pays for the next request.
+
 **Cost.** For an identity with a rate, all requests in HTTP/2 count towards that rate and 250 more a second, such as those for metrics. On any new
 connection with TLS, the seventeenth request waits until the first has reached its handler.
 

@@ -163,7 +163,12 @@ func (c *conn) noteCaller(id *access.Identity) {
 		if c.backpressure.noteCaller(id); first {
 			c.wakeReader()
 		}
-	} else if !c.anonymous.Swap(true) {
+		return
+	}
+	if caller := c.backpressure.caller.Load(); caller != nil && caller.Rate > 0 {
+		c.backpressure.credit.Add(1)
+	}
+	if !c.anonymous.Swap(true) {
 		c.wakeReader()
 	}
 }

@@ -172,9 +172,14 @@ func (t *tenant) observe(req node.Request, outcome node.Outcome, took time.Durat
 type backpressure struct {
 	caller atomic.Pointer[access.Identity] // the latest seen on the connection
 	shared atomic.Bool                     // there has been another, as behind a load balancer, who must not suffer
-	until  atomic.Pointer[time.Time]
-	since  time.Time // when the present run of pauses began; only the reader uses it
+	paused atomic.Pointer[pauses]
+	credit atomic.Int64 // requests that were counted as the caller's, and turned out to be strangers'
 }
+
+// pauses is a run of them, each within a second of the one before.
+type pauses struct{ since, until time.Time }
+
+func (p *pauses) active() bool { return p != nil && time.Since(p.until) <= time.Second }
 
 var errFlooding = errors.New("the connection has long been far over its identity's rate limit")
 
@@ -190,19 +195,31 @@ func (b *backpressure) noteCaller(id *access.Identity) {
 // pace counts requests that are about to begin in HTTP/2, and pauses the connection if its identity has had too many.
 func (c *conn) pace(requests int) {
 	if id := c.backpressure.caller.Load(); id != nil && id.Rate > 0 && !c.backpressure.shared.Load() {
-		c.backpressure.pause(c.set.tenants.of(id).intakeDelay(id, requests))
+		c.backpressure.pause(c.set.tenants.of(id).intakeDelay(id, requests-c.backpressure.takeCredit(requests)))
+	}
+}
+
+// takeCredit returns how many of the requests have been paid for.
+func (b *backpressure) takeCredit(requests int) int {
+	for {
+		credit := b.credit.Load()
+		if taken := min(credit, int64(requests)); b.credit.CompareAndSwap(credit, credit-taken) {
+			return int(taken)
+		}
 	}
 }
 
 // active reports whether the connection is paused, or was a moment ago.
-func (b *backpressure) active() bool {
-	until := b.until.Load()
-	return until != nil && time.Since(*until) <= time.Second
-}
+func (b *backpressure) active() bool { return b.paused.Load().active() }
 
 func (b *backpressure) pause(delay time.Duration) {
 	if delay > 0 && !b.shared.Load() {
-		b.until.Store(new(time.Now().Add(delay)))
+		now := time.Now()
+		run := pauses{since: now, until: now.Add(delay)}
+		if before := b.paused.Load(); before.active() {
+			run.since = before.since
+		}
+		b.paused.Store(&run)
 	}
 }
 
@@ -212,18 +229,14 @@ func (b *backpressure) pause(delay time.Duration) {
 // flood.
 func (b *backpressure) await(closed <-chan struct{}) (most int, ok bool) {
 	const sip = 1 << 10
-	if !b.active() {
-		b.since = time.Time{}
+	run := b.paused.Load()
+	if !run.active() {
 		return math.MaxInt, true
 	}
-	if b.since.IsZero() {
-		b.since = time.Now()
-	}
-	until := b.until.Load()
-	if until.Sub(b.since) > requestTimeout {
+	if run.until.Sub(run.since) > requestTimeout {
 		return 0, false
 	}
-	if rest := time.Until(*until); rest > 0 {
+	if rest := time.Until(run.until); rest > 0 {
 		select {
 		case <-time.After(rest):
 		case <-closed:

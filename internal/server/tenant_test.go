@@ -79,3 +79,39 @@ func TestCallsWaitTheirTurnAndThoseBeyondAreRefusedLate(t *testing.T) {
 		}
 	})
 }
+
+// An identity's connections share its intake, so the first request after a long silence may meet a pause.
+func TestTwoPausesFarApartAreNoLastingFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var b backpressure
+		for i := range 2 {
+			b.pause(time.Millisecond)
+			if _, ok := b.await(nil); !ok {
+				t.Fatalf("pause %d closed the connection", i+1)
+			}
+			time.Sleep(time.Minute) // in a read
+		}
+	})
+}
+
+// A load balancer that speaks HTTP/2 may carry one identity's requests and strangers' on the same connection.
+func TestStrangersOnAnIdentitysConnectionDoNotSpendItsIntake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		id := &access.Identity{Name: "modest", Rights: access.Rights{Rate: 100}}
+		c := &conn{set: &connSet{guarded: true, tenants: new(tenants)}}
+		send := func(requests int, from *access.Identity) {
+			for range requests {
+				c.pace(1)
+				c.noteCaller(from)
+			}
+		}
+		send(1000, nil) // before the identity is known, these earn it nothing
+		send(1, id)
+		if send(10_000, nil); c.backpressure.active() {
+			t.Error("strangers have paused the connection")
+		}
+		if send(100, id); !c.backpressure.active() {
+			t.Error("they have let the identity begin more than its burst")
+		}
+	})
+}
