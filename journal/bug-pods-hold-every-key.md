@@ -10,6 +10,10 @@ A `subPath` would have needed no copy, but it never shows a renewal or a revocat
 
 **Tests.** `TestANodesContainerHoldsOnlyItsOwnKeyAndFollowsItsChanges`, `TestWithoutCertManagerAnUpgradeAsksForTheSecretThatItLacks`.
 
+At first a rollback to the chart of 0.1.0 took `pod.observer` out of the rights of running pods. Each hook would then wait out its ten minutes, and the
+pod stop whether it was needed or not. So the rights are in a ConfigMap that Helm is told to keep (`TestAPodMayStillAskWhetherItCanStopDuringARollback`,
+which plays Helm's part). An uninstall leaves that behind.
+
 **Cost.** One more small container in each pod, and up to half a second until a change of rights is in force. Commands that administer need
 `kubectl exec -c admin`. Without cert-manager an upgrade needs one more Secret. The chart no longer runs the image of 0.1.0.
 

@@ -46,7 +46,9 @@ terminationGracePeriodSeconds: 600
 
 resources:
   requests: {cpu: 2, memory: 2Gi}
-adminResources: # for the container that copies a node's key, and in which commands are run
+# For the containers that copy a node's key, in one of which commands are run. Give them limits too if a quota
+# asks for those, or if the pods are to be in the class Guaranteed.
+adminResources:
   requests: {cpu: 10m, memory: 32Mi}
 extraArgs: [] # for verdict serve
 podAnnotations: {}

@@ -10,9 +10,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	certv1 "github.com/cert-manager/cert-manager/pkg/apis/certmanager/v1"
 	"github.com/cert-manager/cert-manager/pkg/util/pki"
+	corev1 "k8s.io/api/core/v1"
 )
 
 func TestANodesContainerHoldsOnlyItsOwnKeyAndFollowsItsChanges(t *testing.T) {
@@ -54,6 +56,27 @@ func TestANodesContainerHoldsOnlyItsOwnKeyAndFollowsItsChanges(t *testing.T) {
 		_, _, err := ask(c.billing(), c.url(0), "fate", "")
 		return err != nil && strings.Contains(err.Error(), "revoked")
 	})
+}
+
+// "helm rollback" rewrites the ConfigMap at once, as the chart of 0.1.0 had it, and only then are the pods replaced.
+func TestAPodMayStillAskWhetherItCanStopDuringARollback(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
+	for _, object := range c.rendered {
+		if config, ok := object.(*corev1.ConfigMap); ok && config.Annotations["helm.sh/resource-policy"] != "keep" {
+			config.Data["access.yaml"] = strings.ReplaceAll(config.Data["access.yaml"], "pod.observer", "another")
+		}
+	}
+	for _, p := range c.pods {
+		c.refresh(p.admin())
+	}
+	time.Sleep(2 * time.Second) // for any change to be copied and taken up
+	select {
+	case err := <-c.pods[4].preStop():
+		check(err)
+	case <-time.After(time.Minute):
+		t.Fatal("the hook would wait out the grace period, and the pod then stop whether it is needed or not")
+	}
 }
 
 func TestWithoutCertManagerAnUpgradeAsksForTheSecretThatItLacks(t *testing.T) {

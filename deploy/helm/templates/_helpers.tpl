@@ -82,3 +82,8 @@ volumeMounts:
 {{- end }}
 {{- toJson (merge (dict "admin" (dict "admin" true) "pod.observer" (dict "observe" true)) (deepCopy .Values.clients)) }}
 {{- end }}
+
+{{- define "verdict.access" -}}
+revoked: {{ toJson .Values.revoked }}
+identities: {{ include "verdict.identities" . }}
+{{- end }}

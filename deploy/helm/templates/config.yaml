@@ -23,6 +23,18 @@ data:
     {{- if ne (substr 16 24 $cluster.id) "da7ed1d0" }}
     # This cluster has run: empty disks must not found it again.
     {{- end }}
+  # For pods of the chart of 0.1.0, until an upgrade has replaced them.
   access.yaml: |
-    revoked: {{ toJson .Values.revoked }}
-    identities: {{ include "verdict.identities" . }}
+    {{- include "verdict.access" . | nindent 4 }}
+---
+# A rollback to the chart of 0.1.0 must leave this to the pods that are yet to be replaced. That chart's rights
+# have no pod.observer, without which a pod cannot ask whether it may stop.
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ .Release.Name }}-access
+  labels: {{ include "verdict.labels" . }}
+  annotations: {helm.sh/resource-policy: keep}
+data:
+  access.yaml: |
+    {{- include "verdict.access" . | nindent 4 }}

@@ -134,7 +134,7 @@ spec:
             defaultMode: 288 # 0440
             sources:
               - configMap:
-                  name: {{ .Release.Name }}
+                  name: {{ .Release.Name }}-access
                   items:
                     {{- range $cluster.names }}
                     - {key: access.yaml, path: {{ . }}/access.yaml}
