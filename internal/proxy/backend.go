@@ -20,7 +20,8 @@ type backend struct {
 	client   *client.Client
 	stopping context.Context
 	memory   *reservation
-	deadline time.Time // a node's, for all that the request needs besides its wait
+	deadline time.Time // a node's, for all that the request needs besides its upload and its wait
+	upload   *server.Upload
 }
 
 func (b backend) ping(ctx context.Context) error {
@@ -44,6 +45,11 @@ func (b backend) checkCluster(r *http.Request) *server.Problem {
 
 // Do implements [server.Backend].
 func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *server.Problem) {
+	b.deadline = b.deadline.Add(b.upload.Took())
+	return b.do(ctx, req)
+}
+
+func (b backend) do(ctx context.Context, req node.Request) (node.Result, *server.Problem) {
 	if req.Wait > 0 && !b.memory.mayWait() {
 		return node.Result{}, errBusy
 	}
@@ -61,11 +67,12 @@ func (b backend) Do(ctx context.Context, req node.Request) (node.Result, *server
 
 // DoAll implements [server.Backend].
 func (b backend) DoAll(ctx context.Context, reqs []node.Request) []server.Answer {
+	b.deadline = b.deadline.Add(b.upload.Took())
 	answers := make([]server.Answer, len(reqs))
 	var calls sync.WaitGroup
 	for i, req := range reqs {
 		if b.memory.grow(callBytes) {
-			calls.Go(func() { answers[i].Result, answers[i].Problem = b.Do(ctx, req) })
+			calls.Go(func() { answers[i].Result, answers[i].Problem = b.do(ctx, req) })
 		} else {
 			answers[i].Problem = errBusy
 		}

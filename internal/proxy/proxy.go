@@ -89,13 +89,13 @@ type proxy struct {
 	held    atomic.Int64 // of the budget
 }
 
-func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time) {
+func (p *proxy) serve(w http.ResponseWriter, r *http.Request, arrived time.Time, upload *server.Upload) {
 	if problem := p.checkCaller(r); problem != nil {
 		problem.ServeHTTP(w, r)
 		return
 	}
 	b := p.backend
-	b.deadline = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now())
+	b.deadline, b.upload = (&node.Request{Arrived: arrived}).DeadlineFrom(time.Now()), upload
 	w = namingWriter{w, b.client}
 	if problem := b.checkCluster(r); problem != nil {
 		problem.ServeHTTP(w, r)

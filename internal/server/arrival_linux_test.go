@@ -49,3 +49,18 @@ func TestARequestsDeadlineCountsItsTimeInTheSocketAndInTheHandshake(t *testing.T
 		t.Errorf("one behind a backlog in HTTP/2 is %v old", counted)
 	}
 }
+
+func TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake(t *testing.T) {
+	for idle, charged := range map[time.Duration]bool{-time.Hour: true, 2 * pooledAfter: false} {
+		near, far := net.Pipe()
+		far.Close()
+		c := newConnSet(slog.New(slog.DiscardHandler)).add(near)
+		c.handshaking = true
+		c.Write([]byte{0})
+		c.handshaking, c.shookHands = false, c.shookHands.Add(-idle)
+		c.queued.Store(int64(time.Hour))
+		if age := time.Since(c.arrival(&http.Request{ProtoMajor: 1})); age >= time.Hour != charged {
+			t.Errorf("%v after its handshake, a request is %v old", idle, age)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"io"
 	"net/http"
 	"runtime"
 	"sync/atomic"
@@ -53,16 +54,19 @@ func (c *conn) awaitTurn(n int, more bool) {
 	c.midTurn = more
 }
 
+// pooledAfter is how long after its handshake a connection counts as having lain in a pool. Its first request has then
+// not waited for that handshake.
+const pooledAfter = time.Second
+
 // arrival returns when a request that has just reached its handler had reached the machine, at the latest. For a
 // distant caller it is earlier still, by the round trips that the caller counts and the node cannot use.
 func (c *conn) arrival(r *http.Request) time.Time {
 	waited, first := time.Duration(c.queued.Swap(0)), !c.used.Swap(true)
 	state := socket.Inspect(c.Conn)
-	if r.ProtoMajor == 1 { // nothing follows such a request until it is answered
-		waited += state.Silence
-	} else {
-		waited += time.Duration(c.backlog.wait.Load())
+	if first && !c.shookHands.IsZero() && time.Since(c.shookHands)-state.Silence > pooledAfter {
+		waited, first = 0, false
 	}
+	waited += c.inputWait(r.ProtoMajor, state)
 	trips := time.Duration(1)
 	if first && c.set.guarded {
 		trips = 3 // TCP's handshake, that of TLS, and the request
@@ -70,6 +74,38 @@ func (c *conn) arrival(r *http.Request) time.Time {
 		trips = 2
 	}
 	return time.Now().Add(-waited - trips*state.RoundTrip)
+}
+
+// inputWait returns how long ago the input that was read last reached the machine.
+func (c *conn) inputWait(version int, state socket.State) time.Duration {
+	if version == 1 { // nothing follows such a request until it is answered
+		return state.Silence
+	}
+	return time.Duration(c.backlog.wait.Load())
+}
+
+// Upload is a request's body. It times the waits for the caller, which do not count towards the deadline: a request
+// has not reached the machine until all of it has.
+type Upload struct {
+	io.ReadCloser
+	conn    *conn
+	version int // of HTTP
+	blocked time.Duration
+}
+
+func (u *Upload) Read(p []byte) (int, error) {
+	began := time.Now()
+	n, err := u.ReadCloser.Read(p)
+	u.blocked += time.Since(began)
+	return n, err
+}
+
+// Took returns how long the caller took over the body, which must have just been read.
+func (u *Upload) Took() time.Duration {
+	if u.blocked < backlogPrecision {
+		return 0
+	}
+	return max(u.blocked-u.conn.inputWait(u.version, socket.Inspect(u.conn.Conn)), 0)
 }
 
 // backlog tells how long a connection's input has waited in the kernel. A socket holds seconds' worth of requests in

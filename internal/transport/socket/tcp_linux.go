@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"math"
 	"syscall"
 	"time"
 	"unsafe"
@@ -15,6 +16,13 @@ func inspect(fd uintptr) State {
 		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
 	if errno != 0 {
 		return State{}
+	}
+	return stateOf(&info)
+}
+
+func stateOf(info *unix.TCPInfo) State {
+	if info.Min_rtt == math.MaxUint32 { // none was measured, as after a SYN cookie or a repeated SYN-ACK without timestamps
+		info.Min_rtt = 0
 	}
 	return State{
 		Silence:   time.Duration(info.Last_data_recv) * time.Millisecond,
