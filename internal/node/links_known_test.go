@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
+	"github.com/verdict-project/verdict/internal/node"
 )
 
 // In a lasting overload a call may take twice its usual time, and 200 ms on top.
@@ -50,4 +51,20 @@ func TestKnownIssueSmallValuesOverloadAVerySlowLink(t *testing.T) {
 		}
 	})
 	known.Issue(t, collapse)
+}
+
+// Four copies of the value take a second to leave its home, and no echo can come before a whole one has arrived.
+func TestKnownIssueOneLargeValueTakesAVerySlowLinkDown(t *testing.T) {
+	var stuck error
+	onWires(t, 5, 1, func(t *testing.T, w *wired) {
+		const seconds = 20
+		w.limit(3 * mbit / 2)
+		again := values(largest)(0)
+		small := w.offer(5, seconds*time.Second, w.all(), values(1))
+		large := w.offer(1, seconds*time.Second, []int{0}, func(int) node.Request { return again })()
+		if small := small(); large.answered == 0 || small.failed > 0 || w.dropouts.Load() > 0 {
+			stuck = fmt.Errorf("of the tries of one proposal, %v; of the small calls, %v; %d links taken for dead", large, small, w.dropouts.Load())
+		}
+	})
+	known.Issue(t, stuck)
 }

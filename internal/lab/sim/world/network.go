@@ -64,8 +64,8 @@ func (w *world) noteLinks(reset []*machine) {
 	}
 }
 
-// sent returns when so many bytes will have left, behind those that the connection has yet to send. TCP shares a link
-// out among its connections, so each has a speed of its own.
+// sent returns when so many bytes will have left, behind those that the connection has yet to send. Each connection has
+// a speed of its own. The tests in internal/node/links_test.go have cards that connections share.
 func (c *conn) sent(size int) time.Time {
 	now, speed := time.Now(), c.world.setup.Bandwidth
 	if c.process.machine == nil || c.peer.process.machine == nil || speed == 0 {
