@@ -5,7 +5,7 @@
 **Cause.** A handshake counted if any connection from its address had ever shown a credential, and any request counted as overtaking it.
 
 **Fix.** A handshake counts once its own connection has shown a valid credential, and only requests with one overtake it. A tenant can
-still set the rule off; that is a known issue, and needs another rule.
+still set the rule off, which [now holds back only a full node](bug-one-hosts-handshakes.md).
 
 **Test.** `TestOnlyConnectionsThatHaveShownACredentialCanMakeAStorm`, in place of the test that trusted an address.
 

@@ -39,6 +39,8 @@ type Request struct {
 	Arrived time.Time
 	// Unread is how long the request has waited in a socket behind others. It counts as waiting for admission.
 	Unread time.Duration
+	// MakeWay has the request refused unless its decision is in memory, since others wait for its connection.
+	MakeWay bool
 }
 
 // Outcome is how a Request ended.
@@ -87,6 +89,7 @@ func (n *Node) Do(ctx context.Context, req Request) Result {
 
 var (
 	abandoned = Result{Outcome: Unavailable, Reason: "the caller stopped waiting"}
+	madeWay   = Result{Outcome: Unavailable, Reason: "more callers have come back after an outage than this node can connect in time; ask another, or ask again"}
 	stopping  = Result{Outcome: Unavailable, Reason: "the node is stopping; ask another"}
 )
 
@@ -135,7 +138,7 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 	}
 	c := &call{
 		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.replicasFor(&req), caller: caller, deadline: req.DeadlineFrom(now), direct: req.Direct, done: done,
+		route: n.replicasFor(&req), caller: caller, deadline: req.DeadlineFrom(now), direct: req.Direct, makeWay: req.MakeWay, done: done,
 	}
 	c.refuseFrom = now.Add(max(req.left(now)-refusalMargin, Patience))
 	c.start(out, maxQueueWait-req.Unread)
@@ -183,6 +186,7 @@ type call struct {
 	node     *Node
 	req      replicaRequest
 	direct   bool            // as in Request
+	makeWay  bool            // likewise
 	caller   context.Context // ends when nobody waits for the result
 	route    topology.Route
 	deadline time.Time
@@ -240,6 +244,10 @@ func (n *Node) replicasFor(req *Request) topology.Route {
 func (c *call) start(out *OutputBatch, mayWait time.Duration) {
 	n := c.node
 	if c.attempts[0].call = c; n.replicas.askIfDecided(out, c.route.Group, &c.req, &c.attempts[0]) {
+		return
+	}
+	if c.makeWay {
+		c.finish(out, madeWay)
 		return
 	}
 	if mayWait <= 0 {
@@ -375,6 +383,18 @@ func (c *call) inMinority() bool {
 		}
 	}
 	return reached < paxos.Majority(c.route.Size)
+}
+
+// MajorityIsNew reports whether no majority of a slot's group has been in this node's reach for all of the last while.
+func (n *Node) MajorityIsNew(slot string, while time.Duration) bool {
+	layout, old := n.Map(), 0
+	seats := layout.Groups[layout.Locate(slot).Group]
+	for _, seat := range seats {
+		if seat.Node == n.id || seat.Moving() || n.peers.UpFor(seat.Node, while) {
+			old++
+		}
+	}
+	return old < paxos.Majority(len(seats))
 }
 
 // alone reports whether only this node's replica is to be asked, as it is for a Direct request. The exception is a

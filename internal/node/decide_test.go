@@ -133,6 +133,45 @@ func TestAMinorityRefusesAndAMajorityDecides(t *testing.T) {
 	c.challenge(4, "two-down/", 50)
 }
 
+func TestACallThatMakesWayIsToldOnlyWhatIsKnown(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.expect(0, propose("known", "key", "value"), node.Won, "value")
+	c.eventually(func() error {
+		if got := c.do(0, node.Request{Slot: "known", MakeWay: true}); got.Outcome != node.Decided {
+			return fmt.Errorf("a known decision is %v", got)
+		}
+		return nil
+	})
+	fresh := propose("fresh", "key", "value")
+	fresh.MakeWay = true
+	c.refuses(0, fresh, "ask another")
+	c.expect(0, read("fresh"), node.Undecided, "")
+}
+
+func TestAMajorityIsNewOnlyIfThereHasBeenNone(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	becomes := func(want bool, while time.Duration) {
+		c.eventually(func() error {
+			if c.members[0].MajorityIsNew("slot", while) != want {
+				return fmt.Errorf("within %v, the majority is new: %v", while, !want)
+			}
+			return nil
+		})
+	}
+	becomes(true, time.Hour)
+	c.stop(1)
+	becomes(false, 100*time.Millisecond)
+	c.stop(2)
+	becomes(true, 0)
+	time.Sleep(100 * time.Millisecond)
+	away := time.Now()
+	c.start(1)
+	becomes(false, 0)
+	if !c.members[0].MajorityIsNew("slot", time.Since(away)+50*time.Millisecond) {
+		t.Error("a node that has just returned counts as if it had never left")
+	}
+}
+
 func TestInAnOutageACrowdIsRefusedAtOnceAndServedAsSoonAsItEnds(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.expect(0, propose("known", "key", "value"), node.Won, "value")

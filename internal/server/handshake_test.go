@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"runtime"
 	"sync"
@@ -29,7 +30,10 @@ type crowd struct {
 	queues   time.Duration // what a handshake loses in run queues between the node's reply and the client's
 	network  time.Duration // and on the way
 
-	limit        *handshakeLimit
+	from string  // an address
+	idle float64 // the share of its core that the node does not use
+
+	limit        *handshakes
 	set          *connSet
 	served       atomic.Int64
 	took         atomic.Int64 // until the last had its turn
@@ -37,13 +41,32 @@ type crowd struct {
 	gone         chan struct{} // closed once all are served or closed
 }
 
+// oneCore has a set do its handshakes as a node of one core does, of which a share is idle.
+func oneCore(set *connSet, idle float64) *connSet {
+	set.handshakes = newHandshakes(1, set.pooled)
+	began := time.Now()
+	set.handshakes.storm.used = func() time.Duration { return time.Duration((1 - idle) * float64(time.Since(began))) }
+	return set
+}
+
+// dialledFrom is a connection that has nothing but its client's address.
+type dialledFrom struct {
+	net.Conn
+	address string
+}
+
+func (c dialledFrom) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.address)} }
+
 func (c *crowd) arrive() *crowd {
-	c.limit, c.set, c.gone = newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler)), make(chan struct{})
-	storm, began := &c.set.storm, time.Now()
-	storm.cores, storm.changed = 1, c.shortBacklog.Store
-	storm.begun.Store(c.atWork)
+	if c.set == nil {
+		c.set = oneCore(newConnSet(slog.New(slog.DiscardHandler)), c.idle)
+		c.set.handshakes.storm.setBacklog = func(dials int) { c.shortBacklog.Store(dials < math.MaxInt32) }
+		c.set.handshakes.storm.begun.Store(c.atWork)
+	}
+	c.limit, c.gone = c.set.handshakes, make(chan struct{})
+	storm, began := &c.limit.storm, time.Now()
 	shakeHands := func() {
-		conn := c.set.add(nil)
+		conn := c.set.add(dialledFrom{address: c.from})
 		if _, err := c.limit.admit(&tls.ClientHelloInfo{Conn: conn, SupportedProtos: c.offer}); err != nil {
 			c.took.Store(int64(time.Since(began)))
 			return
@@ -60,7 +83,7 @@ func (c *crowd) arrive() *crowd {
 		for range c.dials {
 			if !c.accepted {
 				time.Sleep(time.Microsecond)
-				c.limit.awaitRoom(storm)
+				c.limit.awaitRoom()
 			}
 			clients.Go(shakeHands)
 		}
@@ -68,7 +91,7 @@ func (c *crowd) arrive() *crowd {
 		close(c.gone)
 	}()
 	go func() {
-		for {
+		for c.requests > 0 {
 			select {
 			case <-c.gone:
 				return
@@ -92,7 +115,7 @@ func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) 
 		"a majority that is far away":          {&crowd{dials: 2500, requests: 6, atWork: 700, queues: 10 * ms}, 1000, 2500, false},
 		"a saturated node that has just begun": {&crowd{dials: 1500, queues: 200 * ms}, 1000, 1500, false},
 		"distant clients":                      {&crowd{dials: 1500, requests: 2, queues: 5 * ms, network: 150 * ms}, 1000, 1500, false},
-		"a crowd too large to serve":           {&crowd{dials: 9000, accepted: true, requests: 2, queues: 5 * ms}, 1000, 3001, false},
+		"a crowd too large to serve":           {&crowd{dials: 9000, accepted: true, requests: 2, queues: 5 * ms}, 1000, maxWaiting, false},
 		"a hiccup on a saturated node":         {&crowd{dials: 210, requests: 8, atWork: 450, queues: 20 * ms}, 210, 210, true},
 		"a storm":                              {&crowd{dials: 500, requests: 8, atWork: 450, queues: 20 * ms}, 272, 5540, true},
 		"a client stalled by its own dials":    {&crowd{dials: 500, requests: 1, queues: 100 * ms}, 350, 4010, true},
@@ -109,7 +132,7 @@ func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) 
 			if c.shortBacklog.Load() != c.storm {
 				t.Errorf("%s: the backlog is short: %v", name, !c.storm)
 			}
-			if time.Sleep(2 * time.Second); c.set.storm.raging() || c.shortBacklog.Load() {
+			if time.Sleep(2 * time.Second); c.limit.storm.raging() || c.shortBacklog.Load() {
 				t.Errorf("%s: the storm has outlasted its dials", name)
 			}
 		})
@@ -118,7 +141,8 @@ func TestHandshakesAreHeldBackOnlyWhileRequestsQueueForAProcessor(t *testing.T) 
 
 func TestAStormTakesMoreThanOneSlowHandshakeAndOutlastsALull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		d := &stormDetector{cores: 1, changed: func(bool) {}}
+		d := new(stormDetector)
+		d.start(1, 1)
 		d.begun.Store(800)
 		for i, phase := range []struct {
 			handshakes int
@@ -164,7 +188,7 @@ func TestOnlyConnectionsThatHaveShownACredentialCanMakeAStorm(t *testing.T) {
 	guard, certificate, tomorrow := issue(t)
 	synctest.Test(t, func(t *testing.T) {
 		a := newAcceptor(nil, guard, 0, slog.New(slog.DiscardHandler))
-		storm := &a.conns.storm
+		storm := &a.conns.handshakes.storm
 		// Each client holds its last message back while a great many requests are served.
 		slow := &tls.Config{InsecureSkipVerify: true, VerifyConnection: func(tls.ConnectionState) error {
 			storm.begun.Add(1e6)
@@ -214,7 +238,7 @@ func TestAPoolsHandshakesKeepNoOtherClientsWaiting(t *testing.T) {
 		pool := (&crowd{dials: 3500, accepted: true, requests: 8, queues: 20 * time.Millisecond}).arrive()
 		time.Sleep(time.Second)
 		for _, offer := range [][]string{{"h2", "http/1.1"}, {"http/1.1", stream.ALPN}} {
-			c, began := pool.set.add(nil), time.Now()
+			c, began := pool.set.add(dialledFrom{}), time.Now()
 			if _, err := pool.limit.admit(&tls.ClientHelloInfo{Conn: c, SupportedProtos: offer}); err != nil || time.Since(began) > 0 {
 				t.Errorf("a client that offers %v got %v after %v", offer, err, time.Since(began))
 			}
@@ -226,7 +250,8 @@ func TestAPoolsHandshakesKeepNoOtherClientsWaiting(t *testing.T) {
 
 func TestASilentClientHoldsNoToken(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limit, set := newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler))
+		set := oneCore(newConnSet(slog.New(slog.DiscardHandler)), 0)
+		limit := set.handshakes
 		began := time.Now()
 		for range 2 {
 			c := openConn(t, set)
@@ -251,7 +276,8 @@ func TestNoHandshakeIsComputedForAClientThatHasGone(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(err)
 	defer listener.Close()
-	limit, set := newHandshakeLimit(1), newConnSet(slog.New(slog.DiscardHandler))
+	set := oneCore(newConnSet(slog.New(slog.DiscardHandler)), 0)
+	limit := set.handshakes
 	for _, want := range []error{errClientLeft, nil} { // the second needs the token of the first
 		client, err := net.Dial("tcp", listener.Addr().String())
 		check(err)
@@ -348,14 +374,14 @@ func TestOnlyABusyNodeTakesTheEndOfInputForAClientThatHasLeft(t *testing.T) {
 	})
 }
 
-func TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes(t *testing.T) {
-	for hellos, pauses := range map[int]bool{maxWaiting / 2: false, 3500: true} {
+func TestOnlyInAStormAreNoMoreClientsAcceptedWhileACrowdWaits(t *testing.T) {
+	for requests, pauses := range map[int64]bool{1: false, 8: true} {
 		synctest.Test(t, func(t *testing.T) {
-			pool, began := (&crowd{dials: hellos, accepted: true}).arrive(), time.Now()
-			synctest.Wait()
-			pool.limit.awaitRoom(&pool.set.storm)
-			if paused := time.Since(began); paused > 0 != pauses || paused > maxHandshakeWait {
-				t.Errorf("after %d hellos, accepting paused for %v", hellos, paused)
+			pool := (&crowd{dials: 500, accepted: true, requests: requests, queues: 20 * time.Millisecond}).arrive()
+			time.Sleep(200 * time.Millisecond)
+			began := time.Now()
+			if pool.limit.awaitRoom(); time.Since(began) > 0 != pauses {
+				t.Errorf("with %d requests a millisecond, accepting paused for %v", requests, time.Since(began))
 			}
 			<-pool.gone
 		})
@@ -366,7 +392,7 @@ func TestTheSpareDialsOfAnHTTP2ClientKeepNobodyFromBeingAccepted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		spare, began := (&crowd{dials: 3500, accepted: true, offer: []string{"h2", "http/1.1"}}).arrive(), time.Now()
 		synctest.Wait()
-		if spare.limit.awaitRoom(&spare.set.storm); time.Since(began) > 0 {
+		if spare.limit.awaitRoom(); time.Since(began) > 0 {
 			t.Errorf("accepting paused for %v", time.Since(began))
 		}
 		<-spare.gone

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
@@ -101,7 +102,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 	}
 	r.score = newScore(r.Workload, r.callers[0].Timeout)
 	sleep(ctx, time.Until(cfg.Start))
-	busy := processTime()
+	busy := process.Used()
 	r.start = time.Now()
 	if err := r.drive(ctx); err != nil {
 		return nil, err
@@ -119,7 +120,7 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		report.Retries += int(c.retries.Load())
 		report.Generator.Errors += int(c.ownErrors.Load())
 	}
-	report.Generator.Cores = float64(processTime()-busy) / float64(elapsed)
+	report.Generator.Cores = float64(process.Used()-busy) / float64(elapsed)
 	if cfg.ReadBack {
 		report.ReadBack = r.readBack(ctx, report.Decisions)
 	}

@@ -161,6 +161,18 @@ func (n *Network) LastUp(node uint32) time.Time {
 	return time.Time{}
 }
 
+// UpFor reports whether this network has run for the last while, and has not found the node down in it.
+func (n *Network) UpFor(node uint32, while time.Duration) bool {
+	var rose int64
+	if r := n.find(node); r != nil {
+		if r.state() == down {
+			return false
+		}
+		rose = r.rose.Load()
+	}
+	return time.Duration(int64(n.now())-rose) >= while
+}
+
 // BrokeWithin reports whether the connection to the node has ended in the last while,
 // so that urgent messages, to it or from it, may have been lost.
 func (n *Network) BrokeWithin(node uint32, while time.Duration) bool {
@@ -229,6 +241,7 @@ type remote struct {
 
 	reach   atomic.Uint32          // a state; written under the Urgent link's lock
 	broke   atomic.Int64           // the instant at which urgent messages may last have been lost
+	rose    atomic.Int64           // the instant at which it last stopped being down
 	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
 	address atomic.Pointer[string] // as it told us, in case our map lacks it
@@ -260,6 +273,9 @@ func (r *remote) found(failure error) {
 	}
 	if now == down && r.state() == up {
 		r.fell.Store(int64(r.network.now()))
+	}
+	if now == up && r.state() == down {
+		r.rose.Store(int64(r.network.now()))
 	}
 	was := state(r.reach.Swap(uint32(now)))
 	if was == now {

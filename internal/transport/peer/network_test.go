@@ -112,6 +112,25 @@ func TestARestartedNeighbourIsDownAndThenUp(t *testing.T) {
 	two.expect(t, message{1, peer.Urgent, "welcome back"})
 }
 
+func TestANodeIsUpForNoLongerThanSinceItsReturnOrOurStart(t *testing.T) {
+	t.Parallel()
+	var b book
+	one, two := neighbours(t, &b)
+	if !one.UpFor(2, 0) || one.UpFor(2, time.Hour) || one.UpFor(3, time.Hour) {
+		t.Error("the time does not count from our start")
+	}
+	two.Close()
+	if one.sees(t, 2, false); one.UpFor(2, 0) {
+		t.Error("it is up while it is down")
+	}
+	time.Sleep(100 * time.Millisecond)
+	away := time.Now()
+	start(t, &b, 2)
+	if one.sees(t, 2, true); !one.UpFor(2, 0) || one.UpFor(2, time.Since(away)+50*time.Millisecond) {
+		t.Error("the time does not count from its return")
+	}
+}
+
 func TestAStrangerIsPresumedUpUntilItFails(t *testing.T) {
 	t.Parallel()
 	var b book

@@ -1,0 +1,17 @@
+# One host's handshakes kept all others out
+
+**How it showed.** A tenant that drew out 200 handshakes a second kept every other host from connecting to an idle node. So did a stranger's flood of hellos.
+
+**Cause.** The storm rule let in 50 connections a second, however idle the node was. All hellos stood in one line, and while 64 waited the node accepted nobody.
+
+**Fix.** The node goes on accepting, and addresses take turns (`server/queue.go`). Once a storm has lasted a second, it lets in as many more as half of its idle time pays for.
+Sooner than that, Go's stock client is still stalled by its dials, and a surge had 28,000 late proposals.
+
+**Tests.** `TestATenantsStormKeepsNoOtherClientOutOfANodeWithTimeToSpare`, `TestAFloodOfHellosKeepsOnlyItsOwnAddressWaiting`, `TestAPoolsStormKeepsNoOtherClientOut`.
+
+**Cost.** Up to 8,192 hellos wait in each of two queues, in the node's memory and not the kernel's.
+
+**Still open.** A storm at a node that is full keeps everybody waiting, and a flood those who share its address, or everybody if it has many addresses or outruns the reading of hellos. Both are known issues.
+The first goes if no dial is ever dropped, and that was tried in five forms: [the runs](bug-crowd-after-an-outage.md#every-run). But Go's stock client then stalls itself on
+17,500 key shares, even if the node computes only six handshakes, and a surge that has no late proposal gets up to 89,000. To drop only one
+address's dials takes a socket filter, which the kernel that we tried refuses to a process without privileges.
