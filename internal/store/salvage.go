@@ -128,10 +128,9 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		logs[i], err = sv.readFile(disk.PathJoin(from, name))
 		unread = cmp.Or(unread, err)
 	}
-	// A log's first word counts as a lineage only in a whole entry. Damage may leave one there that a client can foresee.
 	for _, log := range logs {
-		if first, size := decodeWALEntry(log); size > 0 {
-			sv.lineages = append(sv.lineages, first.lineage)
+		if beginsWithLineage(log, logs) {
+			sv.lineages = append(sv.lineages, walOrder.Uint64(log))
 		}
 	}
 	for _, commit := range commitsIn(logs, sv.lineages...) {
@@ -140,6 +139,21 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	sv.handOver()
 	sv.done[from] = unread == nil
 	return unread
+}
+
+// beginsWithLineage reports whether a log's first word is a lineage. Damage may leave a word there that a client can
+// foresee, so it must be borne out where no value lies: by the log's first or second entry, or by the ends of both logs.
+func beginsWithLineage(log []byte, both [2][]byte) bool {
+	if len(log) < markerBytes {
+		return false
+	}
+	lineage, length := walOrder.Uint64(log), walOrder.Uint64(log[2*wordBytes:])
+	entryAt := func(offset uint64) bool {
+		entry, size := decodeWALEntry(log[min(offset, uint64(len(log))):])
+		return size > 0 && entry.lineage == lineage
+	}
+	marker := endMarker(lineage).append(nil)
+	return entryAt(0) || entryAt(markerBytes+length) || bytes.HasSuffix(both[0], marker) && bytes.HasSuffix(both[1], marker)
 }
 
 func (sv *salvager) readTable(path string) error {

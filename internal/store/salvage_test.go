@@ -289,3 +289,31 @@ func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
 		t.Errorf("the list is not mended, or another is left: %v", n.files(dataDir))
 	}
 }
+
+// No table names the lineage then, so only the log's first word does.
+func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
+	for name, c := range map[string]struct{ at, cut int }{
+		"number": {8, 0}, "length": {17, 0}, "batch": {30, 0}, "batch, in logs with no end markers,": {30, 1},
+	} {
+		n := newNode(t)
+		n.decide(0, 100)
+		for _, slot := range []string{"one", "two"} {
+			n.merge(0, replica.Entry{Slot: slot, Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "v"})})
+		}
+		n.crash()
+		for _, path := range n.files(dataDir) {
+			if strings.HasSuffix(path, ".sst") {
+				n.writeFile(path, nil)
+			}
+		}
+		for _, log := range n.logs() {
+			if b := n.readFile(log); len(b) > c.at {
+				b[c.at] ^= 1
+				n.writeFile(log, b[:len(b)-c.cut])
+			}
+		}
+		if n.open().salvage(); n.record(0, "one") == (paxos.Record{}) || n.record(0, "two") == (paxos.Record{}) {
+			t.Errorf("a wrong bit in the first commit's %s cost the later commits", name)
+		}
+	}
+}
