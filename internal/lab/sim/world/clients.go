@@ -207,7 +207,12 @@ func (w *world) readBack() {
 			})
 		}
 	}
-	w.await(100*time.Millisecond, func() bool { return w.busy == 0 })
+	// This outlasts each reader's own wait, or the run would end before that was judged.
+	ended := false
+	for i := 0; i < 5 && !ended; i++ {
+		ended = w.await(100*time.Millisecond, func() bool { return w.busy == 0 })
+	}
+	w.judge(history.Recovers, ended, "", "reading every decision back has not ended in five minutes")
 }
 
 func (w *world) readBackFrom(m *machine, s *slot) bool {
