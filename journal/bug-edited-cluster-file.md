@@ -16,7 +16,7 @@ and an empty disk had no stored map to compare with. Gossip took any higher vers
 - No map with another number or size of groups is learned.
 
 When all disks are lost or damaged nobody can be asked. `accept-loss`, which that needs anyway, then has the node believe its file,
-once every node that the command does not name has said that it has no map, and no file that contradicts this one or is later.
+once every node that is in reach, or that shares a group with it and is not named in the command, has said that it has no map, and no file that contradicts this one or is later.
 
 **Tests.** `TestAnEditedFileWithANewChecksumIsNotBelieved` and the rest of `node/clusterfile_test.go`, `TestALaterFileIsRefusedIfMoreThanItsAddressesWasEdited`, and
 the script `lost-map`. The simulator gives some new nodes such a file, and finds the planted bug `unchecked-file-believed`.

@@ -11,11 +11,11 @@ judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-wai
 | 4 | The judge's bounds were narrower than the pages'. | [Mended](bug-judge-excused-breaches.md). The simulator has the pages' bounds for flushes, but does not judge an impaired majority. |
 | 5 | No deadline was judged across a stall, or in the reading back. | Both are. The first 5 s are granted by promise 4. `/readyz` is still judged only with a fault log, as in `audit/run`. |
 | 6 | Both nodes of a moving seat counted as absent. | For `replace` they are one seat, on the line of an impaired majority. |
-| 7 | In seeds with tiny limits, a slot that could not be read back was excused. | It is asked for again, and must be answered within the minute of a recovery. |
+| 7 | In seeds with tiny limits, a slot that could not be read back was excused. | It is asked for again, and must be answered within the minute of a recovery. The run waits for that: at first it ended just before, and missed more than half of such slots when they were planted. |
 | 8 | With any drawn constant, a simulated recovery had five minutes. | It has one, as on real nodes. |
-| 14 | Four tests on real nodes gave way to the simulation. | Three are back as they were. The fourth, that slow disks draw no rival, failed by chance on a real clock; the simulator's `slow-all-disks` holds the same bound. |
+| 14 | Four tests on real nodes gave way to the simulation. | Three are back as they were. The fourth, that slow disks draw no rival, failed by chance on a real clock; the simulator's `slow-all-disks` holds the same bound of ballots, for 10 slots and not 100. |
 | 17 | A broken lemma counted as a catch of a planted bug. | Only a broken promise does. |
-| 18 | A run of ten failed reads began at every tenth read. | It begins at every one. |
+| 18 | A run of ten failed reads began at every tenth read. | It begins at every one. The records are still checked by their count and the scrub's digest, and not read one by one. |
 
 ## As strict as before
 
