@@ -6,7 +6,7 @@ that it lost. And every node told `billing` that it had won, when it proposed th
 **Cause.** Both wins leave the key `billing:7`, and the record did not say which it was.
 
 **Fix.** Without TLS, a proposal whose key has that form carries a mark, which is decided with it (`access/plainkey.go`). With TLS such a win is
-anybody's who has its key, and no identity's. A listing names no `winner` for it. An export has `"plain_key": true`, and an import restores the mark.
+anybody's who has its key, and no identity's. A listing names no `winner` for it, nor for a key like `billing:`. An export has `"plain_key": true`, and an import restores the mark.
 
 The mark is an offset in the proposal's time, which 0.1.0 stores and passes on but never compares. Another encoding of either kind of key was rejected: during an
 upgrade, a node of 0.1.0 would tell the winner's retry that it lost. So was a note that the cluster has run without TLS, which says nothing about any one win.

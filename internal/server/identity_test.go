@@ -97,6 +97,7 @@ func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
 	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
 	a.propose("slot", "v", "Idempotency-Key: 7").is(200, "v")
+	a.propose("slot2", "v", "Idempotency-Key: billing:").is(201, "v") // which needs no mark, since no identity's key is empty
 	l.restart(true)
 
 	// An export and an import keep the difference.

@@ -91,7 +91,7 @@ func listed(entry replica.Entry, reader *access.Identity) stream.Listed {
 	d := stream.Listed{Slot: entry.Slot, Value: []byte(won.Value), At: won.Time()}
 	if reader == nil {
 		d.Key = won.Key
-	} else if winner, key, owned := strings.Cut(won.Key, ":"); owned && topology.CheckLabel(winner, "") == nil && !access.IsPlain(won.At) {
+	} else if winner, key, _ := strings.Cut(won.Key, ":"); access.MayBeOwned(won.Key) && !access.IsPlain(won.At) {
 		if d.Winner = winner; winner == reader.Name {
 			d.Key = key
 		}
