@@ -8,7 +8,8 @@
 ends at once, and a body resets the stream. One that has not ended after 11 s gets `400`, so the delay decides nothing.
 
 One difference stays, in which the value is the one stated. If the caller sends no body, and closes its connection without ending the request, the wait
-ends too, and the empty value is proposed. No rule can tell the two ends apart, and `option abortonclose` caught only some.
+ends too, and the empty value is proposed. No rule can tell the two ends apart, and `option abortonclose` caught only some
+(`TestKnownIssueHAProxyTakesAClosedConnectionForTheEndOfAnEmptyValue`).
 
 **Test.** `TestTheShippedProxiesDecideNothingThatANodeRefuses`, which also proposes the empty value in four honest ways, and
 `TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds`.

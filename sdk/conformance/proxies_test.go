@@ -210,7 +210,10 @@ func inHTTP2(headers []string, body ...string) proposer {
 
 // beginInHTTP2 sends a proposal's headers.
 func (c *cluster) beginInHTTP2(t *testing.T, address, slot string, headers []string, end bool) *http2.Framer {
-	conn := c.dial(t, address, "h2")
+	return c.beginOn(c.dial(t, address, "h2"), slot, headers, end)
+}
+
+func (c *cluster) beginOn(conn net.Conn, slot string, headers []string, end bool) *http2.Framer {
 	io.WriteString(conn, http2.ClientPreface)
 	frames := http2.NewFramer(conn, conn)
 	frames.WriteSettings()
