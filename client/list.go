@@ -91,20 +91,25 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 		return ListPage{}, because(ErrUnavailable, ErrClosed)
 	}
 	var cause error
-	for open, next, due := 0, l.current.Load(), time.After(0); ; {
+	open, foreign := map[string]bool{}, map[string]bool{} // by address: it is being asked; it has answered as no node does
+	for next, due := l.current.Load(), time.After(0); ; {
 		done := ctx.Done()
-		if open > 0 || cause == nil {
+		if len(open) > 0 || cause == nil {
 			done = nil // an attempt ends with ctx too, and says more
 		}
 		var a attempt
 		select {
 		case <-due:
-			if open == min(maxPageAttempts, len(l.endpoints)) {
+			if len(open) == min(maxPageAttempts, len(l.endpoints)) {
 				continue
 			}
 			if err := c.awaitCluster(ctx); err != nil {
 				return ListPage{}, err
 			}
+			for open[addressOf(next)] {
+				next++
+			}
+			open[addressOf(next)] = true
 			go func(turn uint32) {
 				ctx, cancel := context.WithTimeout(ctx, pageTimeout)
 				defer cancel()
@@ -115,15 +120,19 @@ func (c *Client) ListPage(ctx context.Context, q ListQuery) (ListPage, error) {
 				}
 				ended <- attempt{turn, page, err}
 			}(next)
-			open, next, due = open+1, next+1, time.After(pageHedge)
+			next, due = next+1, time.After(pageHedge)
 			continue
 		case <-done:
 			return ListPage{}, because(ErrUnavailable, fmt.Errorf("%w, after %w", context.Cause(ctx), cause))
 		case a = <-ended:
-			open--
+			delete(open, addressOf(a.turn))
 		}
 		address, page, err := addressOf(a.turn), ListPage{}, a.err
 		refusal, refused := errors.AsType[*stream.ListError](err)
+		if refused && !strings.HasPrefix(refusal.Type, "urn:verdict:problem:") && refusal.Status != http.StatusTooManyRequests {
+			foreign[address] = true
+			refused = len(foreign) == len(l.endpoints) // until then, another endpoint may give the page
+		}
 		switch {
 		case err == nil:
 			l.current.Store(a.turn)

@@ -196,6 +196,95 @@ func TestAListingAsksOtherNodesWhileTwoAreSilent(t *testing.T) {
 	}
 }
 
+// A client begins at any endpoint, and also comes to this one whenever the one before is slow.
+func TestAListingPassesOverAServerThatIsNoNode(t *testing.T) {
+	t.Parallel()
+	for _, status := range []int{http.StatusOK, http.StatusNotFound} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(status) }))
+		t.Cleanup(server.Close)
+		for range 20 {
+			c := connect(t, []string{server.Listener.Addr().String(), endpoints[0], endpoints[1]})
+			if _, err := c.ListPage(within(t, patience), client.ListQuery{Prefix: freshSlot()}); err != nil {
+				t.Fatal(err)
+			}
+			c.Close()
+		}
+	}
+}
+
+func TestAListingAsksASilentNodeOnlyOnceAtATime(t *testing.T) {
+	t.Parallel()
+	var silent atomic.Value
+	var asked, refusals atomic.Int64
+	began := time.Now()
+	var fronts []string
+	for _, node := range endpoints[:2] {
+		relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+		front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case r.URL.Path != "/v1/decisions":
+				relay.ServeHTTP(w, r)
+			case silent.CompareAndSwap(nil, node) || silent.Load() == node:
+				if asked.Add(1) > 1 && time.Since(began) < 3*time.Second { // the time that a node has for a page
+					t.Error("the silent node was asked again, which leaves no attempt for the other")
+				}
+				<-r.Context().Done()
+			case refusals.Add(1) == 1:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			default:
+				relay.ServeHTTP(w, r)
+			}
+		}))
+		t.Cleanup(front.Close)
+		fronts = append(fronts, front.Listener.Addr().String())
+	}
+	if _, err := connect(t, fronts).ListPage(within(t, patience), client.ListQuery{Prefix: freshSlot()}); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A node of 0.1.0 gives its map even without a majority, so also if it is left over from an earlier cluster.
+func TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints(t *testing.T) {
+	t.Parallel()
+	slot := freshSlot()
+	mustWin(t, connect(t, endpoints), slot)
+	var ready atomic.Bool
+	var maps atomic.Int64
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoints[0]})
+	relay.ModifyResponse = func(r *http.Response) error {
+		if r.Request.URL.Path == "/v1/cluster" {
+			maps.Add(1)
+			r.Header.Del("Verdict-Cluster")
+		} else if r.Request.URL.Path == "/readyz" && !ready.Load() {
+			r.StatusCode = http.StatusServiceUnavailable
+		}
+		return nil
+	}
+	old := httptest.NewServer(relay)
+	t.Cleanup(old.Close)
+	c := connect(t, endpoints[:3], client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != endpoints[0] {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
+		return new(net.Dialer).DialContext(ctx, network, old.Listener.Addr().String())
+	}))
+	if err := eventually(func() error {
+		if _, err := c.Read(within(t, 100*time.Millisecond), slot); err == nil {
+			t.Fatal("a node without a majority has chosen the cluster")
+		} else if maps.Load() < 2 {
+			return err
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	ready.Store(true)
+	if _, err := c.Read(within(t, patience), slot); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {
 	t.Parallel()
 	server := httptest.NewServer(http.NotFoundHandler())

@@ -8,6 +8,7 @@ in every language and on the command line.
 **Fix.** Silence never counts, nor does a failure that took a second, which is some other timer's work. While an endpoint is silent, a client chooses only a
 cluster to which most of its endpoints belong. A bare majority would stop a client that lists three nodes of five when two of them freeze. So an endpoint also
 belongs to a cluster whose map lists its address. The map must be current, since a node left over from an earlier cluster lists the same addresses.
+A node of 0.1.0 gives its map even without a majority, so the Go client takes that one only if the node is ready too.
 Operators' commands take any map, as they must work without a majority.
 
 | endpoints | a new client goes on if |
@@ -20,6 +21,7 @@ The size of the cluster does not matter, except that the group that decides the 
 needs a pin. A running stranger whose own map lists the right endpoints counts as one that has most of the list.
 
 **Test.** `TestSilenceDoesNotLeaveTheChoiceToAStranger`, `TestANodeThatIsLeftOverDoesNotAnswerForSilentEndpoints`,
+`TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints`,
 `TestAnEndpointThatIsReadyButSlowToNameItsClusterDoesNotChooseIt`. `TestANewClientIsServedThoughEndpointsAreDownOrFrozen` holds as before.
 
 **Cost.** A new, unpinned client is unavailable while half or more of its endpoints are silent, if the map has them under other names, or if it reaches only a

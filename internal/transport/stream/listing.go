@@ -169,9 +169,16 @@ func (l Lister) Close() { l.web.CloseIdleConnections() }
 
 // CurrentMap asks the node at address for its cluster's map, once. Only a node that reaches a majority gives it.
 func (l Lister) CurrentMap(ctx context.Context, address string) (*topology.Map, error) {
-	_, file, err := l.get(ctx, l.dialer.url(address, "/v1/cluster")+"?current=true")
+	response, file, err := l.get(ctx, l.dialer.url(address, "/v1/cluster")+"?current=true")
+	if err == nil && response.Header.Get(clusterHeader) == "" {
+		// Release 0.1.0 gives its map even without a majority, but is then not ready.
+		response, _, err = l.get(ctx, l.dialer.url(address, "/readyz"))
+	}
 	if err != nil {
 		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.New(response.Status)
 	}
 	return topology.Parse(file)
 }
