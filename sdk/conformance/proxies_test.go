@@ -318,8 +318,9 @@ func TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen(t *testing.T) {
 	const callers, rounds = 900, 3 // of the 2,000 connections that startProxy allows
 	c := startCluster(t, local.Config{Nodes: 3})
 	f := c.startFront(t)
-	// No check may end a connection on a busy machine. One thread, since each has a pool of its own.
-	replacements := []string{"fall 2", "fall 1000", "timeout connect 1s", "timeout connect 1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+	// No checks, since a first one that is slow on a busy machine ends every connection, whatever "fall" says.
+	// One thread, since each has a pool of its own.
+	replacements := []string{"default-server check ", "default-server ", "timeout connect 1s", "timeout connect 1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
 	for i, server := range f.servers {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
 	}
