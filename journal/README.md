@@ -207,6 +207,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)
 - [A node that loses its disk twice may be put out by its own claim (no bug)](bug-put-out-by-its-own-claim.md)
 - [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
+- [One large frame broke a slow link](bug-slow-frame-broke-its-link.md)
 
 ## Words
 

@@ -24,8 +24,8 @@ A node whose link is too slow for the load misses decisions, and copies them lat
 
 **Still open.** Under a lasting overload the calls that are served wait in those queues, so they are not prompt. Small messages have no window, and hold calls back only
 from 128 KiB in flight, which is too late on a link of 5 Mbit/s. A lower mark would also be reached when it is the processor that is behind, and we have not measured that.
-A link is given up after a second without an echo, and only whole frames are echoed. At 2 Mbit/s, four copies of the largest value take longer than that to leave a node, so
-every try of that one proposal breaks its links (`TestKnownIssueOneLargeValueTakesAVerySlowLinkDown`; 3 Mbit/s is enough). A simulated run with 0.8 Mbit/s for each machine showed it first: sound nodes were
-taken for unreachable, and one had not caught up after five minutes. The simulator now gives each connection a speed of its own, which is kinder than a shared card, so it no longer meets this case.
-To wait longer for an echo would make every cut slower to notice. The cure is to echo the parts of a frame, which changes the protocol.
+At 2 Mbit/s, four copies of the largest value take most of a call's time to leave a node, so no try of that one proposal ends
+(`TestKnownIssueOneLargeValueFillsAVerySlowLink`). The links [no longer break](bug-slow-frame-broke-its-link.md), but each try rewrites the record, and a catch-up copies it each time.
+A simulated run with 0.8 Mbit/s for each machine showed it first. The simulator now gives each connection a speed of its own, which is kinder than a shared card.
+It still meets the case: of 200 seeds that were all given such links and values, one had not caught up after a minute.
 An overload of the processor is [as it was](admission.md#twice-capacity-with-tls).

@@ -53,8 +53,8 @@ func TestKnownIssueSmallValuesOverloadAVerySlowLink(t *testing.T) {
 	known.Issue(t, collapse)
 }
 
-// Four copies of the value take a second to leave its home, and no echo can come before a whole one has arrived.
-func TestKnownIssueOneLargeValueTakesAVerySlowLinkDown(t *testing.T) {
+// Four copies of the value take most of a call's time to leave its home, and each try queues behind the last.
+func TestKnownIssueOneLargeValueFillsAVerySlowLink(t *testing.T) {
 	var stuck error
 	onWires(t, 5, 1, func(t *testing.T, w *wired) {
 		const seconds = 20

@@ -173,3 +173,16 @@ func TestACatchUpLeavesASourceWhoseLinkIsSlow(t *testing.T) {
 		}, 7*time.Second)
 	})
 }
+
+// Four copies of the value take over a second to leave its home, and no echo can come before a whole one has arrived.
+func TestALinkIsNotTakenForDeadWhileALargeValueCrossesIt(t *testing.T) {
+	for _, at := range [][]int{{0}, {0, 1, 2, 3, 4}} { // from one node, and in both directions
+		onWires(t, 5, 20, func(t *testing.T, w *wired) {
+			w.limit(3 * mbit / 2)
+			got := w.offer(2, 20*time.Second, at, values(largest))()
+			if dropouts := w.dropouts.Load(); dropouts > 0 {
+				t.Errorf("%d links were taken for dead; of the calls at %v, %v", dropouts, at, got)
+			}
+		})
+	}
+}

@@ -155,12 +155,15 @@ type stamps struct {
 	// Echo is the latest Sent that the sender received, and Held how long ago it did.
 	Echo instant
 	Held time.Duration
+	// Receiving says that part of a frame has arrived since the sender's last beat. It can be echoed only once it is whole.
+	Receiving bool
 }
 
 func (s stamps) asks() bool { return s.Sent != 0 }
 
 // pulse is one connection's heartbeat. Only the echo of a newer timestamp shows that the other end is alive: that
-// takes a frame out and a frame back, so a cut in either direction stops it.
+// takes a frame out and a frame back, so a cut in either direction stops it. On a slow link one frame can take longer
+// than that may, so no beat is missed while a frame is seen to be arriving at either end.
 type pulse struct {
 	asked  instant // our latest Sent
 	proven instant // the latest of ours that was echoed
@@ -169,16 +172,17 @@ type pulse struct {
 	theirs  instant // their latest Sent
 	arrived instant // when it came
 	owes    bool    // it has not been echoed yet
+	partial bool    // part of a later frame has come, and they have not been told
 
 	heardUpTo instant // all that they sent before this, by our clock, has arrived
 }
 
 func (p *pulse) send(now instant, ask bool) stamps {
-	s := stamps{Echo: p.theirs, Held: time.Duration(now - p.arrived)}
+	s := stamps{Echo: p.theirs, Held: time.Duration(now - p.arrived), Receiving: p.partial}
 	if ask {
 		s.Sent, p.asked = now, now
 	}
-	p.owes = false
+	p.owes, p.partial = false, false
 	return s
 }
 
@@ -186,6 +190,9 @@ func (p *pulse) send(now instant, ask bool) stamps {
 func (p *pulse) receive(s stamps, now instant) (advances bool) {
 	if s.asks() {
 		p.theirs, p.arrived, p.owes = s.Sent, now, true
+	}
+	if s.Receiving {
+		p.missed = 0
 	}
 	if s.Echo != 0 && s.Echo <= p.asked {
 		p.heardUpTo = s.Echo + instant(s.Held)

@@ -14,7 +14,7 @@ import (
 //
 //	4  CRC-32C of all that follows
 //	4  length of the body
-//	25 stamps: Sent, Echo, Held, Probe
+//	25 stamps: Sent, Echo, Held, and a byte for Probe (1) and Receiving (2)
 //	   body: messages, each behind its length as a varint
 const (
 	headerSize = 33
@@ -22,6 +22,9 @@ const (
 	maxFrame = 8 << 20
 	// maxKept bounds the buffers that a link holds on to between frames.
 	maxKept = 256 << 10
+
+	// The first release takes any flag for a probe, which costs it an echo.
+	probeFlag, receivingFlag = 1, 2
 )
 
 var (
@@ -62,7 +65,10 @@ func (f *frame) seal(s stamps) []byte {
 	little.PutUint64(f.bytes[16:], uint64(s.Echo))
 	little.PutUint64(f.bytes[24:], uint64(s.Held))
 	if f.bytes[32] = 0; s.Probe {
-		f.bytes[32] = 1
+		f.bytes[32] = probeFlag
+	}
+	if s.Receiving {
+		f.bytes[32] |= receivingFlag
 	}
 	little.PutUint32(f.bytes, crc32.Checksum(f.bytes[4:], castagnoli))
 	return f.bytes
@@ -128,7 +134,8 @@ func (f *received) decode(b []byte) error {
 	}
 	f.stamps = stamps{
 		Sent: instant(little.Uint64(b[8:])), Echo: instant(little.Uint64(b[16:])),
-		Held: time.Duration(little.Uint64(b[24:])), Probe: b[32] != 0,
+		Held:  time.Duration(little.Uint64(b[24:])),
+		Probe: b[32]&probeFlag != 0, Receiving: b[32]&receivingFlag != 0,
 	}
 	f.messages = f.messages[:0]
 	for b = b[headerSize:]; len(b) > 0; {

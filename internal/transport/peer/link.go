@@ -195,9 +195,13 @@ func (l *link) heard(c *conn, s stamps) {
 func (l *link) beat() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if c := l.conn; c != nil && l.lane == Bulk && c.frames.total.Load() > c.counted {
-		// The echo may be behind many pages. The Urgent lane notices a cut in one direction.
-		c.pulse.missed, c.counted = 0, c.frames.total.Load()
+	if c := l.conn; c != nil && c.frames.total.Load() > c.counted {
+		c.counted, c.pulse.partial = c.frames.total.Load(), l.lane == Urgent && c.frames.partial.Load()
+		// The echo may be behind that frame, or behind many pages. If it is only the way there that is cut,
+		// the other end's window soon stops its large frames.
+		if c.pulse.partial || l.lane == Bulk {
+			c.pulse.missed = 0
+		}
 	}
 	if l.conn != nil && l.conn.pulse.beat() > maxMissedBeats[l.lane] {
 		// A fresh connection is free of the back-off that TCP builds up in a cut.
@@ -209,7 +213,7 @@ func (l *link) beat() {
 		if l.steady.Load() || l.lane == Urgent && l.remote.state() == down {
 			l.dial()
 		}
-	case l.steady.Load() || l.conn.pulse.owes:
+	case l.steady.Load() || l.conn.pulse.owes || l.conn.pulse.partial:
 		l.write()
 	}
 }

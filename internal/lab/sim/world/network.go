@@ -150,6 +150,9 @@ type conn struct {
 	reader, writer signal
 }
 
+// longestSegment lets a large write arrive bit by bit over a slow link.
+const longestSegment = 8 << 10
+
 func (c *conn) Write(b []byte) (int, error) {
 	for {
 		stuck := len(c.unsent) > 0 || len(c.peer.inbox) > 0 && !c.peer.inbox[0].arrives.After(time.Now())
@@ -168,6 +171,9 @@ func (c *conn) Write(b []byte) (int, error) {
 			data := slices.Clone(b)
 			if loss := c.world.link(c.process.machine, c.peer.process.machine).Loss; loss > 0 && len(b) > 0 && c.world.random.Float64() < loss {
 				data[c.world.random.IntN(len(b))] ^= 1 << c.world.random.IntN(8) // a bad link also garbles what TCP's checksum misses
+			}
+			for ; c.world.setup.Bandwidth > 0 && len(data) > longestSegment; data = data[longestSegment:] {
+				c.send(segment{data: data[:longestSegment]})
 			}
 			c.send(segment{data: data})
 			return len(b), nil
