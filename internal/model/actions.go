@@ -224,12 +224,26 @@ func (n *node) offerCopying(offer offer) {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
 		}
 		if n.group.AcceptLoss && !n.group.WrongData {
-			offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
+			n.offerAcceptLoss(offer)
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.group.Repairs > 0:
 		offer("repair from the others", repairs, pullAll)
+	}
+}
+
+// offerAcceptLoss lets the operator do without any seat. But a new holder may have nothing of its own to stand in for
+// a disk that is left out, so during a move the operator names only a minority. To name more would be a real loss.
+func (n *node) offerAcceptLoss(offer offer) {
+	if !n.group.namesMinority() || n.calm {
+		offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
+		return
+	}
+	for named := range nodeSet(1 << n.group.Replicas) {
+		if seats := paxos.Seats(named); seats.Len() == n.group.Replicas/2 {
+			offer(fmt.Sprintf("%s, without the seats of %v", acceptLoss, named), words, func(*check.Env) { n.replica.AcceptLoss(seats, seats) })
+		}
 	}
 }
 
@@ -253,7 +267,8 @@ func (n *node) offerCrashes(offer offer) {
 	g := n.group
 	if g.Crashes > 0 {
 		crash("crash and restart", crashes, replica.Current, n.settled)
-		if g.Move && n.id != 0 && !n.settled {
+		// A map that drops the old holder before the new one votes is a lost disk, which an accepted loss would show.
+		if g.Move && n.id != 0 && !n.settled && !g.AcceptLoss {
 			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
 		}
 		if g.Move && n.id == 0 && !n.returned {
@@ -263,7 +278,9 @@ func (n *node) offerCrashes(offer offer) {
 					n.restart(replica.Current)
 				})
 			}
-			giveBack("restart with a map that gives the seat back", true)
+			if !g.AcceptLoss {
+				giveBack("restart with a map that gives the seat back", true)
+			}
 			giveBack("restart with a map that calls the change off", false)
 		}
 	}

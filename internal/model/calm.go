@@ -39,7 +39,7 @@ var fairness = []string{
 		"within %v every request there has its answer, every member votes, and a proposal is told the decision", patience),
 	fmt.Sprintf("fairness: messages and flushes then take at most %v, under one random and one equal series of delays; "+
 		"a timer that a replica asked for fires after %v to %v; one that does not vote pulls every %v; "+
-		"a new holder that votes probes once; a link that is down is noticed after %v",
+		"a new holder that votes probes once, as does an old one if two seats move; a link that is down is noticed after %v",
 		slowest, firstBackOff, 2*maxBackOff, pullInterval, unreachableAfter),
 }
 
@@ -94,14 +94,21 @@ func (c *calm) play(g *group) *check.Violation {
 	if !g.owesProgress(c.nodes) {
 		return nil
 	}
+	expected := c.connected // the newest map no longer names a new holder that has lost its seat
+	for _, n := range c.nodes {
+		if n.replica.Retired() {
+			expected &^= 1 << n.id
+		}
+	}
 	for _, n := range c.nodes {
 		n.calm, n.connected = true, c.connected
 		n.replica.SetUnreachable(0)
-		n.replica.SetHeirs(g.heirs(c.connected))
+		n.replica.SetHeirs(g.heirs(expected))
 		c.want(n, noticeCut, func() time.Duration { return unreachableAfter })
 		c.plan(n)
-		if n.replica.Voting() && n.replica.Header().Term > 0 {
-			// Every node probes a seat until it has answered. Only this needs it: the others may not have heard of a new holder.
+		if n.replica.Voting() && (n.replica.Header().Term > 0 || g.Crossing && slices.ContainsFunc(c.nodes, n.isSucceededIn)) {
+			// Every node probes a seat until it has answered. Only these need it: the others may not have heard of a new
+			// holder, and an old one may reach only another old one, which answers nothing but pulls.
 			c.want(n, greet, func() time.Duration { return pullInterval })
 		}
 	}
@@ -121,12 +128,12 @@ func (c *calm) play(g *group) *check.Violation {
 	return nil
 }
 
-// disconnected returns the seats whose holders take no part in the calm.
+// disconnected returns the seats that are copied from a node that takes no part in the calm. As in
+// a server, that is the former holder in the seat that an heir has claimed.
 func (n *node) disconnected() (seats paxos.Seats) {
-	epoch := n.replica.Header().Epoch
-	for seat, incarnation := range epoch[:epoch.Size()] {
-		if !n.connected.has(int(incarnation.Holder) - 1) {
-			seats = seats.With(paxos.Seat(seat))
+	for seat := range paxos.Seat(n.group.Replicas) {
+		if !n.connected.has(int(n.replica.Holder(seat)) - 1) {
+			seats = seats.With(seat)
 		}
 	}
 	return seats

@@ -16,6 +16,9 @@ func (g *group) owesProgress(connected []*node) bool {
 	if g.Move && !g.Forming && g.DiskLosses == 0 && len(connected) == g.nodes() && !slices.ContainsFunc(connected, func(n *node) bool { return n.isOrphan(connected) }) {
 		return true // with every machine up and every disk whole, a change of members must end
 	}
+	if g.Crossing && !slices.ContainsFunc(connected, func(n *node) bool { return n.knowsAnotherOf(connected) }) {
+		return false // two new holders that have not heard of each other are not yet a group
+	}
 	voters, intact, seats := 0, 0, paxos.Seats(0)
 	for _, n := range connected {
 		header := n.replica.Header()
@@ -40,6 +43,13 @@ func (g *group) owesProgress(connected []*node) bool {
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.
 	return voters >= paxos.Majority(g.Replicas) || intact > paxos.Majority(g.Replicas) && seats.Len() == g.Replicas
+}
+
+// knowsAnotherOf reports whether n copies a seat from any of the given nodes.
+func (n *node) knowsAnotherOf(nodes []*node) bool {
+	return slices.ContainsFunc(nodes, func(other *node) bool {
+		return other != n && n.replica.Holder(other.replica.Header().Seat) == nodeID(other.id)
+	})
 }
 
 // givesWayTo reports whether other is to take n's seat, or knows that n's incarnation has ended.
@@ -73,7 +83,11 @@ func (n *node) isOrphan(all []*node) bool {
 // isLeftBehind reports whether n's seat has passed on, and too few of the holders that it knows are connected to make
 // a majority. It may never hear of its successor, and its node refuses every request for lack of links.
 func (n *node) isLeftBehind(connected []*node) bool {
-	return n.disconnected().Len() > n.group.Replicas/2 && slices.ContainsFunc(connected, n.isSucceededIn)
+	away := n.disconnected()
+	if own := n.replica.Header(); own.Epoch[own.Seat].Holder == nodeID(n.id) {
+		away &^= paxos.Seats(0).With(own.Seat) // a former holder is no part of a majority
+	}
+	return away.Len() > n.group.Replicas/2 && slices.ContainsFunc(connected, n.isSucceededIn)
 }
 
 // inheritance returns the standing in which n will count for a seat that it has claimed: that of what it has

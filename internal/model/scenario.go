@@ -257,6 +257,9 @@ func (s *Scenario) mostCutOff() int {
 	return s.Replicas / 2
 }
 
+// namesMinority reports whether an operator who accepts a loss does without a minority of the seats at most.
+func (s *Scenario) namesMinority() bool { return s.AcceptLoss && s.Move && !s.InReach }
+
 // setsAside reports whether the second node's disk may be away for a time. Only the first node's can then be lost.
 func (s *Scenario) setsAside() bool { return s.Salvage || s.WrongData }
 

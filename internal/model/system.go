@@ -20,6 +20,7 @@ const (
 	unnoticed  = "unnoticed rollbacks"
 	cutOff     = "replicas cut off"
 	setAside   = "disks set aside"
+	words      = "accepted losses"
 	repairs    = "repairs"
 	readErrors = "read errors"
 )
@@ -96,6 +97,9 @@ func (s *Scenario) budgets() map[string]int {
 	}
 	if s.setsAside() {
 		budgets[setAside] = 1
+	}
+	if s.namesMinority() {
+		budgets[words] = 2 // each new word makes a claim, so there must be a limit
 	}
 	if s.Each {
 		delete(budgets, retries)
