@@ -295,6 +295,10 @@ func (g *group) stopFetching() {
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(out *OutputBatch, m *replica.Message) {
+	if g.word != nil && m.Pull.Boot == g.word.boot {
+		g.takeBypassed(out, m)
+		return
+	}
 	if !g.replica.Copies(m.Seat) {
 		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
 		// not start a fetch, which would never end: no pull goes there now.

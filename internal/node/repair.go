@@ -105,6 +105,7 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 		if g.enter() {
 			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
+			g.pullBypassed(out, now)
 			g.leave(out)
 		}
 	}

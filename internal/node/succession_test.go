@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -157,4 +160,33 @@ func TestANewHoldersTrustIsNoWordForTheOldOne(t *testing.T) {
 	c.start(0, 2, 3)
 	c.refuses(2, read("fresh"), "--also n0")
 	c.staysStopped(2)
+}
+
+// The newcomer is gone, and the other two disks are lost. Only n0 has the decisions, and it has lost its seat.
+func TestALossThatDoesWithoutANewcomerKeepsWhatTheOldHolderHas(t *testing.T) {
+	const more = 3000 // than a page holds
+	c := stopAfterTheClaim(t)
+	c.ready(1, 2)
+	c.stop(0, 1, 2)
+	records := map[string]paxos.Record{}
+	for i := range more {
+		slot := fmt.Sprint("more", i)
+		records[slot] = paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "first", Value: slot}}
+	}
+	c.plant(0, records)
+	c.setDisk(1, vfs.NewCrashableMem())
+	c.setDisk(2, vfs.NewCrashableMem())
+	c.start(0, 1, 2)
+	for _, m := range c.members[1:3] {
+		c.eventually(func() error {
+			if !m.Reaches(1) || !slices.Equal(m.Replicas().Status().OutOfReach, []string{"n3"}) {
+				return errors.New("an empty disk has not heard of the newcomer")
+			}
+			return nil
+		})
+		m.Replicas().AcceptLoss([]string{"n3"})
+	}
+	c.ready(1, 2)
+	c.challenge(2, "s", 20)
+	c.challenge(1, "more", more)
 }

@@ -329,6 +329,9 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case g.word != nil:
+		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.sources[0]) +
+			", which held a seat before and may have the last copy of a decision. If that node is gone, stop it and accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
@@ -401,7 +404,7 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 				formers = formers.With(seat)
 			}
 		}
-		g.replica.AcceptLoss(named, formers)
+		g.acceptLoss(named, formers)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)

@@ -14,6 +14,7 @@ import (
 //   - no copy counts until its source has read its own damaged files;
 //   - an heir in reach must claim its seat first, since nobody copies from it before that;
 //   - an heir's copy does not count until it has copied the former holder, unless that is out of its reach and was named;
+//   - nor does it count while the heir has not heard of a former holder that this replica knows of;
 //   - a seat is left out only if the operator named its holder, and it is gone (catchup.go).
 
 // acceptedLoss is an operator's word, from when it is given until the replica votes.
@@ -102,6 +103,15 @@ func (r *Replica) isCalledToClaim() bool {
 func (r *Replica) lacksFormer() bool {
 	missing, gone := r.Missing()
 	return r.holdsSeat() && (missing &^ gone).Has(r.header.Seat)
+}
+
+// doubtHeir has an accepted loss copy a seat's heir again, if that was copied when less was known of the former holders.
+// An heir that has not heard of the last one lacks its records, and cannot say so.
+func (r *Replica) doubtHeir(seat paxos.Seat, known *Succession) {
+	if s := &r.sources[seat]; r.loss.given && s.heir && s.copied && seat != r.header.Seat {
+		last := r.header.Succession.predecessor(seat, s.passed).Holder
+		s.unsalvaged = s.unsalvaged || last != 0 && last != known.predecessor(seat, s.passed).Holder
+	}
 }
 
 // Salvage merges records that were read from damaged files. Like a page from a

@@ -135,6 +135,7 @@ func (r *Replica) compareFormer(theirs *Succession) {
 	s, was := &r.header.Succession, r.header.Succession
 	for seat := range s.Former {
 		s.Former[seat], s.Earlier[seat] = lastTwoTerms(was.Former[seat], was.Earlier[seat], theirs.Former[seat], theirs.Earlier[seat])
+		r.doubtHeir(paxos.Seat(seat), &was)
 	}
 	if own := r.header.Seat; s.Predecessor(own) != was.Predecessor(own) {
 		r.sources[own] = source{} // it was the wrong node's copy
