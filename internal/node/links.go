@@ -31,6 +31,9 @@ func queues(l peer.Load) bool {
 	return l.Large >= 0.5 && l.Delay > queueDelay || l.Small >= 0.5 && l.Delay > Patience/2
 }
 
+// inUse takes in links that may have a queue. With less than a quarter of a window in flight, an echo need not be prompt.
+func inUse(l peer.Load) bool { return full(l) || queues(l) || l.Large >= 0.25 && l.Delay > queueDelay }
+
 // crowded is for links that small messages alone have filled. That takes very slow ones.
 func crowded(l peer.Load) bool { return l.Small >= 1 && l.Delay > queueDelay }
 
@@ -75,8 +78,11 @@ func (c *call) hasRoom() bool {
 }
 
 // behindSlowLink reports whether the call's value would queue on its way to a node that the group can do without.
+//
+// The other links must be clearly free. If it is this node's own card that is full, they fill and empty by turns, and
+// the call would end up at this node's replica, whose round sends the value through that card eight times and not once.
 func (c *call) behindSlowLink(id uint32) bool {
-	return c.req.large() && queues(c.node.links.Load(id)) && !c.node.majorityNeeds(c.route.Group, queues)
+	return c.req.large() && queues(c.node.links.Load(id)) && !c.node.majorityNeeds(c.route.Group, inUse)
 }
 
 // waitsForLinks reports whether full links are enough to explain why a node has not answered the call.

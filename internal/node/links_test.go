@@ -69,7 +69,7 @@ func TestAtTwiceCapacityHalfIsShedAndTheRestIsAnswered(t *testing.T) {
 				t.Errorf("%v away, at twice a capacity of %d a second: %v", distance, most, got)
 			}
 			w.offer(most/2, time.Second, w.all(), values(size))()
-			if got := w.offer(most/2, time.Second, w.all(), values(size))(); got.shed+got.failed > 0 || got.longestAnswer > 6*distance+node.Patience/2 {
+			if got := w.offer(most/2, time.Second, w.all(), w.inTurn(size))(); got.shed+got.failed > 0 || got.longestAnswer > 6*distance+175*time.Millisecond {
 				t.Errorf("%v away, a second after the overload: %v", distance, got)
 			}
 		})

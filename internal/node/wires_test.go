@@ -236,3 +236,17 @@ func values(size int) func(int) node.Request {
 	prefix, value := fmt.Sprintf("%08x/", rand.Uint32()), string(make([]byte, size))
 	return func(i int) node.Request { return propose(fmt.Sprint(prefix, i), "key", value) }
 }
+
+// inTurn is like values, for slots whose homes take turns. Slots at random now and then give one home several rounds in
+// a row, which at half the capacity takes over a quarter of a second in one second of fifteen.
+func (w *wired) inTurn(size int) func(int) node.Request {
+	proposal, nodes := values(size), w.layout.Nodes
+	return func(i int) node.Request {
+		for try := i << 16; ; try++ {
+			req := proposal(try)
+			if route := w.layout.Locate(req.Slot); w.layout.Groups[route.Group][route.Order[0]].Node == nodes[(i+i/len(nodes))%len(nodes)].ID {
+				return req
+			}
+		}
+	}
+}
