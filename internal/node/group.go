@@ -264,7 +264,7 @@ func (g *group) answer(out *OutputBatch, answer replica.Answer) {
 	delete(g.asks, answer.Request)
 	outcome, value := answer.Outcome, answer.Decision.Value
 	if outcome == replica.Won || outcome == replica.Lost && a.proposal.Value == value {
-		outcome, value = g.node.reconsider(a.proposal, answer.Decision)
+		outcome, value = g.node.reconsider(outcome, a.proposal, answer.Decision)
 	}
 	out.Answer(a.asker, outcome, value)
 	g.closeIfDone(out, a.slot)

@@ -31,9 +31,9 @@ const (
 
 // reconsider returns the outcome and value of the answer to a proposal whose value was decided, under its key or another.
 // The value of a refusal is its reason.
-func (n *Node) reconsider(asked, decided paxos.Proposal) (replica.Outcome, string) {
+func (n *Node) reconsider(outcome replica.Outcome, asked, decided paxos.Proposal) (replica.Outcome, string) {
 	plain := access.IsPlain(decided.At)
-	if asked.Key == decided.Key {
+	if outcome == replica.Won {
 		if n.cfg.Guard == nil || !plain || access.IsPlain(asked.At) { // with TLS, only an import has the mark
 			return replica.Won, decided.Value
 		}
