@@ -66,5 +66,5 @@ func TestKnownIssueOneLargeValueFillsAVerySlowLink(t *testing.T) {
 			stuck = fmt.Errorf("of the tries of one proposal, %v; of the small calls, %v; %d links taken for dead", large, small, w.dropouts.Load())
 		}
 	})
-	known.Issue(t, stuck)
+	known.Race(t, stuck)
 }
