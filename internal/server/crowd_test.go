@@ -159,28 +159,23 @@ func TestAFullQueueDisplacesTheHellosOfItsLongestLine(t *testing.T) {
 }
 
 func TestCallsMakeWayOnlyForACrowdOfTheirOwnAddressAndOnlyWhileNothingIsOwed(t *testing.T) {
-	const s = time.Second
 	for name, c := range map[string]struct {
 		dials             int
 		from              string
-		pause, since      time.Duration
+		since             time.Duration
 		newMajority, want bool
 	}{
-		"a new majority":       {1000, "", 0, 0, true, true},
-		"after a freeze":       {1000, "", 8 * s, 3 * s, false, true},
-		"an old majority":      {1000, "", 0, 0, false, false},
-		"after a hiccup":       {1000, "", s, 0, false, false},
-		"long after a freeze":  {1000, "", 8 * s, 4500 * time.Millisecond, false, false},
-		"another host's crowd": {1000, "10.0.0.2", 8 * s, 0, true, false},
-		"no crowd":             {crowdSize / 2, "", 8 * s, 0, true, false},
+		"a new majority":       {1000, "", 0, true, true},
+		"an old majority":      {1000, "", 0, false, false},
+		"another host's crowd": {1000, "10.0.0.2", 0, true, false},
+		"no crowd":             {crowdSize / 2, "", 0, true, false},
+		"a crowd that is late": {3000, "", 2 * time.Second, true, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			set, woken := oneCore(newConnSet(slog.New(slog.DiscardHandler)), 0), time.Now().Add(c.pause)
-			go set.handshakes.watchForPauses(t.Context(), func(d time.Duration) <-chan time.Time { return time.After(max(d, time.Until(woken))) })
-			time.Sleep(c.pause + c.since)
-			pool := (&crowd{dials: c.dials, accepted: true, set: set}).arrive()
+			pool := (&crowd{dials: c.dials, accepted: true}).arrive()
+			time.Sleep(c.since)
 			synctest.Wait()
-			if got := set.add(dialledFrom{address: c.from}).mustMakeWay(func() bool { return c.newMajority }); got != c.want {
+			if got := pool.set.add(dialledFrom{address: c.from}).mustMakeWay(func() bool { return c.newMajority }); got != c.want {
 				t.Errorf("%s: a call makes way: %v", name, got)
 			}
 			<-pool.gone

@@ -177,12 +177,12 @@ func (q *handshakeQueue) next() *hello {
 	return h
 }
 
-// crowded reports whether a crowd from an address waits.
+// crowded reports whether a crowd from an address waits, and can still be in time.
 func (q *handshakeQueue) crowded(address netip.Addr) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	l := q.lines[address]
-	return l != nil && l.waiting() >= crowdSize*q.workers
+	return l != nil && l.fresh.Len() >= crowdSize*q.workers
 }
 
 // awaitFewer returns once fewer than n hellos wait, or hold is false when one has left.
