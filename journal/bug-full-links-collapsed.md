@@ -17,12 +17,13 @@ What else was tried, on a simulated clock, at twice the capacity of 100 Mbit/s:
 **Tests.** `TestFullLinksDoNotCollapseTheCluster` has the case, on real processes. `internal/node/links_test.go` has its variants on a simulated clock: groups of three,
 one node for all callers, reads, one slow link, long links, and recovery.
 
-Two of them failed by chance at first:
+Three of them failed by chance at first:
 
 - With all callers at one node, about one run in fifty. Its links filled by turns, so it took one for slow and ran the round itself, which costs its card eight copies and not one.
   It now passes over a link only if a majority's are clearly free. The test is unchanged, and its worst of 130 runs has 68 answers where it wants 56.
 - The check of a second after an overload, in one run of twenty. That was the test's fault: its slots were drawn at random, and they miss its 256 ms as often with no overload
   before. Their homes now take turns, which takes 80 ms off the usual longest wait, and the limit is lower by 75 ms.
+- `TestALinkIsNotTakenForDeadWhileALargeValueCrossesIt`, in one run of forty. A frame's progress was counted in steps of 16 KiB, too coarse for a shared card. Every read now counts, and 414 runs passed.
 
 **Cost.** A large message costs a checksum and an entry in a map, and every 16 KiB of them an echo. An idle link starts at 64 KiB for each round trip and doubles,
 so a burst of large values over a long link takes a few round trips more. A route that becomes longer while its connection lasts is taken for a full link for a second, and

@@ -119,11 +119,13 @@ func (r *frameReader) next() (*received, error) {
 	r.bytes = slices.Grow(r.bytes[:0], size)[:size]
 	r.partial.Store(true)
 	defer r.partial.Store(false)
-	for part := range slices.Chunk(r.bytes, echoEvery) {
-		if _, err := io.ReadFull(r.in, part); err != nil {
+	for rest := r.bytes; len(rest) > 0; {
+		n, err := io.ReadAtLeast(r.in, rest, 1)
+		if err != nil {
 			return nil, err
 		}
-		r.total.Add(int64(len(part)))
+		r.total.Add(int64(n))
+		rest = rest[n:]
 	}
 	return &r.last, r.last.decode(r.bytes)
 }
