@@ -1,17 +1,24 @@
 package node
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // A replica reaches a seat's old holder only by way of the new one. If an accepted loss does without the new one, the
 // old one would be bypassed, though it is up and may hold the last copy of a decision. So its records are salvaged
 // first, and the replica is given the operator's word only then. Like any salvage, that adds records and proves nothing.
+//
+// The same goes for a newcomer that was removed. Every disk that knew of its claim may be lost, and the map only says
+// that it may have made one. So each such node in reach is copied, unless it says that it runs no replica of the group.
+
+const topicRuns = "runs"
 
 // heldWord is an accepted loss that waits for such copies.
 type heldWord struct {
@@ -36,18 +43,15 @@ func (g *group) acceptLoss(named, formers paxos.Seats) {
 	}
 }
 
-// bypassed returns the earlier holders of some seats that are in reach and still run their replicas.
+// bypassed returns the nodes in reach that may have held a seat before: the old holders of some seats, and removed newcomers.
 func (g *group) bypassed(seats paxos.Seats) (nodes []uint32) {
-	layout, succession := g.node.Map(), g.replica.Header().Succession
+	layout := g.node.Map()
 	for i, mapped := range layout.Groups[g.id] {
 		seat := paxos.Seat(i)
-		if !seats.Has(seat) {
-			continue
-		}
-		for _, node := range []uint32{mapped.Incumbent().Node, succession.Former[seat].Holder, succession.Earlier[seat].Holder} {
-			runs := node == mapped.Incumbent().Node || layout.Lingers(g.id, seat, node)
-			if runs && node != g.node.id && node != g.replica.Holder(seat) && g.node.reaches(node) && !slices.Contains(nodes, node) {
-				nodes = append(nodes, node)
+		for _, n := range layout.Nodes {
+			held := seats.Has(seat) && n.ID == mapped.Incumbent().Node || n.Leaving && layout.Lingers(g.id, seat, n.ID)
+			if held && n.ID != g.node.id && n.ID != g.replica.Holder(seat) && g.node.reaches(n.ID) && !slices.Contains(nodes, n.ID) {
+				nodes = append(nodes, n.ID)
 			}
 		}
 	}
@@ -65,6 +69,9 @@ func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 	}
 	if !w.asked.IsZero() && (now.Sub(w.asked) < pullTimeout || g.node.links.Underway(w.sources[0], w.asked, pullTimeout)) {
 		return
+	}
+	if !w.asked.IsZero() || w.after == "" {
+		go g.skipIfIdle(w, w.sources[0])
 	}
 	header := g.replica.Header()
 	w.asked = now
@@ -84,15 +91,51 @@ func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 	g.host.flusher.backlog.Add(int64(len(m.Page.Entries)) * writeOverhead)
 	switch w.after = m.Page.Next; {
 	case !m.Page.End:
-	case m.Page.Unsalvaged:
-		return // it is asked again after pullTimeout
-	case len(w.sources) > 1:
-		w.sources, w.after = w.sources[1:], ""
-	default:
+		w.asked = time.Time{}
+		g.pullBypassed(out, time.Now())
+	case !m.Page.Unsalvaged: // otherwise it is asked again after pullTimeout
+		g.nextBypassed(out)
+	}
+}
+
+// nextBypassed goes on to the next source. After the last it gives the replica the word.
+func (g *group) nextBypassed(out *OutputBatch) {
+	w := g.word
+	if len(w.sources) == 1 {
 		g.word = nil
 		g.replica.AcceptLoss(w.named, w.formers)
 		return
 	}
-	w.asked = time.Time{}
+	w.sources, w.after, w.asked = w.sources[1:], "", time.Time{}
 	g.pullBypassed(out, time.Now())
+}
+
+// skipIfIdle does without a source that runs no replica of the group, and so would never answer a pull.
+func (g *group) skipIfIdle(w *heldWord, source uint32) {
+	question := wire.AppendUint(wire.AppendUint(nil, uint64(g.id)), uint64(g.node.Map().Version))
+	answer, err := g.node.rpc.ask(g.node.ctx, source, topicRuns, question)
+	if r := wire.NewReader(answer); err != nil || r.Bool() || r.Finish() != nil {
+		return
+	}
+	out := g.node.outbox.Begin()
+	defer out.End()
+	if g.enter() {
+		if g.word == w && w.sources[0] == source {
+			g.nextBypassed(out)
+		}
+		g.leave(out)
+	}
+}
+
+// answerRuns tells whether this node runs a replica of a group, or is about to. That takes its store, and a map no older than the asker's.
+func (n *Node) answerRuns(question []byte) ([]byte, error) {
+	r := wire.NewReader(question)
+	group, version := r.Uint32(), r.Uint32()
+	h, layout := n.replicas.host.Load(), n.Map()
+	if r.Finish() != nil || h == nil || layout.Version < version || int(group) >= len(layout.Groups) {
+		return nil, errors.New("it cannot tell yet")
+	}
+	running := h.group(group) != nil // looked at first, since its last flush may hold a claim
+	_, wanted := h.seating(layout, group)
+	return wire.AppendBool(nil, running || wanted), nil
 }

@@ -43,8 +43,8 @@ func (c *cluster) list(at int, prefix string) map[string]paxos.Proposal {
 // plant writes records on a stopped node's disk, as if it had voted so.
 func (c *cluster) plant(i int, records map[string]paxos.Record) {
 	c.t.Helper()
-	m, self := c.members[i], c.layout.Nodes[i]
-	s, err := store.Open(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: self.ID, NodeName: self.Name, FS: m.fs, CounterDir: m.counterDir})
+	m := c.members[i]
+	s, err := store.Open(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: uint32(i + 1), NodeName: fmt.Sprint("n", i), FS: m.fs, CounterDir: m.counterDir})
 	if err != nil {
 		c.t.Fatal(err)
 	}

@@ -331,7 +331,7 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; the group has just formed, and the others are joining it"
 	case g.word != nil:
 		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.sources[0]) +
-			", which held a seat before and may have the last copy of a decision. If that node is gone, stop it and accept the loss again"
+			", which may have held a seat before, and have the last copy of a decision. If that node is gone, stop it and accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
