@@ -151,7 +151,9 @@ does not reach: salvage, a malformed message, and the report of a read error. Of
 nothing aimed at them. The 13:
 
 - Five stopped the checker itself, by a message to nobody or by a merging search whose result its verifier rejected. The
-  first is now a violation. The second is not understood; the ladder goes on past it, and finds that mutant later.
+  first is now a violation. The second is not understood; the ladder goes on past it, and finds that mutant later. Which mutant it was
+  is not on record. [A slip of that kind](choosing-the-search.md#guess-then-check) was mended later. To learn whether it was the same, we put it back
+  and searched 565 mechanical mutants of today's core, in the sixteen quickest of the first rungs. None was rejected, so we cannot say.
 - Six made a vouch, an accepted loss or an export never take effect. The [check of progress](checking-progress.md) now
   requires that they do.
 - One put two writes for a slot in a batch, and one left a replica behind for ever when a forgotten claim turned up
