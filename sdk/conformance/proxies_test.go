@@ -294,6 +294,45 @@ func TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds(t *testing.T) {
 	c.holds("silent").is(t, "Undecided")
 }
 
+func TestHAProxyDoesNotTakeAClosedConnectionForTheEndOfAnEmptyValue(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg")
+	zero := []string{"content-length", "0"}
+	var unended []string
+	for i := range 8 {
+		slot, conn := fmt.Sprint("unended", i), c.dial(t, address, "h2")
+		frames := c.beginOn(conn, slot, zero, false)
+		if i&1 != 0 {
+			time.Sleep(50 * time.Millisecond)
+		}
+		if i&2 != 0 {
+			frames.WriteGoAway(0, http2.ErrCodeNo, nil)
+		}
+		must(t, conn.(*tls.Conn).CloseWrite())
+		awaitAnswer(frames)
+		unended = append(unended, slot)
+
+		// This also leaves a connection to a node in the pool, on which the next request could go out at once.
+		inHTTP2(zero)(t, c, address, fmt.Sprint("honest", i))
+		c.holds(fmt.Sprint("honest", i)).is(t, "value", "")
+	}
+	for end := time.Now().Add(3 * time.Second); !t.Failed() && time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		for _, slot := range unended {
+			c.holds(slot).is(t, "Undecided")
+		}
+	}
+}
+
+func TestHAProxyCarriesAnEmptyValuePastANodeThatHasJustDied(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	address, _ := c.startProxy(t, "haproxy.cfg")
+	localtest.Apply(t, c.Cluster, "kill", 2)
+	for i := range 6 {
+		inHTTP2([]string{"content-length", "0"})(t, c, address, fmt.Sprint(i))
+		c.holds(fmt.Sprint(i)).is(t, "value", "")
+	}
+}
+
 func TestARequestThatFailsAtEveryNodeDoesNotShutOthersOutOfNginx(t *testing.T) {
 	c, f, address := startNginxBeforeAFront(t)
 	f.meddle(func(int, http.ResponseWriter, *http.Request) bool { panic(http.ErrAbortHandler) })
