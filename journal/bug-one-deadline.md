@@ -17,12 +17,14 @@ Two cases differ, each in favour of promise 4:
 **Tests.** `TestACallThatHasAMajorityIsNotGivenUpBeforeTheDeadline`, `TestACallWaitsForAPlaceWhileThereIsTimeForItsRound`,
 `TestARequestsDeadlineCountsItsTimeInTheSocketAndInTheHandshake`, `TestTheProxysTwoSecondsBeginWhenTheRequestReachesTheMachine`.
 
-**What the fix broke at first.** Three kinds of request were taken for old, and refused early:
+**What the fix broke at first.** Four kinds of request were taken for old, and refused early:
 
 - One whose body came slowly. A node gave it 0.5 s, and the proxy refused it untried once the body had taken 1.85 s. The waits for a body no longer count
   (`TestASlowUploadLeavesItsCallTheWholeDeadline`).
 - The first on a connection without TCP timestamps that began with a SYN cookie. Linux gives its round trip as 71 minutes (`TestARoundTripThatWasNeverMeasuredIsZero`).
 - The first on a connection that had lain in a pool since a slow handshake, as it was before the fix too (`TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake`).
+- One that was pipelined in HTTP/1.1, behind answers that its caller took slowly. It had only 0.5 s, which showed as a `503` on a busy machine. Its time now
+  begins no earlier than the end of the answer before it (`TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt`).
 
 **Cost.** One more system call for each request over HTTP. In an overload calls wait up to 0.85 s in place of 0.4 s, and in HTTP/1.1 hold their connections
 for as long. Only Linux tells the wait and the distance, and no node sees a dial that the kernel dropped, or a wait in a balancer.

@@ -64,3 +64,38 @@ func TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake(t *testing.T) 
 		}
 	}
 }
+
+// In HTTP/1.1 a request cannot begin until the caller has taken the answers to those that it sent before.
+func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer caller.Close()
+	tcp, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newConnSet(slog.New(slog.DiscardHandler)).add(socket.Wrap(tcp))
+	defer c.Close()
+	const tick, pause = 20 * time.Millisecond, 300 * time.Millisecond
+	request := &http.Request{ProtoMajor: 1}
+	caller.Write([]byte("12"))
+	c.Conn.Read(make([]byte, 1))
+	c.arrival(request)
+	time.Sleep(pause)
+
+	answered := time.Now()
+	(&servedConn{Conn: c, base: c}).Write([]byte("the first answer"))
+	if early := answered.Sub(c.arrival(request)); early > socket.Inspect(c.Conn).RoundTrip+tick {
+		t.Errorf("the second request is counted from %v before the first was answered", early)
+	}
+	if time.Sleep(pause); time.Since(c.arrival(request)) < pause-tick {
+		t.Error("a wait in the socket after that answer is not counted")
+	}
+}

@@ -78,10 +78,14 @@ func (c *conn) arrival(r *http.Request) time.Time {
 
 // inputWait returns how long ago the input that was read last reached the machine.
 func (c *conn) inputWait(version int, state socket.State) time.Duration {
-	if version == 1 { // nothing follows such a request until it is answered
-		return state.Silence
+	if version != 1 {
+		return time.Duration(c.backlog.wait.Load())
 	}
-	return time.Duration(c.backlog.wait.Load())
+	// As a rule nothing follows a request until it is answered. One that does waits for its caller to take that answer.
+	if answered := c.answered.Load(); answered != nil {
+		return min(state.Silence, time.Since(*answered))
+	}
+	return state.Silence
 }
 
 // Upload is a request's body. It times the waits for the caller, which do not count towards the deadline: a request
