@@ -23,3 +23,6 @@ the script `lost-map`. The simulator gives some new nodes such a file, and finds
 
 **Cost.** A line in the file. With a later file, a node on an empty disk passes no request on until it has reached one other node.
 A node of 0.1.0 that spreads an edited map with the right groups is still believed, as any node that lies is.
+
+**What the fix broke at first.** A node that had once waited for its map said `awaits_map` again whenever its store was closed, as on a full disk, and `accept-loss`
+then announced that it would believe its file. The flag now ends with the opening of the store that waited (`TestANodeThatHasGotItsMapDoesNotAwaitItAgainWhenItsStoreCloses`).

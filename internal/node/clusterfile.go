@@ -64,14 +64,7 @@ func (n *Node) confirm(decided *topology.Map) (bool, error) {
 }
 
 // AwaitsMap reports whether the node has found no map in its store, and has yet to start its replicas.
-func (n *Node) AwaitsMap() bool {
-	select {
-	case <-n.gossip.asking:
-		return n.replicas.host.Load() == nil
-	default:
-		return false
-	}
-}
+func (n *Node) AwaitsMap() bool { return n.gossip.awaited.Load() }
 
 // askForMapEvery paces the questions of a node to which gossip has brought no map.
 const askForMapEvery = time.Second
@@ -82,6 +75,7 @@ func (n *Node) awaitConfirmation() error {
 		return nil
 	}
 	n.log.Info("the store has no map, so this node waits for another to send it")
+	n.gossip.awaited.Store(true)
 	close(n.gossip.asking)
 	for {
 		select {

@@ -1,15 +1,19 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"regexp"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -253,4 +257,40 @@ func TestANewcomerThatNeverCameIsRemovedInTheMiddleOfAnotherChange(t *testing.T)
 		return nil
 	})
 	c.challenge(5, "s", 50)
+}
+
+func TestANodeThatHasGotItsMapDoesNotAwaitItAgainWhenItsStoreCloses(t *testing.T) {
+	c, decided := replaced(t)
+	var full atomic.Bool
+	c.beforeEachCall(3, func(op errorfs.Op) error {
+		if full.Load() && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	m := c.members[3]
+	m.file = decided
+	c.stop(1, 2)
+	c.start(3)
+	c.eventually(func() error {
+		if !m.Replicas().Status().AwaitsMap {
+			return errors.New("alone on an empty disk, it does not say that it awaits its map")
+		}
+		return nil
+	})
+	c.start(1, 2)
+	c.ready(1, 2, 3)
+
+	full.Store(true)
+	tries := 0
+	c.eventually(func() error {
+		tries++
+		if c.do(3, propose(fmt.Sprint("more", tries), "key", "value")); m.Replicas().Has(0) {
+			return errors.New("its store is open")
+		}
+		return nil
+	})
+	if m.Replicas().Status().AwaitsMap {
+		t.Error("it says that it awaits its map")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -36,6 +37,8 @@ type gossip struct {
 	// confirmed is closed once the node believes its map, and asking once it waits for that. refuted says why it never will.
 	confirmed, asking chan struct{}
 	refuted           chan error
+	// awaited is set from when it asks until that opening of the store has ended.
+	awaited atomic.Bool
 
 	mu      sync.Mutex
 	message []byte               // the present map as it is sent; made on first use

@@ -75,6 +75,7 @@ func (rs *Replicas) awaitFilter() {
 func (rs *Replicas) open() error {
 	h, err := openHost(rs.node, rs.metrics)
 	rs.host.Store(h)
+	rs.node.gossip.awaited.Store(false)
 	rs.noRoom.Store(errors.Is(err, store.ErrFull))
 	return err
 }
