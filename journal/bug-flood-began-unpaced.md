@@ -21,4 +21,4 @@ connection with TLS, the seventeenth request waits until the first has reached i
 
 **What remains.** The neighbour's p99 has not been measured again on a quiet machine, so `TestKnownIssueAFloodingTenantSlowsItsNeighbour` stays.
 A flooder that holds two identities can make its connection pass for a load balancer's, which is never slowed. Nor are frames that begin no request,
-such as pings, or requests without a credential.
+such as pings, or requests without a credential (`TestKnownIssueAFloodInHTTP2CanEvadeItsPace`).

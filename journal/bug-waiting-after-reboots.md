@@ -37,7 +37,7 @@ The wait could be shorter, though never bounded. We counted some 120 calls in tu
 and most of the rest read a table's footer and index. About 75 are Pebble's own. The simulator charges each call in full, where a kernel answers most from its cache.
 To go on within seven seconds at 100 ms a call would take a cache of our own under Pebble, and the next slower disk would miss again. None was built.
 
-**A fifth whose flushes hang** is waited for too, and so is one that `SIGTERM` has ended in that state. Once it has ended, it is c in the second row. That it stopped
+**A fifth whose flushes hang** is waited for too, and so is one that `SIGTERM` has ended in that state (`TestKnownIssueRebootedNodesWaitForAFifthWhoseDiskHangs`). Once it has ended, it is c in the second row. That it stopped
 cleanly says nothing of a and b, and a lasting counter goes back with its machine. While it still runs it could be read, but it cannot flush the others' claims, and a copy
 without that fences nothing:
 

@@ -56,3 +56,32 @@ func TestKnownIssueRebootedNodesWaitForAStoreThatIsSlowToOpen(t *testing.T) {
 	c.challenge(2, "slot/", 50)
 	known.Issue(t, broken)
 }
+
+// A fifth that cannot flush the others' claims is as good as away, and stopping it changes nothing.
+func TestKnownIssueRebootedNodesWaitForAFifthWhoseDiskHangs(t *testing.T) {
+	c := newCluster(t, 5, 4)
+	stall := c.stallable(4)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decide(0, "slot/", 50)
+	mend := stall()
+	defer mend()
+	c.stop(2, 3)
+	c.reboot(2, 3)
+	c.start(2, 3)
+	var broken error
+	for _, fifth := range []string{"runs", "has been stopped"} {
+		if fifth != "runs" {
+			c.stop(4)
+		}
+		time.Sleep(history.Settling + history.Patience)
+		if got := c.do(0, propose(fifth, "key", "value")); got.Outcome != node.Won {
+			broken = errors.Join(broken, errors.New("the fifth "+fifth+", and four sound nodes refuse: "+got.Reason))
+		}
+	}
+	for i := 2; i <= 3; i++ {
+		c.members[i].Replicas().Vouch()
+	}
+	c.challenge(2, "slot/", 50)
+	known.Issue(t, broken)
+}
