@@ -19,5 +19,5 @@ against callers that close, half-close, or send `GOAWAY`:
 `TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds`, `TestHAProxyDoesNotTakeAClosedConnectionForTheEndOfAnEmptyValue` and
 `TestHAProxyCarriesAnEmptyValuePastANodeThatHasJustDied`.
 
-**Cost.** Three more rules for each request. The file needs HAProxy 2.6 or later, lists the nodes once more, and checks each once more.
+**Cost.** Three more rules for each request. The file needs HAProxy 2.6 or later, and lists the nodes once more.
 An empty value in HTTP/2 costs a refused connection on loopback, and a second more if only one node passes its checks. It is not proposed if its caller has already closed.

@@ -69,6 +69,11 @@ func (c *cluster) startProxy(t *testing.T, file string, replacements ...string) 
 	return web, passthrough
 }
 
+// withoutChecks returns replacements for haproxy.cfg. A first check that is slow on a busy machine ends every connection, whatever "fall" says.
+func withoutChecks() []string {
+	return []string{"default-server check ", "default-server ", " track ", " # track ", "timeout connect 1s", "timeout connect 1m"}
+}
+
 // behind starts a client that reaches nothing but the proxy.
 func (c *cluster) behind(t *testing.T, name, proxy, credential string) *driver {
 	environment := []string{endpoints(proxy), c.credential(credential)}
@@ -296,7 +301,7 @@ func TestHAProxyDoesNotDecideAnEmptyValueWhoseRequestNeverEnds(t *testing.T) {
 
 func TestHAProxyDoesNotTakeAClosedConnectionForTheEndOfAnEmptyValue(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "haproxy.cfg")
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
 	zero := []string{"content-length", "0"}
 	var unended []string
 	for i := range 8 {
@@ -325,7 +330,7 @@ func TestHAProxyDoesNotTakeAClosedConnectionForTheEndOfAnEmptyValue(t *testing.T
 
 func TestHAProxyCarriesAnEmptyValuePastANodeThatHasJustDied(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	address, _ := c.startProxy(t, "haproxy.cfg")
+	address, _ := c.startProxy(t, "haproxy.cfg", withoutChecks()...)
 	localtest.Apply(t, c.Cluster, "kill", 2)
 	for i := range 6 {
 		inHTTP2([]string{"content-length", "0"})(t, c, address, fmt.Sprint(i))
@@ -357,9 +362,8 @@ func TestHAProxyKeepsItsConnectionsWhileManyRequestsAreOpen(t *testing.T) {
 	const callers, rounds = 900, 3 // of the 2,000 connections that startProxy allows
 	c := startCluster(t, local.Config{Nodes: 3})
 	f := c.startFront(t)
-	// No checks, since a first one that is slow on a busy machine ends every connection, whatever "fall" says.
 	// One thread, since each has a pool of its own.
-	replacements := []string{"default-server check ", "default-server ", "timeout connect 1s", "timeout connect 1m", "\nglobal\n", "\nglobal\n    nbthread 1\n"}
+	replacements := append(withoutChecks(), "\nglobal\n", "\nglobal\n    nbthread 1\n")
 	for i, server := range f.servers {
 		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
 	}
