@@ -8,7 +8,7 @@ That made 6,500 dials at a core that computes some 1,400 handshakes a second. No
 **Fix.** While a crowd waits and promise 4 owes nothing yet, calls on the open connections are refused at once (`server/settling.go`). The connections are then free for the next calls,
 and a balancer spreads the load again. The same outage made 1,200 dials.
 
-**Tests.** `TestCallsMakeWayOnlyForACrowdOfTheirOwnAddressAndOnlyWhileNothingIsOwed`, `TestACallThatMakesWayIsToldOnlyWhatIsKnown`, `TestAMajorityIsNewOnlyIfThereHasBeenNone`.
+**Tests.** `TestCallsMakeWayOnlyForACrowdOfTheirOwnAddressAndOnlyWhileNothingIsOwed`, `TestACallThatMakesWayIsToldOnlyWhatIsKnown`, `TestAMajorityIsNewOnlyIfThereHasBeenNone`, `TestOnlyABusyNodeLeavesACrowdOfDialsInTheKernel`.
 
 **Cost.** About a thousand calls get `503` in the first second after such an outage, which might have been answered. That also holds for a node that has just started.
 

@@ -7,9 +7,10 @@
 **Fix.** The node goes on accepting, and addresses take turns (`server/queue.go`). Once a storm has lasted a second, it lets in as many more as half of its idle time pays for.
 Sooner than that, Go's stock client is still stalled by its dials, and a surge had 28,000 late proposals.
 
-**Tests.** `TestATenantsStormKeepsNoOtherClientOutOfANodeWithTimeToSpare`, `TestAFloodOfHellosKeepsOnlyItsOwnAddressWaiting`, `TestAPoolsStormKeepsNoOtherClientOut`.
+**Tests.** `TestATenantsStormKeepsNoOtherClientOutOfANodeWithTimeToSpare`, `TestAFloodOfHellosKeepsOnlyItsOwnAddressWaiting`, `TestAPoolsStormKeepsNoOtherAcceptedClientWaiting`.
 
 **Cost.** Up to 8,192 hellos wait in each of two queues, in the node's memory and not the kernel's.
+In a storm the node still accepts nobody while 64 wait, and that can now last 10 s where it was 3: `TestKnownIssueACrowdThatIsAlreadyAcceptedShutsThePort`.
 
 **Still open.** A storm at a node that is full keeps everybody waiting, and a flood those who share its address, or everybody if it has many addresses or outruns the reading of hellos, or meets a node that is busy with calls in HTTP/1.1. Both are known issues.
 The first goes if no dial is ever dropped, and that was tried in five forms: [the runs](bug-crowd-after-an-outage.md#every-run). But Go's stock client then stalls itself on

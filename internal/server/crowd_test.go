@@ -87,7 +87,7 @@ func (c *crowd) shakeHands(from string, offer ...string) (time.Duration, error) 
 
 var offers = [][]string{{"http/1.1"}, {"h2", "http/1.1"}, {"http/1.1", stream.ALPN}}
 
-func TestAPoolsStormKeepsNoOtherClientOut(t *testing.T) {
+func TestAPoolsStormKeepsNoOtherAcceptedClientWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := (&crowd{dials: 1000, accepted: true, requests: 8, atWork: 450, queues: 20 * time.Millisecond}).arrive()
 		if time.Sleep(time.Second); !pool.limit.storm.raging() {
@@ -181,4 +181,45 @@ func TestCallsMakeWayOnlyForACrowdOfTheirOwnAddressAndOnlyWhileNothingIsOwed(t *
 			<-pool.gone
 		})
 	}
+}
+
+// pausesAccepting plays a crowd to its end, and returns how long a dial that comes just after it waits to be accepted.
+func (c *crowd) pausesAccepting() time.Duration {
+	c.arrive()
+	time.Sleep(200 * time.Millisecond)
+	began := time.Now()
+	c.limit.awaitRoom()
+	paused := time.Since(began)
+	<-c.gone
+	return paused
+}
+
+func TestOnlyABusyNodeLeavesACrowdOfDialsInTheKernel(t *testing.T) {
+	for name, c := range map[string]struct {
+		*crowd
+		pauses bool
+	}{
+		"a crowd at a busy node":      {&crowd{dials: 3000, accepted: true, atWork: shortQueue}, true},
+		"a crowd at another":          {&crowd{dials: 3000, accepted: true, atWork: shortQueue - 1}, false},
+		"fewer hellos at a busy node": {&crowd{dials: 400, accepted: true, atWork: shortQueue}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			if paused := c.pausesAccepting(); paused > 0 != c.pauses || paused > 3*time.Second {
+				t.Errorf("%s: accepting paused for %v", name, paused)
+			}
+		})
+	}
+}
+
+func TestNoHelloWaitsLongerThanARequestMayTakeToArrive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := &crowd{dials: 1500, accepted: true, requests: 8, atWork: 450, queues: 20 * time.Millisecond}
+		paused := pool.pausesAccepting()
+		if last := time.Duration(pool.took.Load()); paused > requestTimeout || last > requestTimeout+time.Millisecond {
+			t.Errorf("accepting paused for %v, and the last hello waited for %v", paused, last)
+		}
+		if q := pool.limit.pools; len(q.lines)+q.turns.Len()+q.waiting > 0 {
+			t.Error("the queue has kept something")
+		}
+	})
 }
