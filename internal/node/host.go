@@ -258,6 +258,10 @@ func (h *host) fail(err error) {
 	}
 }
 
+// lastMapPatience is how long a stopping node waits to store a map that it has just learned. If that map removes it,
+// there may be nobody to tell it again.
+const lastMapPatience = 2 * time.Second
+
 // run keeps the replicas going until ctx ends or the store fails, and then stops them.
 func (h *host) run(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -267,10 +271,15 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
 	h.tasks.Go(func() { h.salvageIfNeeded(ctx) })
-	h.tasks.Go(func() { h.followMap(ctx) })
+	followed := make(chan struct{})
+	h.tasks.Go(func() { h.followMap(ctx); close(followed) })
 	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })
 	select {
 	case <-ctx.Done():
+		select {
+		case <-followed:
+		case <-time.After(lastMapPatience):
+		}
 	case err = <-h.fault:
 	case err = <-h.store.Failed():
 	}

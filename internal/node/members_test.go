@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -482,4 +483,32 @@ func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {
 	c.start(1, 3)
 	c.follow(2, 1, 2, 3)
 	c.challenge(3, "s", 20)
+}
+
+func TestANodeThatIsStoppedKeepsTheMapThatItHasJustLearned(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	stall := c.stallable(0)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	mend := stall()
+	defer mend()
+	for i, old := range []string{"n0", "n3"} { // its disk is busy with the first map when the second comes
+		c.changeUntil(2, topology.Change{Remove: old, Add: c.newcomer()}, begun)
+		c.eventually(func() error {
+			if version := c.members[0].Map().Version; version != uint32(i+1) {
+				return fmt.Errorf("it has version %d", version)
+			}
+			return nil
+		})
+	}
+	c.stop(1, 2)
+	time.AfterFunc(50*time.Millisecond, mend)
+	c.stop(0)
+	c.start(0)
+	c.eventually(func() error {
+		if version := c.members[0].Map().Version; version != 2 {
+			return fmt.Errorf("it starts again with version %d", version)
+		}
+		return nil
+	})
 }
