@@ -200,7 +200,7 @@ func loseAllWhoKnewOfANewcomer(t *testing.T) *cluster {
 	c.ready(0, 1, 2)
 	c.decide(0, "s", 20)
 	c.holds(20, 0, 1, 2)
-	c.stop(0)
+	c.stopWithValues(0, "s", 20)
 	for i, old := range []string{"n0", "n3"} {
 		c.changeUntil(2, topology.Change{Remove: old, Add: c.newcomer()}, begun)
 		c.follow(uint32(i+1), 1, 2)
