@@ -165,7 +165,14 @@ func TestANewHoldersTrustIsNoWordForTheOldOne(t *testing.T) {
 // The newcomer is gone, and the other two disks are lost. Only n0 has the decisions, and it has lost its seat.
 func TestALossThatDoesWithoutANewcomerKeepsWhatTheOldHolderHas(t *testing.T) {
 	const more = 3000 // than a page holds
-	c := stopAfterTheClaim(t)
+	c := newCluster(t, 3, 1)
+	stallOld, stallOther := c.stallable(0), c.stallable(1)
+	c.start(0, 1, 2)
+	c.ready(0, 1, 2)
+	c.decide(0, "s", 20)
+	c.stopWithValues(0, "s", 20)
+	c.start(0)
+	c.claimAndStop(stallOld, stallOther)
 	c.ready(1, 2)
 	c.stop(0, 1, 2)
 	records := map[string]paxos.Record{}
