@@ -10,7 +10,7 @@ Sooner than that, Go's stock client is still stalled by its dials, and a surge h
 **Tests.** `TestATenantsStormKeepsNoOtherClientOutOfANodeWithTimeToSpare`, `TestAFloodOfHellosKeepsOnlyItsOwnAddressWaiting`, `TestAPoolsStormKeepsNoOtherAcceptedClientWaiting`.
 
 **Cost.** Up to 8,192 hellos wait in each of two queues, in the node's memory and not the kernel's.
-In a storm the node still accepts nobody while 64 wait, and that can now last 10 s where it was 3: `TestKnownIssueACrowdThatIsAlreadyAcceptedShutsThePort`.
+In a storm the node still accepts nobody while 64 wait, but a hello counts for 3 s only, as before: `TestACrowdThatIsAlreadyAcceptedShutsThePortForThreeSecondsAtMost`.
 
 **Still open.** A storm at a node that is full keeps everybody waiting, and a flood those who share its address, or everybody if it has many addresses or outruns the reading of hellos, or meets a node that is busy with calls in HTTP/1.1. Both are known issues.
 The first goes if no dial is ever dropped, and that was tried in five forms: [the runs](bug-crowd-after-an-outage.md#every-run). But Go's stock client then stalls itself on

@@ -223,3 +223,12 @@ func TestNoHelloWaitsLongerThanARequestMayTakeToArrive(t *testing.T) {
 		}
 	})
 }
+
+func TestACrowdThatIsAlreadyAcceptedShutsThePortForThreeSecondsAtMost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := &crowd{dials: 3500, accepted: true, requests: 8, atWork: 450, idle: 0.2, queues: 20 * time.Millisecond}
+		if paused := pool.pausesAccepting(); paused > 3*time.Second {
+			t.Errorf("a node with a fifth of its core idle accepted nobody for %v", paused)
+		}
+	})
+}

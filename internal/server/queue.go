@@ -22,6 +22,7 @@ type handshakeQueue struct {
 	lines   map[netip.Addr]*line
 	turns   list.List // of the same lines, in the order of their turns
 	waiting int
+	recent  list.List // of the hellos that wait, oldest first, less some that have for longestPause
 	shorter sync.Cond // waiting has fallen
 }
 
@@ -48,6 +49,8 @@ type hello struct {
 	arrived  time.Time  // at the machine
 	in       *list.List // nil once it has left its line
 	place    *list.Element
+	joined   time.Time
+	recent   *list.Element
 	turn     chan error
 	computed chan struct{}
 }
@@ -60,6 +63,8 @@ const (
 	crowdSize = 128
 	// maxWaiting bounds the memory of a queue. One more hello displaces the oldest of the longest line.
 	maxWaiting = 8192
+	// longestPause is how long a waiting hello can keep the node from accepting others.
+	longestPause = 3 * time.Second
 )
 
 var (
@@ -112,6 +117,7 @@ func (q *handshakeQueue) join(h *hello) {
 		q.lines[address], l.place = l, q.turns.PushBack(l)
 	}
 	h.line, h.in, h.place = l, &l.fresh, l.fresh.PushBack(h)
+	h.joined, h.recent = time.Now(), q.recent.PushBack(h)
 	if q.waiting++; q.working < q.workers {
 		q.working++
 		go q.work()
@@ -133,6 +139,7 @@ func (q *handshakeQueue) remove(h *hello) {
 	}
 	h.in.Remove(h.place)
 	h.in = nil
+	q.recent.Remove(h.recent)
 	if h.line.waiting() == 0 {
 		delete(q.lines, h.line.address)
 		q.turns.Remove(h.line.place)
@@ -185,11 +192,18 @@ func (q *handshakeQueue) crowded(address netip.Addr) bool {
 	return l != nil && l.fresh.Len() >= crowdSize*q.workers
 }
 
-// awaitFewer returns once fewer than n hellos wait, or hold is false when one has left.
+// awaitFewer returns once fewer than n recent hellos wait, or hold is false when one has left.
 func (q *handshakeQueue) awaitFewer(n int, hold func() bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for q.waiting >= n && hold() {
+	for q.countRecent() >= n && hold() {
 		q.shorter.Wait()
 	}
+}
+
+func (q *handshakeQueue) countRecent() int {
+	for q.recent.Len() > 0 && time.Since(q.recent.Front().Value.(*hello).joined) >= longestPause {
+		q.recent.Remove(q.recent.Front())
+	}
+	return q.recent.Len()
 }

@@ -35,15 +35,3 @@ func TestKnownIssueAFloodOfHellosKeepsOutThoseWhoShareItsAddress(t *testing.T) {
 	})
 	known.Issue(t, broken)
 }
-
-// In 0.1.0 such a pause ended after 3 s, when the hellos were closed.
-func TestKnownIssueACrowdThatIsAlreadyAcceptedShutsThePort(t *testing.T) {
-	var broken error
-	synctest.Test(t, func(t *testing.T) {
-		pool := &crowd{dials: 3500, accepted: true, requests: 8, atWork: 450, idle: 0.2, queues: 20 * time.Millisecond}
-		if paused := pool.pausesAccepting(); paused > 3*time.Second {
-			broken = fmt.Errorf("a node with a fifth of its core idle accepted nobody for %v", paused)
-		}
-	})
-	known.Issue(t, broken)
-}
