@@ -67,3 +67,9 @@ func (n *Node) Holders(group uint32) (holders []uint32) {
 	}
 	return holders
 }
+
+// StoredAsRetired reports whether this node's disk has the claim that ended its vote in a group.
+func (n *Node) StoredAsRetired(group uint32) bool {
+	saved, _ := n.replicas.host.Load().store.Group(group).Saved()
+	return saved.Epoch[saved.Seat].Term > saved.Term
+}

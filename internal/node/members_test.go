@@ -473,7 +473,21 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 		return nil
 	})
 	c.stop(3)
+	mendOld()
+	mendOther()
+	c.retiresForGood(0, 0)
 	return c
+}
+
+// retiresForGood waits until a node has flushed the claim on its seat. Its status shows that earlier, and a stop does not flush it.
+func (c *cluster) retiresForGood(i int, group uint32) {
+	c.t.Helper()
+	c.eventually(func() error {
+		if !c.members[i].StoredAsRetired(group) {
+			return fmt.Errorf("node %d has not flushed the claim on its seat", i)
+		}
+		return nil
+	})
 }
 
 func TestARebootWhileASeatChangesHandsNeedsNoOperator(t *testing.T) {

@@ -126,6 +126,7 @@ func TestAnOldHolderTakesItsSeatBackFromANewcomerThatNeverVoted(t *testing.T) {
 		})
 		c.stop(3)
 	}()
+	c.retiresForGood(old, group)
 	c.stop(old)
 	c.changeUntil(sound, topology.Change{Remove: "n3"}, begun)
 	c.stop(rebooted)
@@ -231,6 +232,7 @@ func loseAllWhoKnewOfANewcomer(t *testing.T) *cluster {
 		}
 		return nil
 	})
+	c.retiresForGood(3, 0)
 	c.stop(1, 2, 3)
 	for _, i := range []int{1, 2, 4} {
 		c.setDisk(i, vfs.NewCrashableMem())
