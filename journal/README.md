@@ -114,6 +114,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`accept-loss` waited for ever for a node that had no seat](bug-accepted-loss-waited-for-ever.md)
 - [`accept-loss` during a change of members depended on the order of nodes](bug-accepted-loss-depended-on-order.md)
 - [`accept-loss` lost what an earlier holder of a seat had](bug-accepted-loss-bypassed-a-holder.md)
+- [`accept-loss` passed over a node that was started while it waited](bug-accepted-loss-missed-a-late-node.md)
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
 - [`verdict check` exited 0 without searching its bounds](bug-check-exited-0-unsearched.md)

@@ -7,8 +7,8 @@ A third: every disk that knew of a removed newcomer's claim was lost, so nobody 
 **Cause.** An accepted loss reached earlier holders only by way of the newest. In the first case that was gone. In the second it had not yet heard of the
 newcomer, so it said that it lacked nothing.
 
-**Fix.** If the word does without a seat, the node first salvages the records of its earlier holders in reach, and only then gives the word to the
-replica (`node/bypassed.go`). And an heir's copy does not count while it has not heard of a former holder that the copier knows of (`doubtHeir`).
+**Fix.** The node salvages the records of each seat's earlier holders in reach, and holds the loss back
+until then (`node/bypassed.go`, and [a later fix](bug-accepted-loss-missed-a-late-node.md)). And an heir's copy does not count while it has not heard of a former holder that the copier knows of (`doubtHeir`).
 Whatever the word names, each leaving node in reach is salvaged too, unless it answers that it runs no replica of the group. Without that answer, one that had
 never claimed, or had lost its disk, would hold the word back for ever.
 

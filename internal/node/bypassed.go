@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -11,46 +12,48 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// A replica reaches a seat's old holder only by way of the new one. If an accepted loss does without the new one, the
-// old one would be bypassed, though it is up and may hold the last copy of a decision. So its records are salvaged
-// first, and the replica is given the operator's word only then. Like any salvage, that adds records and proves nothing.
+// A replica reaches a seat's old holder only by way of the new one. If the new one is gone, or has forgotten, an accepted
+// loss would bypass the old one, though it is up and may hold the last copy of a decision. So its records are salvaged
+// too, and the loss is held back until then. Like any salvage, that adds records and proves nothing.
 //
 // The same goes for a newcomer that was removed. Every disk that knew of its claim may be lost, and the map only says
 // that it may have made one. So each such node in reach is copied, unless it says that it runs no replica of the group.
+//
+// The nodes to copy are worked out anew until the replica votes, since one may be started while the loss waits.
 
 const topicRuns = "runs"
 
-// heldWord is an accepted loss that waits for such copies.
-type heldWord struct {
-	named, formers paxos.Seats
-	sources        []uint32 // the first is being copied
-	boot           uint64   // marks its pages
-	after          replica.Cursor
-	asked          time.Time
+// lossCopy is what an accepted loss has copied of those nodes.
+type lossCopy struct {
+	owed   []uint32             // in reach when the word was last given, so it cannot do without them
+	copied map[uint32]time.Time // when the last page of each was asked for
+	source uint32               // is being copied, or 0 if none is left
+	boot   uint64               // marks its pages
+	after  replica.Cursor
+	asked  time.Time
 }
 
-// acceptLoss gives the replica an operator's word, now or once the old holders have been copied.
+// acceptLoss gives the replica an operator's word. A repeated word lets a copy go on where it is.
 func (g *group) acceptLoss(named, formers paxos.Seats) {
-	sources := g.bypassed(named | formers)
-	switch w := g.word; {
-	case len(sources) == 0:
-		g.word = nil
-		g.replica.AcceptLoss(named, formers)
-	case w != nil && w.named == named && w.formers == formers && slices.Contains(sources, w.sources[0]):
-		// A repeated word must not hold the copy back.
-	default:
-		g.word = &heldWord{named: named, formers: formers, sources: sources, boot: rand.Uint64()}
+	if g.word == nil {
+		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
+	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) })
+	g.replica.AcceptLoss(named, formers)
+	g.holdLoss(time.Now())
 }
 
-// bypassed returns the nodes in reach that may have held a seat before: the old holders of some seats, and removed newcomers.
-func (g *group) bypassed(seats paxos.Seats) (nodes []uint32) {
-	layout := g.node.Map()
+// uncopied returns the old holders and removed newcomers that have not been copied, in reach or not. One that has
+// connected again since its copy is among them, since it may have been given its real disk.
+func (g *group) uncopied() (nodes []uint32) {
+	layout, epoch := g.node.Map(), g.replica.Header().Epoch
 	for i, mapped := range layout.Groups[g.id] {
-		seat := paxos.Seat(i)
 		for _, n := range layout.Nodes {
-			held := seats.Has(seat) && n.ID == mapped.Incumbent().Node || n.Leaving && layout.Lingers(g.id, seat, n.ID)
-			if held && n.ID != g.node.id && n.ID != g.replica.Holder(seat) && g.node.reaches(n.ID) && !slices.Contains(nodes, n.ID) {
+			held := n.ID == mapped.Incumbent().Node || n.Leaving && layout.Lingers(g.id, paxos.Seat(i), n.ID)
+			if !held || n.ID == g.node.id || n.ID == epoch[i].Holder || slices.Contains(nodes, n.ID) {
+				continue
+			}
+			if at, copied := g.word.copied[n.ID]; !copied || g.node.up(n.ID) && g.node.links.BrokeWithin(n.ID, time.Since(at)) {
 				nodes = append(nodes, n.ID)
 			}
 		}
@@ -58,25 +61,41 @@ func (g *group) bypassed(seats paxos.Seats) (nodes []uint32) {
 	return nodes
 }
 
-// pullBypassed asks an old holder for its next page, if that is due.
-func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
+// holdLoss tells the replica whom an accepted loss must wait for: the heirs in reach, and any node that is still to
+// be copied here. To the replica that one is an heir that never claims, which holds back a loss and nothing else.
+func (g *group) holdLoss(now time.Time) {
+	heirs := g.heirs(now)
 	if g.replica.Voting() || g.replica.Retired() {
 		g.word = nil
 	}
+	if w := g.word; w != nil {
+		sources := slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !slices.Contains(w.owed, id) && g.stayedDown(id, now) })
+		if !slices.Contains(sources, w.source) {
+			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
+		}
+		if w.source != 0 {
+			heirs[g.replica.Header().Seat] = math.MaxUint32
+		}
+	}
+	g.replica.SetHeirs(heirs)
+}
+
+// pullBypassed asks an old holder for its next page, if that is due.
+func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 	w := g.word
-	if w == nil || !g.host.repair.mayFetch(true) {
+	if w == nil || w.source == 0 || !g.node.up(w.source) || !g.host.repair.mayFetch(true) {
 		return
 	}
-	if !w.asked.IsZero() && (now.Sub(w.asked) < pullTimeout || g.node.links.Underway(w.sources[0], w.asked, pullTimeout)) {
+	if !w.asked.IsZero() && (now.Sub(w.asked) < pullTimeout || g.node.links.Underway(w.source, w.asked, pullTimeout)) {
 		return
 	}
 	if !w.asked.IsZero() || w.after == "" {
-		go g.skipIfIdle(w, w.sources[0])
+		go g.skipIfIdle(w, w.source, now)
 	}
 	header := g.replica.Header()
 	w.asked = now
 	g.transmit(out, &replica.Message{
-		Kind: replica.Pull, To: w.sources[0], Seat: header.Seat, Epoch: header.Epoch, Homes: header.Homes,
+		Kind: replica.Pull, To: w.source, Seat: header.Seat, Epoch: header.Epoch, Homes: header.Homes,
 		Pull: replica.PullRequest{Boot: w.boot, After: w.after, Have: g.memory.Summary(w.after, false)},
 	})
 }
@@ -84,7 +103,7 @@ func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 // takeBypassed takes a page that pullBypassed has asked for.
 func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 	w := g.word
-	if m.From != w.sources[0] || m.Pull.After != w.after {
+	if m.From != w.source || m.Pull.After != w.after || w.asked.IsZero() {
 		return
 	}
 	g.replica.Salvage(m.Page.Entries)
@@ -94,24 +113,21 @@ func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 		w.asked = time.Time{}
 		g.pullBypassed(out, time.Now())
 	case !m.Page.Unsalvaged: // otherwise it is asked again after pullTimeout
-		g.nextBypassed(out)
+		g.nextBypassed(out, w.asked)
 	}
 }
 
-// nextBypassed goes on to the next source. After the last it gives the replica the word.
-func (g *group) nextBypassed(out *OutputBatch) {
-	w := g.word
-	if len(w.sources) == 1 {
-		g.word = nil
-		g.replica.AcceptLoss(w.named, w.formers)
-		return
-	}
-	w.sources, w.after, w.asked = w.sources[1:], "", time.Time{}
-	g.pullBypassed(out, time.Now())
+// nextBypassed notes that the source had no more to give when it was asked, and goes on to the next.
+func (g *group) nextBypassed(out *OutputBatch, asked time.Time) {
+	w, now := g.word, time.Now()
+	w.owed = slices.DeleteFunc(w.owed, func(id uint32) bool { return id == w.source })
+	w.copied[w.source], w.source = asked, 0
+	g.holdLoss(now)
+	g.pullBypassed(out, now)
 }
 
 // skipIfIdle does without a source that runs no replica of the group, and so would never answer a pull.
-func (g *group) skipIfIdle(w *heldWord, source uint32) {
+func (g *group) skipIfIdle(w *lossCopy, source uint32, asked time.Time) {
 	question := wire.AppendUint(wire.AppendUint(nil, uint64(g.id)), uint64(g.node.Map().Version))
 	answer, err := g.node.rpc.ask(g.node.ctx, source, topicRuns, question)
 	if r := wire.NewReader(answer); err != nil || r.Bool() || r.Finish() != nil {
@@ -120,8 +136,8 @@ func (g *group) skipIfIdle(w *heldWord, source uint32) {
 	out := g.node.outbox.Begin()
 	defer out.End()
 	if g.enter() {
-		if g.word == w && w.sources[0] == source {
-			g.nextBypassed(out)
+		if g.word == w && w.source == source {
+			g.nextBypassed(out, asked)
 		}
 		g.leave(out)
 	}

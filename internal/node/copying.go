@@ -111,7 +111,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
-	g.replica.SetHeirs(g.heirs(now))
+	g.holdLoss(now)
 	g.replica.Settle()
 	return next
 }
@@ -131,7 +131,7 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 	}
 	epoch := g.replica.Header().Epoch
 	for seat := range paxos.Seat(epoch.Size()) {
-		if holder := g.replica.Holder(seat); g.node.links.Down(holder) && now.Sub(g.node.links.LastUp(holder)) >= unreachableAfter {
+		if g.stayedDown(g.replica.Holder(seat), now) {
 			seats = seats.With(seat)
 		}
 		if g.node.hasLeft(g.replica.Holder(seat)) {
@@ -141,10 +141,14 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 	return seats
 }
 
+func (g *group) stayedDown(node uint32, now time.Time) bool {
+	return now.Sub(g.host.began) >= unreachableAfter && g.node.links.Down(node) && now.Sub(g.node.links.LastUp(node)) >= unreachableAfter
+}
+
 // heirs returns, for each seat that is being handed over, its new term, unless the new holder's link has stayed down.
 func (g *group) heirs(now time.Time) (terms [paxos.MaxSeats]uint32) {
 	for i, seat := range g.node.Map().Groups[g.id] {
-		if seat.Moving() && (now.Sub(g.host.began) < unreachableAfter || !g.node.links.Down(seat.Node) || now.Sub(g.node.links.LastUp(seat.Node)) < unreachableAfter) {
+		if seat.Moving() && !g.stayedDown(seat.Node, now) {
 			terms[i] = seat.Term
 		}
 	}

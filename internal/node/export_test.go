@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // MaxCalls is how many calls a node works on at once.
@@ -68,8 +69,11 @@ func (n *Node) Holders(group uint32) (holders []uint32) {
 	return holders
 }
 
-// StoredAsRetired reports whether this node's disk has the claim that ended its vote in a group.
-func (n *Node) StoredAsRetired(group uint32) bool {
+// Stored returns a group's header as this node's disk has it.
+func (n *Node) Stored(group uint32) replica.Header {
 	saved, _ := n.replicas.host.Load().store.Group(group).Saved()
-	return saved.Epoch[saved.Seat].Term > saved.Term
+	return saved
 }
+
+// Connected reports whether messages are known to pass both ways to another node.
+func (n *Node) Connected(id uint32) bool { return n.peers.Connected(id) }

@@ -40,7 +40,7 @@ type group struct {
 	rivals      rivals
 
 	copying copying
-	word    *heldWord
+	word    *lossCopy
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {

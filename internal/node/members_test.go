@@ -483,7 +483,7 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 func (c *cluster) retiresForGood(i int, group uint32) {
 	c.t.Helper()
 	c.eventually(func() error {
-		if !c.members[i].StoredAsRetired(group) {
+		if h := c.members[i].Stored(group); h.Epoch[h.Seat].Term <= h.Term {
 			return fmt.Errorf("node %d has not flushed the claim on its seat", i)
 		}
 		return nil

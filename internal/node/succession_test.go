@@ -202,6 +202,18 @@ func TestALossThatDoesWithoutANewcomerKeepsWhatTheOldHolderHas(t *testing.T) {
 // loseAllWhoKnewOfANewcomer has n3 claim the seat of n0 while that is down, and n4 claim it from n3. The disks of n1,
 // n2 and n4 are then lost. It returns with every node stopped. Only n3 knows of its own claim.
 func loseAllWhoKnewOfANewcomer(t *testing.T) *cluster {
+	c := claimTwiceBehindTheOldHolder(t)
+	c.wipe(1, 2, 4)
+	return c
+}
+
+func (c *cluster) wipe(nodes ...int) {
+	for _, i := range nodes {
+		c.setDisk(i, vfs.NewCrashableMem())
+	}
+}
+
+func claimTwiceBehindTheOldHolder(t *testing.T) *cluster {
 	c := newCluster(t, 3, 1)
 	stall := c.stallable(1)
 	c.start(0, 1, 2)
@@ -233,10 +245,8 @@ func loseAllWhoKnewOfANewcomer(t *testing.T) *cluster {
 		return nil
 	})
 	c.retiresForGood(3, 0)
+	c.awaitEach([]int{2}, "has not flushed the second claim", func(m *member) bool { return m.Stored(0).Epoch[c.members[3].Stored(0).Seat].Term == 2 })
 	c.stop(1, 2, 3)
-	for _, i := range []int{1, 2, 4} {
-		c.setDisk(i, vfs.NewCrashableMem())
-	}
 	return c
 }
 

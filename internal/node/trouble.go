@@ -329,8 +329,8 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
-	case g.word != nil:
-		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.sources[0]) +
+	case g.word != nil && g.word.source != 0:
+		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.source) +
 			", which may have held a seat before, and have the last copy of a decision. If that node is gone, stop it and accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)

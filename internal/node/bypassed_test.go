@@ -1,0 +1,142 @@
+package node_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/verdict-project/verdict/internal/core/paxos"
+)
+
+// plantLastCopy gives a stopped node the only copy of the decision of late0.
+func (c *cluster) plantLastCopy(i int) {
+	c.plant(i, map[string]paxos.Record{"late0": paxos.Decision(paxos.Proposal{Key: "first", Value: "late0"})})
+}
+
+// startSlowly starts a node that is in reach, but whose store does not open until mend is called.
+func (c *cluster) startSlowly(i int) (mend func()) {
+	mend = c.stallable(i)()
+	c.t.Cleanup(mend)
+	c.start(i)
+	return mend
+}
+
+// acceptLossAt gives the word at each node, once that has a version of the map, reaches one node, and misses just those to do without.
+func (c *cluster) acceptLossAt(nodes []int, version uint32, reached int, without ...string) {
+	c.t.Helper()
+	for _, i := range nodes {
+		m := c.members[i]
+		c.eventually(func() error {
+			status := m.Replicas().Status()
+			if m.Map().Version != version || !m.Connected(uint32(reached+1)) || !slices.Equal(status.OutOfReach, without) || m.Replicas().AcceptLoss(without) == 0 {
+				return fmt.Errorf("node %d, at version %d, does not take the word: %+v", i, m.Map().Version, status)
+			}
+			return nil
+		})
+	}
+}
+
+// The first word is with the replicas, and waits for the slow old holder.
+func TestALossKeepsWhatARemovedNewcomerHasThatIsStartedWhileItWaits(t *testing.T) {
+	for name, again := range map[string]bool{"the word is given again": true, "it is not": false} {
+		t.Run(name, func(t *testing.T) {
+			c := loseAllWhoKnewOfANewcomer(t)
+			c.plantLastCopy(3)
+			c.start(3, 1, 2, 4)
+			c.hasMap(2, 1, 2, 4)
+			c.stop(3)
+			mendOld := c.startSlowly(0)
+			c.awaitDown(3, 1, 2)
+			c.acceptLossAt([]int{1, 2}, 2, 0)
+
+			mendNewcomer := c.startSlowly(3)
+			if again {
+				c.acceptLossAt([]int{1, 2}, 2, 3)
+			}
+			c.awaitUp(3, 1, 2)
+			mendOld()
+			c.keepsRefusing(1, "late0")
+			c.refuses(1, read("late0"), "waits to copy n3")
+			mendNewcomer()
+			c.ready(1, 2, 4)
+			c.challenge(1, "s", 20)
+			c.challenge(2, "late", 1)
+		})
+	}
+}
+
+// The first word does without n4, and is still copying the old holder.
+func TestARepeatedWordKeepsWhatARemovedNewcomerHasThatWasStartedSince(t *testing.T) {
+	c := claimTwiceBehindTheOldHolder(t)
+	c.plantLastCopy(3)
+	c.start(0, 2)
+	c.hasMap(2, 0)
+	c.retiresForGood(0, 0)
+	c.stop(2)
+	c.wipe(1, 2)
+	c.start(1, 2)
+	for _, m := range c.members[1:3] {
+		c.eventually(func() error {
+			if !slices.Contains(m.Replicas().Status().OutOfReach, "n4") {
+				return errors.New("an empty disk has not heard of the second newcomer")
+			}
+			return nil
+		})
+	}
+	c.stop(0)
+	mendOld := c.startSlowly(0)
+	c.awaitDown(3, 1, 2)
+	c.acceptLossAt([]int{1, 2}, 2, 0, "n4")
+
+	c.start(3)
+	c.acceptLossAt([]int{1, 2}, 2, 3, "n4")
+	mendOld()
+	c.ready(1, 2)
+	c.challenge(1, "s", 20)
+	c.challenge(2, "late", 1)
+}
+
+// The second newcomer cannot pass over a first whose disk was put back, and so never copies the old holder.
+func TestALossKeepsWhatTheOldHolderHasBehindANewcomerThatHasForgotten(t *testing.T) {
+	c := claimTwiceBehindTheOldHolder(t)
+	before := c.snapshot(3)
+	c.plant(3, map[string]paxos.Record{"forgotten": paxos.Decision(paxos.Proposal{Key: "first", Value: "v"})})
+	c.setDisk(3, before)
+	c.plantLastCopy(0)
+	c.wipe(1, 2)
+	c.start(3, 4, 1, 2)
+	c.awaitEach([]int{1, 2}, "has not heard of the second newcomer", func(m *member) bool { return slices.Contains(m.Holders(0), 5) })
+	c.start(0)
+	c.acceptLossAt([]int{1, 2}, 2, 0)
+	c.ready(1, 2, 4)
+	c.challenge(1, "s", 20)
+	c.challenge(2, "late", 1)
+}
+
+func (c *cluster) hasMap(version uint32, nodes ...int) {
+	c.t.Helper()
+	c.awaitEach(nodes, "lacks the map", func(m *member) bool { return m.Map().Version == version })
+}
+
+func (c *cluster) awaitUp(other int, nodes ...int) {
+	c.t.Helper()
+	c.awaitEach(nodes, "does not reach the node that was started", func(m *member) bool { return m.Connected(uint32(other + 1)) })
+}
+
+func (c *cluster) awaitDown(other int, nodes ...int) {
+	c.t.Helper()
+	c.awaitEach(nodes, "reaches the node that was stopped", func(m *member) bool { return !m.Reaches(uint32(other + 1)) })
+}
+
+func (c *cluster) awaitEach(nodes []int, otherwise string, holds func(*member) bool) {
+	c.t.Helper()
+	for _, i := range nodes {
+		c.eventually(func() error {
+			if !holds(c.members[i]) {
+				return fmt.Errorf("node %d %s", i, otherwise)
+			}
+			return nil
+		})
+	}
+}
