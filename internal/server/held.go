@@ -100,7 +100,7 @@ func (c *servedConn) nextFrames() ([]byte, error) {
 		if err != nil || frame != nil && !h.hold(frame) {
 			return frame, err
 		}
-		if err := c.base.noteArrival(heldRequestBytes + len(frame)); err != nil {
+		if err := c.base.noteArrival(heldRequestBytes+len(frame), 0); err != nil {
 			return nil, err
 		}
 	}

@@ -12,8 +12,9 @@ import (
 // This file bounds what net/http may begin for a client before any handler has a say, and how long a handler goes on
 // for a client that nobody is reading from.
 
-// meter is called with each piece of input, above any TLS, before net/http has it.
-func (c *servedConn) meter(input []byte) error {
+// meter is called with each piece of input, above any TLS, before net/http has it. In HTTP/1, so many bytes of
+// the same request's headers may have come before.
+func (c *servedConn) meter(input []byte, before int) error {
 	if requests := c.frames.count(input); requests > 0 {
 		c.switched.Store(true)
 		c.base.pace(requests)
@@ -27,12 +28,31 @@ func (c *servedConn) meter(input []byte) error {
 	if !c.answering.Load() { // this may be the end of a request's headers, all of which net/http then takes apart
 		weight = max(weight, int(min(pending, checkBytes)))
 	}
-	return c.base.noteArrival(weight)
+	return c.base.noteArrival(weight, parsedBytes*c.headerBytes(before+len(input)))
+}
+
+// bufferBytes is the size of net/http's buffer for HTTP/1, and so the most that a request's trailers can have.
+const bufferBytes = 4 << 10
+
+// headerBytes returns how many bytes of headers net/http may take apart before it reads again. In HTTP/1 that is
+// at most the given number.
+func (c *servedConn) headerBytes(most int) int {
+	switch kind := c.frames.header.kind(); {
+	case kind == headersFrame || kind == continuationFrame: // compressed, a few bytes can stand for the most
+		return maxHeaderBytes
+	case c.switched.Load():
+		return 0
+	case !c.answering.Load():
+		return most
+	case c.sawEncoding.Load():
+		return min(most, bufferBytes)
+	}
+	return 0
 }
 
 const http2Preface = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 
-const headersFrame, goAwayFrame = 1, 7
+const headersFrame, goAwayFrame, continuationFrame = 1, 7, 9
 
 // frameHeader begins each frame of HTTP/2.
 type frameHeader [9]byte

@@ -164,7 +164,7 @@ func TestNoCallerIsClosedForMemoryWhileAStrangerIsOpen(t *testing.T) {
 		openConn(t, set)
 	}
 	set.memoryIsShort = func() bool { return set.count() > 1 }
-	if caller.noteArrival(checkBytes); !slices.Contains(set.all(), caller) {
+	if caller.noteArrival(checkBytes, 0); !slices.Contains(set.all(), caller) {
 		t.Error("the caller's connection was closed")
 	}
 }
@@ -218,7 +218,7 @@ func TestWhenMemoryIsShortStrangersAndHeavyConnectionsGoFirst(t *testing.T) {
 	for _, next := range []*conn{stranger, heavy} {
 		open := set.count()
 		set.memoryIsShort = func() bool { return set.count() == open }
-		if light.noteArrival(checkBytes); set.count() != open-1 || slices.Contains(set.all(), next) {
+		if light.noteArrival(checkBytes, 0); set.count() != open-1 || slices.Contains(set.all(), next) {
 			t.Fatalf("of %d connections %d are left, or the wrong ones", open, set.count())
 		}
 	}

@@ -1,11 +1,18 @@
 package server
 
 import (
+	"io"
 	"log/slog"
 	"net"
+	"net/http"
+	"runtime/debug"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/process"
 )
 
 // A reader that does not come back stands for a parse that has been preempted.
@@ -66,4 +73,84 @@ func TestAClientThatDoesNotReadHoldsNoPlaceForParsing(t *testing.T) {
 			t.Errorf("only %d of 100 handshakes have been parsed", parsed.Load())
 		}
 	})
+}
+
+// Here a reader that does not come back stands for one that the collector has parked before it could allocate.
+func TestHeadersThatAreCompletedAtOnceCountBeforeTheyAreParsed(t *testing.T) {
+	const conns, takes = 4000, 400 << 10 // what each of these requests holds once it is parsed, at the least
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(process.MemoryLimit))
+	trailer := "Transfer-Encoding: chunked\r\nTrailer: " + strings.Repeat("abc,", 4000) + "\r\n\r"
+	for name, input := range map[string]string{
+		"HTTP/1":                "POST / HTTP/1.1\r\n" + trailer + "\n",
+		"HTTP/2":                http2Preface + "\x00\x00\x01\x01\x04\x00\x00\x00\x01\xbe",
+		"HTTP/2, in two frames": http2Preface + "\x00\x00\x01\x01\x00\x00\x00\x00\x01\xbe" + "\x00\x00\x00\x09\x04\x00\x00\x00\x01",
+	} {
+		set := newConnSet(slog.New(slog.DiscardHandler))
+		watch := set.memoryIsShort
+		set.memoryIsShort = func() bool { return false }
+		var all []*servedConn
+		for range conns {
+			c := openConn(t, set).served
+			c.Conn = replayed{input: strings.NewReader(input)}
+			if _, err := io.CopyN(io.Discard, c, int64(len(input)-1)); err != nil {
+				t.Fatal(err)
+			}
+			c.Read(nil) // the read that waits for the last byte has begun
+			all = append(all, c)
+		}
+		set.memoryIsShort = watch
+		for _, c := range all {
+			c.Read(make([]byte, 1))
+		}
+		if parsing := set.count(); parsing*takes > process.MemoryLimit {
+			t.Errorf("%s: %d connections are about to take %d MiB", name, parsing, parsing*takes>>20)
+		}
+		if set.closeAll(); set.expected.Load() != 0 {
+			t.Errorf("%s: %d bytes are still expected of closed connections", name, set.expected.Load())
+		}
+	}
+}
+
+type replayed struct {
+	net.Conn
+	input io.Reader
+}
+
+func (r replayed) Read(b []byte) (int, error) { return r.input.Read(b) }
+
+// Otherwise a crowd of reads that wait would be taken for a shortage of memory.
+func TestNothingIsExpectedOfAConnectionWhoseRequestsHaveBeenParsed(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	log := slog.New(slog.DiscardHandler)
+	clients := newAcceptor(listener, nil, 10, log)
+	clients.conns.batchGap, clients.conns.busy = func() time.Duration { return 0 }, func() bool { return true }
+	settles := func(when string) {
+		for end := time.Now().Add(requestTimeout / 2); clients.conns.expected.Load() != 0; time.Sleep(time.Millisecond) {
+			if time.Now().After(end) {
+				t.Errorf("%s, %d bytes are expected", when, clients.conns.expected.Load())
+				return
+			}
+		}
+	}
+	go serveClients(t.Context(), newHTTPServer(log, func(w http.ResponseWriter, r *http.Request) {
+		connOf(r).begin(w, r)
+		io.Copy(io.Discard, r.Body)
+		settles("in a handler of " + r.Proto)
+	}), clients)
+	for _, http2 := range []bool{false, true} {
+		transport := &http.Transport{Protocols: new(http.Protocols)}
+		defer transport.CloseIdleConnections()
+		transport.Protocols.SetUnencryptedHTTP2(http2)
+		for _, body := range []io.Reader{nil, strings.NewReader("of a known length"), io.MultiReader(strings.NewReader("in chunks"))} {
+			answer, err := (&http.Client{Transport: transport}).Post("http://"+listener.Addr().String(), "text/plain", body)
+			if err != nil {
+				t.Fatal(err)
+			}
+			answer.Body.Close()
+			settles("after an answer in " + answer.Proto)
+		}
+	}
 }
