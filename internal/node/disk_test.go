@@ -115,15 +115,20 @@ func TestANodeStopsThoughItsDiskHangs(t *testing.T) {
 
 func TestASalvageOfLargeValuesIsFlushedInSmallCommits(t *testing.T) {
 	const slots, size = 500, 64 << 10
-	c := startCluster(t, 3, 1)
-	each("slot/", slots, func(slot string) {
-		value := strings.Repeat("v", size)
-		c.expect(0, propose(slot, "key", value), node.Won, value)
-	})
+	c := newCluster(t, 3, 1)
+	for i := range c.members {
+		c.setDisk(i, vfs.NewMem()) // no power is lost here, and a disk that allows for that copies a whole log at each sync
+	}
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	value := strings.Repeat("v", size)
+	for i := range slots { // one at a time: on a starved core, many at once would all run out of time, again and again
+		c.expect(0, propose(fmt.Sprint("slot/", i), "key", value), node.Won, value)
+	}
 	c.holds(slots, 2)
 	c.stop(c.all()...)
-	c.setDisk(1, vfs.NewCrashableMem())
-	c.setDisk(0, vfs.NewCrashableMem())
+	c.setDisk(1, vfs.NewMem())
+	c.setDisk(0, vfs.NewMem())
 	c.loseManifests(2)
 	var largest atomic.Int64
 	c.members[2].fs = commitMeter{c.members[2].fs, &largest}

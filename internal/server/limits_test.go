@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -100,15 +99,10 @@ func TestAnswersThatAreNotTakenAreBoundedOnEveryWayIn(t *testing.T) {
 		conn.Send(stream.Call{Kind: stream.Read, Slot: "later", Wait: stream.MaxWait})
 	}
 	eventually(t, "the waits are counted", func() bool { return a.reserved() > 3000*(8<<10) })
-	// The proposal queues behind those reads, and on a slow machine may rightly be refused after the queue's
-	// wait. The memory budget refuses at once, and that would be a defect.
-	for try := 1; ; try++ {
-		began := time.Now()
-		if got := a.propose("later", large); got.StatusCode != 429 || time.Since(began) < 400*time.Millisecond || try == 5 {
-			got.is(201, large)
-			break
-		}
-	}
+	// Each begins with a read, and on a starved core a proposal behind those would rightly be refused. The memory
+	// that they hold stays, and must be no reason for a refusal.
+	eventually(t, "the reads before it have ended", func() bool { return a.read("never").StatusCode == 404 })
+	a.propose("later", large).is(201, large)
 	eventually(t, "the replies are counted", func() bool { return a.reserved() > 100<<20 })
 	if held := a.reserved(); held > 128<<20 {
 		t.Errorf("one stream holds %.0f MiB", held/(1<<20))
