@@ -15,7 +15,8 @@ full copy are a majority; the files then hold the last copy of nothing (`node/re
 side by side only with 256 MiB free for each, which brought the 137 down to 89. The first of them cannot be made smaller, since
 the newest tables span all groups: `TestKnownIssueADiscardNeedsRoomToMakeRoom`.
 
-These ways were considered, and not tried. Pebble's `Excise` frees only tables that hold nothing else, which those never are. Holes punched in a live table would
+Pebble's `Excise` was tried before the compaction. It frees only tables that hold nothing else, which those never are: in that test the files had 4.37 MB
+before and after, though Pebble's count of live bytes fell. These ways were considered, and not tried. Holes punched in a live table would
 read as damage to the scrub, and to 0.1.0. A table for each group would make each flush 200 files. A file of ballast, to be deleted first, would work on a disk that others have
 filled, for 130 MiB on every node; an operator can keep one.
 
