@@ -108,6 +108,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 
 - [A pause of three seconds changed an answer](bug-a-pause-changed-an-answer.md)
 - [Full links collapsed the cluster](bug-full-links-collapsed.md)
+- [A slow link took its own queue for distance](bug-queue-taken-for-distance.md)
 - [A catch-up over a slow link copied everything three or four times](bug-slow-link-copied-again.md)
 - [A hand-over stalled groups, and could hide a vote](bug-hand-over-stalled-groups.md)
 - [A true word for one disk covered another](bug-vouch-covered-another-disk.md)
@@ -149,6 +150,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)
+- [Headers that were completed at once outran the watch on memory](bug-parsers-outran-the-watch.md)
 - [Requests outlived their connection and their credential](bug-departed-caller.md)
 - [Strangers at the peer port kept nodes out, and took the store's files](bug-strangers-at-the-peer-port.md)
 - [One request shut everybody out of nginx](bug-one-request-downs-nginx.md)

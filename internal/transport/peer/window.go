@@ -170,6 +170,9 @@ func (w *window) echoed(s stamps, now instant) {
 
 // measure keeps the distance. A queue must not pass for distance, or it would widen the window that feeds it. So the
 // distance grows only if round trips stay longer than the window would let a queue be: the route has changed.
+//
+// On a slow link the least window alone makes such a queue. That shows when round trips grow again with the wider
+// window, and the distance is then taken back.
 func (w *window) measure(roundTrip time.Duration, now instant) {
 	if w.distance == 0 || roundTrip < w.distance {
 		w.distance = min(roundTrip, maxDistance)
@@ -188,6 +191,8 @@ func (w *window) measure(roundTrip time.Duration, now instant) {
 		w.longLeast = roundTrip
 	case time.Duration(now-w.longSince) < leastLasts:
 		w.longLeast = min(w.longLeast, roundTrip)
+	case w.distance > w.shortest+queueTarget/2:
+		w.distance, w.longSince = w.shortest, 0
 	default:
 		w.distance, w.longSince = min(w.longLeast, roundTrip, maxDistance), 0
 	}
