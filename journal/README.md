@@ -179,6 +179,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`verdict node map` gave an old map with exit 0](bug-stale-map-passes-for-current.md)
 - [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
 - [A key that won without TLS passed for an identity's](bug-plain-key-passed-for-an-identitys.md)
+- [An import hid a conflict between a plain key and an identity's](bug-import-hid-a-conflict-of-keys.md)
 - [A silent name server kept the links between nodes down](bug-silent-name-server.md)
 - [A change of homes was in no audit log](bug-audit-log-misses-a-change.md)
 - [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)
@@ -191,6 +192,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [One stale endpoint gave two winners](bug-two-clusters-one-client.md)
 - [A slow endpoint left the choice to a stranger](bug-silence-chose-the-stranger.md)
 - [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
+- [An import exited 0, and the cluster had none of it](bug-import-went-nowhere.md)
 - [A web server's page passed for a decision](bug-foreign-200.md)
 - [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
 - [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)

@@ -46,7 +46,7 @@ Exit codes:
 	}
 	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, which an interrupted import has done")
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that will retry these keys, which do not yet begin with it")
-	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept keys that begin with no identity of this cluster; no retry can win under them")
+	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept keys that begin with no identity of this cluster")
 	cmd.MarkFlagsMutuallyExclusive("identity", "verbatim-keys")
 	o.timeout = 30 * time.Second // to outlast a restart
 	o.addFlags(cmd)

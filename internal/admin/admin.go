@@ -32,15 +32,21 @@ type Client struct {
 	// Hint is added to the error when no node can be reached at all.
 	Hint string
 
-	chosen string // the address to try first, if one has been found
+	chosen      string // the address to try first, if one has been found
+	hadMajority bool   // the cluster has given a current map
 }
 
+const (
+	mapPath        = "/v1/cluster"
+	currentMapPath = mapPath + "?current=true"
+)
+
 // Map returns the cluster's map: the newest, unless the node that answers reaches no majority.
-func (c *Client) Map(ctx context.Context) (*topology.Map, error) { return c.mapAt(ctx, "/v1/cluster") }
+func (c *Client) Map(ctx context.Context) (*topology.Map, error) { return c.mapAt(ctx, mapPath) }
 
 // CurrentMap returns a map that was the newest at some time during the call.
 func (c *Client) CurrentMap(ctx context.Context) (*topology.Map, error) {
-	return c.mapAt(ctx, "/v1/cluster?current=true")
+	return c.mapAt(ctx, currentMapPath)
 }
 
 func (c *Client) mapAt(ctx context.Context, path string) (*topology.Map, error) {
@@ -67,8 +73,16 @@ func (c *Client) Export(ctx context.Context, group uint32, prefix, after string)
 	return decode[Page](c.callAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil))
 }
 
-// Import proposes a JSON array of decisions.
+// Import proposes a JSON array of decisions. The cluster must first show that it has a majority: a node that is
+// left over from the one that was exported would confirm every line by itself.
 func (c *Client) Import(ctx context.Context, batch []byte, keys Keys) (Imported, error) {
+	if !c.hadMajority {
+		layout, err := c.CurrentMap(ctx)
+		if err != nil {
+			return Imported{}, err
+		}
+		c.Cluster, c.hadMajority = layout.Cluster.String(), true
+	}
 	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}}
 	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
@@ -131,27 +145,60 @@ func decode[T any](body []byte, err error) (answer T, _ error) {
 // UnavailableError says that no node gave an answer in time. The request may have had its effect.
 type UnavailableError struct{ error }
 
-// call sends one HTTP request to a node, and returns the body of its answer, or
-// its problem as an error.
+// call sends one HTTP request to a node, and returns the body of its answer, or its problem as an error.
+//
+// An answer that names no cluster is from a node of 0.1.0, of any cluster, or from a server that is no node.
+// It counts only if the same address gives the right cluster's map.
 func (c *Client) call(ctx context.Context, method, address, path string, body []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
+	answer, named, err := c.send(ctx, method, address, path, body)
+	if err != nil || named {
+		return answer, err
+	}
+	file := answer
+	if path == currentMapPath { // 0.1.0 gives its map even without a majority, but is then not ready
+		_, _, err = c.send(ctx, http.MethodGet, address, "/readyz", nil)
+	} else if path != mapPath {
+		file, _, err = c.send(ctx, http.MethodGet, address, mapPath, nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	layout, err := topology.Parse(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s names no cluster, and gives no map: is this a Verdict node?", address)
+	}
+	return answer, c.checkCluster(address, layout.Cluster.String())
+}
+
+// send also reports whether the answer names its cluster.
+func (c *Client) send(ctx context.Context, method, address, path string, body []byte) (answer []byte, named bool, err error) {
 	as := c.Access
 	as.Cluster = c.Cluster
 	resp, err := as.Do(ctx, method, address, path, bytes.NewReader(body))
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer resp.Body.Close()
-	if named := resp.Header.Get(access.ClusterHeader); named != "" && c.Cluster != "" && named != c.Cluster {
-		return nil, fmt.Errorf("%w: %s belongs to cluster %s, and not to %s", access.ErrWrongCluster, address, named, c.Cluster)
+	cluster := resp.Header.Get(access.ClusterHeader)
+	if err := c.checkCluster(address, cluster); err != nil {
+		return nil, false, err
 	}
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		json.NewDecoder(resp.Body).Decode(&problem)
-		return nil, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
+		return nil, false, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
 	}
-	return io.ReadAll(resp.Body)
+	answer, err = io.ReadAll(resp.Body)
+	return answer, cluster != "", err
+}
+
+func (c *Client) checkCluster(address, named string) error {
+	if named != "" && c.Cluster != "" && named != c.Cluster {
+		return fmt.Errorf("%w: %s belongs to cluster %s, and not to %s", access.ErrWrongCluster, address, named, c.Cluster)
+	}
+	return nil
 }
 
 // refusal is a node's answer with an error status.
@@ -171,7 +218,8 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	var refusedWith error // a node's own words say more than a failure to reach the next
 	tries, began := map[string]int{}, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
-		if c.chosen == "" {
+		untried := c.chosen == ""
+		if untried {
 			if doubt, err := c.bind(ctx, false); err != nil {
 				return nil, err
 			} else if doubt != nil && time.Since(began) > c.Timeout {
@@ -196,7 +244,12 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			}
 			c.chosen = address
 		}
-		answer, err = c.call(ctx, method, c.chosen, path, body)
+		if err = nil; untried && method != http.MethodGet && c.Cluster != "" { // 0.1.0 would obey a request for another cluster
+			_, err = c.call(ctx, http.MethodGet, c.chosen, mapPath, nil)
+		}
+		if err == nil {
+			answer, err = c.call(ctx, method, c.chosen, path, body)
+		}
 		if errors.Is(err, access.ErrWrongCluster) && len(c.Addresses) == 1 {
 			return nil, err
 		}
@@ -260,7 +313,7 @@ func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 
 // clusterAt returns the id of the cluster at an address, or "", and its map, or nil. A node of 0.1.0 gives the id only in its map.
 func (c *Client) clusterAt(ctx context.Context, address string) (string, *topology.Map) {
-	resp, err := c.Access.Do(ctx, http.MethodGet, address, "/v1/cluster", nil)
+	resp, err := c.Access.Do(ctx, http.MethodGet, address, mapPath, nil)
 	if err != nil {
 		return "", nil
 	}

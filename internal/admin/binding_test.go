@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -9,6 +11,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // The outage ends just after every endpoint has failed to name its cluster.
@@ -47,5 +50,91 @@ func TestAnEndpointThatIsReadyButSlowToNameItsClusterDoesNotChooseIt(t *testing.
 	_, err := c.callAny(t.Context(), http.MethodPost, "/v1/import", nil)
 	if _, unavailable := errors.AsType[UnavailableError](err); !unavailable {
 		t.Errorf("the error is %v", err)
+	}
+}
+
+// stub answers every request with 200, except that it may lack a majority. It counts the requests that would change something.
+type stub struct {
+	layout       *topology.Map // nil for a server that is no node
+	firstRelease bool          // it names its cluster only in its map, and heeds neither a pin nor "current"
+	alone        bool
+	posts        atomic.Int32
+}
+
+func newMap(t *testing.T) *topology.Map {
+	m, _, err := topology.New([]topology.Node{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return m
+}
+
+func (s *stub) start(t *testing.T) (address string) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			s.posts.Add(1)
+		}
+		if s.layout != nil && !s.firstRelease {
+			w.Header().Set(access.ClusterHeader, s.layout.Cluster.String())
+		}
+		switch {
+		case s.alone && (r.URL.Path == "/readyz" || r.URL.Query().Has("current") && !s.firstRelease):
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case s.layout != nil && r.URL.Path == "/v1/cluster":
+			w.Write(s.layout.Marshal())
+		default:
+			io.WriteString(w, `{"status": "ok"}`)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.Listener.Addr().String()
+}
+
+// Each command returns nil only if it was told that all is done, or well.
+var commands = map[string]func(context.Context, *Client) error{
+	"import":    func(ctx context.Context, c *Client) error { return errorOf(c.Import(ctx, []byte("[]"), Keys{})) },
+	"export":    func(ctx context.Context, c *Client) error { return errorOf(c.Map(ctx)) },
+	"conflicts": func(ctx context.Context, c *Client) error { return errorOf(c.Conflicts(ctx)) },
+	"remove": func(ctx context.Context, c *Client) error {
+		return errorOf(c.ChangeMembers(ctx, topology.ChangeRequest{Remove: "a"}))
+	},
+	"vouch": func(ctx context.Context, c *Client) error { return errorOf(c.StatusOf(ctx, c.Addresses[0])) },
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func TestNoCommandBelievesAServerThatIsNoNode(t *testing.T) {
+	address := new(stub).start(t)
+	for name, command := range commands {
+		if command(t.Context(), &Client{Addresses: []string{address}, Timeout: 200 * time.Millisecond}) == nil {
+			t.Errorf("%s succeeds", name)
+		}
+	}
+}
+
+func TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease(t *testing.T) {
+	stranger, ours := &stub{layout: newMap(t), firstRelease: true}, &stub{layout: newMap(t), firstRelease: true}
+	wrong, right, pin := stranger.start(t), ours.start(t), ours.layout.Cluster.String()
+	for name, command := range commands {
+		if err := command(t.Context(), &Client{Addresses: []string{wrong}, Cluster: pin, Timeout: time.Minute}); !errors.Is(err, access.ErrWrongCluster) {
+			t.Errorf("at the stranger, %s gets %v", name, err)
+		}
+		if err := command(t.Context(), &Client{Addresses: []string{right, wrong}, Cluster: pin, Timeout: time.Minute}); err != nil {
+			t.Errorf("at both, %s gets %v", name, err)
+		}
+	}
+	if posts := stranger.posts.Load(); posts > 0 {
+		t.Errorf("the stranger was sent %d changes", posts)
+	}
+}
+
+// A node of the cluster that was exported has the decision of every line, and needs no majority to say so.
+func TestAnImportIsNotConfirmedByALeftOverNode(t *testing.T) {
+	for _, firstRelease := range []bool{false, true} {
+		leftOver := &stub{layout: newMap(t), firstRelease: firstRelease, alone: true}
+		c := &Client{Addresses: []string{leftOver.start(t)}, Timeout: 200 * time.Millisecond}
+		if _, err := c.Import(t.Context(), []byte("[]"), Keys{}); err == nil || leftOver.posts.Load() > 0 {
+			t.Errorf("of 0.1.0: %t; it was sent %d batches, and the error is %v", firstRelease, leftOver.posts.Load(), err)
+		}
 	}
 }

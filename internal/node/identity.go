@@ -34,14 +34,14 @@ const (
 func (n *Node) reconsider(outcome replica.Outcome, asked, decided paxos.Proposal) (replica.Outcome, string) {
 	plain := access.IsPlain(decided.At)
 	if outcome == replica.Won {
-		if n.cfg.Guard == nil || !plain || access.IsPlain(asked.At) { // with TLS, only an import has the mark
+		if n.cfg.Guard == nil || plain == access.IsPlain(asked.At) { // with TLS, only an import has the mark
 			return replica.Won, decided.Value
 		}
 	} else if n.cfg.Guard == nil {
 		if !plain && isOwned(decided.Key, asked.Key) {
 			return replica.Refused, unknownWinnerWithoutTLS
 		}
-	} else if isOwned(asked.Key, decided.Key) {
+	} else if isOwned(asked.Key, decided.Key) && !access.IsPlain(asked.At) {
 		switch identity, _, _ := strings.Cut(decided.Key, ":"); {
 		case plain || !access.MayBeOwned(decided.Key):
 			return replica.Won, decided.Value

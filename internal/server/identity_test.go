@@ -134,6 +134,24 @@ func TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName(t *testing.T) {
 	}
 }
 
+// Each line's winner had the key billing:7 without TLS, and its retry would lose to what the slot holds.
+func TestAnImportDoesNotTakeAPlainKeyForAnIdentitys(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	billing := l.certificate("billing", almighty, tomorrow)
+	l.restart(false)
+	a := l.members[0]
+	a.propose("bare", "v", "Idempotency-Key: 7").is(201, "v")
+	l.restart(true)
+	a.as(billing).propose("owned", "v", "Idempotency-Key: 7").is(201, "v")
+	for _, slot := range []string{"bare", "owned"} {
+		line := fmt.Sprintf(`[{"slot": %q, "value": "v", "key": "billing:7", "plain_key": true}]`, slot)
+		if got := a.as(billing).askInHTTP1("POST", "/v1/import", line); got.StatusCode != http.StatusOK || !strings.Contains(got.body, slot) {
+			t.Errorf("the import of %q reports no conflict: %s", slot, got.body)
+		}
+	}
+}
+
 func TestNoOtherIdentityIsToldThatItWonWithTLSOrAfterItIsTurnedOff(t *testing.T) {
 	t.Parallel()
 	l := layOutLocked(t)
