@@ -170,6 +170,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [An accepted loss waited for ever for an old holder with damaged files](bug-retired-holder-never-salvaged.md)
 - [A salvage skipped records that were readable](bug-salvage-skipped-readable-blocks.md)
 - [A salvage took a record from inside a client's value](bug-salvage-took-a-forged-record.md)
+- [A salvage lost a whole log with its first word](bug-salvage-lost-a-log-with-its-first-word.md)
 - [A salvage of large values took 1.5 GiB](bug-salvage-took-gigabytes.md)
 - [A node hung when its store failed, or its disk hung](bug-failed-store-hung.md)
 - [A node died with the reader of its log](bug-log-reader-killed-nodes.md)

@@ -129,9 +129,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		unread = cmp.Or(unread, err)
 	}
 	for _, log := range logs {
-		if beginsWithLineage(log, logs) {
-			sv.lineages = append(sv.lineages, walOrder.Uint64(log))
-		}
+		sv.lineages = append(sv.lineages, lineageOf(log, logs))
 	}
 	for _, commit := range commitsIn(logs, sv.lineages...) {
 		sv.readCommit(commit.batch)
@@ -141,19 +139,23 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	return unread
 }
 
-// beginsWithLineage reports whether a log's first word is a lineage. Damage may leave a word there that a client can
-// foresee, so it must be borne out where no value lies: by the log's first or second entry, or by the ends of both logs.
-func beginsWithLineage(log []byte, both [2][]byte) bool {
+// lineageOf returns a log's lineage, or 0. Damage may leave a first word that a client can foresee, so that must be borne
+// out where no value lies, by the first or second entry. Failing that, both logs must end in the same marker.
+func lineageOf(log []byte, both [2][]byte) uint64 {
 	if len(log) < markerBytes {
-		return false
+		return 0
 	}
-	lineage, length := walOrder.Uint64(log), walOrder.Uint64(log[2*wordBytes:])
-	entryAt := func(offset uint64) bool {
-		entry, size := decodeWALEntry(log[min(offset, uint64(len(log))):])
-		return size > 0 && entry.lineage == lineage
+	first, length := walOrder.Uint64(log), walOrder.Uint64(log[2*wordBytes:])
+	for _, offset := range []uint64{0, markerBytes + length} {
+		if entry, size := decodeWALEntry(log[min(offset, uint64(len(log))):]); size > 0 && entry.lineage == first {
+			return first
+		}
 	}
-	marker := endMarker(lineage).append(nil)
-	return entryAt(0) || entryAt(markerBytes+length) || bytes.HasSuffix(both[0], marker) && bytes.HasSuffix(both[1], marker)
+	last := walOrder.Uint64(log[len(log)-markerBytes:])
+	if marker := endMarker(last).append(nil); bytes.HasSuffix(both[0], marker) && bytes.HasSuffix(both[1], marker) {
+		return last
+	}
+	return 0
 }
 
 func (sv *salvager) readTable(path string) error {

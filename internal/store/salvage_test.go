@@ -290,10 +290,10 @@ func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
 	}
 }
 
-// No table names the lineage then, so only the log's first word does.
+// No table names the lineage then, so only the logs do.
 func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 	for name, c := range map[string]struct{ at, cut int }{
-		"number": {8, 0}, "length": {17, 0}, "batch": {30, 0}, "batch, in logs with no end markers,": {30, 1},
+		"lineage": {0, 0}, "number": {8, 0}, "length": {17, 0}, "batch": {30, 0}, "batch, in logs with no end markers,": {30, 1},
 	} {
 		n := newNode(t)
 		n.decide(0, 100)
