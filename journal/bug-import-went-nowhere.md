@@ -9,10 +9,11 @@
 **Cause.** An operator's command took an answer that names no cluster, since 0.1.0 gives such. And it chooses its cluster by any map, since it must reach one
 whose majority is silent.
 
-**Fix.** Such an answer counts only if the same address gives the right cluster's map (`admin/admin.go`). A pinned command asks for that before it sends
-a change. An import first gets a current map, and keeps to that cluster.
+**Fix.** Such an answer counts only if the same address gives the right cluster's map (`admin/admin.go`). A pinned command finds that out before it sends
+its request. An import first gets a current map, and keeps to that cluster.
 
-**Tests.** `TestNoCommandBelievesAServerThatIsNoNode`, `TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease`, `TestAnImportIsNotConfirmedByALeftOverNode`.
+**Tests.** `TestNoCommandBelievesAServerThatIsNoNode`, `TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease`,
+`TestANodeOfTheFirstReleaseGivesNoCurrentMapWithoutAMajority`, and the script `left-over`.
 
-**Cost.** One more request before a command's first change at a node, and one after each answer of 0.1.0. An import does not begin while the group that
+**Cost.** One more request for an import, or with a pin and a single endpoint, and one after each answer of 0.1.0. An import does not begin while the group that
 decides the next map has no majority.

@@ -65,8 +65,15 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	if err != nil {
 		return err
 	}
-	conflicts, meter := 0, newMeter(cmd)
+	conflicts, meter, hadMajority := 0, newMeter(cmd), false
 	send := func(ctx context.Context, batch []byte) (admin.Imported, error) {
+		if !hadMajority { // a node that is left over from the exported cluster would confirm every line by itself
+			layout, err := cluster.CurrentMap(ctx)
+			if err != nil {
+				return admin.Imported{}, err
+			}
+			cluster.Cluster, hadMajority = layout.Cluster.String(), true
+		}
 		return cluster.Import(ctx, batch, o.keys)
 	}
 	importer := admin.Importer{Send: send, Progress: func(line int, result admin.Imported) {

@@ -32,8 +32,7 @@ type Client struct {
 	// Hint is added to the error when no node can be reached at all.
 	Hint string
 
-	chosen      string // the address to try first, if one has been found
-	hadMajority bool   // the cluster has given a current map
+	chosen string // the address to try first, if one has been found
 }
 
 const (
@@ -73,16 +72,8 @@ func (c *Client) Export(ctx context.Context, group uint32, prefix, after string)
 	return decode[Page](c.callAny(ctx, http.MethodGet, "/v1/export?"+query.Encode(), nil))
 }
 
-// Import proposes a JSON array of decisions. The cluster must first show that it has a majority: a node that is
-// left over from the one that was exported would confirm every line by itself.
+// Import proposes a JSON array of decisions.
 func (c *Client) Import(ctx context.Context, batch []byte, keys Keys) (Imported, error) {
-	if !c.hadMajority {
-		layout, err := c.CurrentMap(ctx)
-		if err != nil {
-			return Imported{}, err
-		}
-		c.Cluster, c.hadMajority = layout.Cluster.String(), true
-	}
 	query := url.Values{"identity": {keys.Identity}, "verbatim": {fmt.Sprint(keys.Verbatim)}}
 	return decode[Imported](c.callAny(ctx, http.MethodPost, "/v1/import?"+query.Encode(), batch))
 }
@@ -188,7 +179,7 @@ func (c *Client) send(ctx context.Context, method, address, path string, body []
 	if resp.StatusCode >= http.StatusMultipleChoices {
 		problem := struct{ Detail string }{"is this a Verdict node?"}
 		json.NewDecoder(resp.Body).Decode(&problem)
-		return nil, false, &refusal{resp.StatusCode, fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
+		return nil, false, &refusal{resp.StatusCode, cluster != "", fmt.Sprintf("%s says %s: %s", address, resp.Status, problem.Detail)}
 	}
 	answer, err = io.ReadAll(resp.Body)
 	return answer, cluster != "", err
@@ -204,6 +195,7 @@ func (c *Client) checkCluster(address, named string) error {
 // refusal is a node's answer with an error status.
 type refusal struct {
 	status int
+	named  bool // it names its cluster
 	text   string
 }
 
@@ -218,8 +210,7 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 	var refusedWith error // a node's own words say more than a failure to reach the next
 	tries, began := map[string]int{}, time.Now()
 	for ; ctx.Err() == nil; time.Sleep(retryGap) {
-		untried := c.chosen == ""
-		if untried {
+		if c.chosen == "" {
 			if doubt, err := c.bind(ctx, false); err != nil {
 				return nil, err
 			} else if doubt != nil && time.Since(began) > c.Timeout {
@@ -228,6 +219,9 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 				continue
 			}
 			address, unreachable := c.readiest(ctx, tries)
+			if errors.Is(unreachable, access.ErrWrongCluster) && len(c.Addresses) == 1 {
+				return nil, unreachable
+			}
 			if err = cmp.Or(unreachable, err); (unreachable != nil || tries[address] > 0) && time.Since(began) > c.Timeout {
 				break
 			} else if unreachable != nil {
@@ -244,12 +238,7 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 			}
 			c.chosen = address
 		}
-		if err = nil; untried && method != http.MethodGet && c.Cluster != "" { // 0.1.0 would obey a request for another cluster
-			_, err = c.call(ctx, http.MethodGet, c.chosen, mapPath, nil)
-		}
-		if err == nil {
-			answer, err = c.call(ctx, method, c.chosen, path, body)
-		}
+		answer, err = c.call(ctx, method, c.chosen, path, body)
 		if errors.Is(err, access.ErrWrongCluster) && len(c.Addresses) == 1 {
 			return nil, err
 		}
@@ -339,8 +328,9 @@ const readyPatience = time.Second
 
 // readiest asks all the nodes at once whether they are ready. It returns the first that is and has had no try, or
 // else one that answers and has had the fewest. Asked in turn, each silent node would cost the whole timeout.
+// It returns none of another cluster, since a node of 0.1.0 would obey a request that is not meant for it.
 func (c *Client) readiest(ctx context.Context, tries map[string]int) (best string, err error) {
-	if len(c.Addresses) == 1 {
+	if len(c.Addresses) == 1 && c.Cluster == "" {
 		return c.Addresses[0], nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -354,6 +344,10 @@ func (c *Client) readiest(ctx context.Context, tries map[string]int) (best strin
 	for _, address := range c.Addresses {
 		go func() {
 			_, err := asker.call(ctx, http.MethodGet, address, "/readyz", nil)
+			if r, refused := errors.AsType[*refusal](err); refused && !r.named && asker.Cluster != "" {
+				_, wrong := asker.call(ctx, http.MethodGet, address, mapPath, nil)
+				err = cmp.Or(wrong, err)
+			}
 			replies <- reply{address, err}
 		}()
 	}

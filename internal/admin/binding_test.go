@@ -53,12 +53,11 @@ func TestAnEndpointThatIsReadyButSlowToNameItsClusterDoesNotChooseIt(t *testing.
 	}
 }
 
-// stub answers every request with 200, except that it may lack a majority. It counts the requests that would change something.
+// stub is a node of 0.1.0, which names its cluster only in its map, and heeds neither a pin nor "current".
 type stub struct {
-	layout       *topology.Map // nil for a server that is no node
-	firstRelease bool          // it names its cluster only in its map, and heeds neither a pin nor "current"
-	alone        bool
-	posts        atomic.Int32
+	layout *topology.Map // nil for a server that is no node, and says 200 to everything
+	alone  bool          // it has no majority
+	posts  atomic.Int32
 }
 
 func newMap(t *testing.T) *topology.Map {
@@ -74,11 +73,8 @@ func (s *stub) start(t *testing.T) (address string) {
 		if r.Method == http.MethodPost {
 			s.posts.Add(1)
 		}
-		if s.layout != nil && !s.firstRelease {
-			w.Header().Set(access.ClusterHeader, s.layout.Cluster.String())
-		}
 		switch {
-		case s.alone && (r.URL.Path == "/readyz" || r.URL.Query().Has("current") && !s.firstRelease):
+		case s.alone && r.URL.Path == "/readyz":
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case s.layout != nil && r.URL.Path == "/v1/cluster":
 			w.Write(s.layout.Marshal())
@@ -113,28 +109,27 @@ func TestNoCommandBelievesAServerThatIsNoNode(t *testing.T) {
 }
 
 func TestAPinKeepsCommandsFromAnotherClusterOfTheFirstRelease(t *testing.T) {
-	stranger, ours := &stub{layout: newMap(t), firstRelease: true}, &stub{layout: newMap(t), firstRelease: true}
-	wrong, right, pin := stranger.start(t), ours.start(t), ours.layout.Cluster.String()
-	for name, command := range commands {
-		if err := command(t.Context(), &Client{Addresses: []string{wrong}, Cluster: pin, Timeout: time.Minute}); !errors.Is(err, access.ErrWrongCluster) {
-			t.Errorf("at the stranger, %s gets %v", name, err)
+	for _, alone := range []bool{false, true} {
+		stranger, ours := &stub{layout: newMap(t), alone: alone}, &stub{layout: newMap(t)}
+		wrong, right, pin := stranger.start(t), ours.start(t), ours.layout.Cluster.String()
+		for name, command := range commands {
+			if err := command(t.Context(), &Client{Addresses: []string{wrong}, Cluster: pin, Timeout: time.Minute}); !errors.Is(err, access.ErrWrongCluster) {
+				t.Errorf("at the stranger, %s gets %v", name, err)
+			}
+			if err := command(t.Context(), &Client{Addresses: []string{right, wrong}, Cluster: pin, Timeout: time.Minute}); err != nil {
+				t.Errorf("at both, %s gets %v", name, err)
+			}
 		}
-		if err := command(t.Context(), &Client{Addresses: []string{right, wrong}, Cluster: pin, Timeout: time.Minute}); err != nil {
-			t.Errorf("at both, %s gets %v", name, err)
+		if posts := stranger.posts.Load(); posts > 0 {
+			t.Errorf("the stranger was sent %d changes", posts)
 		}
-	}
-	if posts := stranger.posts.Load(); posts > 0 {
-		t.Errorf("the stranger was sent %d changes", posts)
 	}
 }
 
-// A node of the cluster that was exported has the decision of every line, and needs no majority to say so.
-func TestAnImportIsNotConfirmedByALeftOverNode(t *testing.T) {
-	for _, firstRelease := range []bool{false, true} {
-		leftOver := &stub{layout: newMap(t), firstRelease: firstRelease, alone: true}
-		c := &Client{Addresses: []string{leftOver.start(t)}, Timeout: 200 * time.Millisecond}
-		if _, err := c.Import(t.Context(), []byte("[]"), Keys{}); err == nil || leftOver.posts.Load() > 0 {
-			t.Errorf("of 0.1.0: %t; it was sent %d batches, and the error is %v", firstRelease, leftOver.posts.Load(), err)
-		}
+func TestANodeOfTheFirstReleaseGivesNoCurrentMapWithoutAMajority(t *testing.T) {
+	leftOver := &stub{layout: newMap(t), alone: true}
+	c := &Client{Addresses: []string{leftOver.start(t)}, Timeout: 200 * time.Millisecond}
+	if _, err := c.CurrentMap(t.Context()); err == nil {
+		t.Error("its map passes for current")
 	}
 }
