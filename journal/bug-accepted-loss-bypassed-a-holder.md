@@ -9,8 +9,7 @@ newcomer, so it said that it lacked nothing.
 
 **Fix.** The node salvages the records of each seat's earlier holders in reach, and holds the loss back
 until then (`node/bypassed.go`, and [a later fix](bug-accepted-loss-missed-a-late-node.md)). And an heir's copy does not count while it has not heard of a former holder that the copier knows of (`doubtHeir`).
-Whatever the word names, each leaving node in reach is salvaged too, unless it answers that it runs no replica of the group. Without that answer, one that had
-never claimed, or had lost its disk, would hold the word back for ever.
+Whatever the word names, each leaving node in reach is salvaged too. One that runs no replica of the group [answers from its store](bug-accepted-loss-overlooked-spare-records.md).
 
 **Tests.** `TestALossThatDoesWithoutANewcomerKeepsWhatTheOldHolderHas`, `TestALossKeepsWhatARemovedNewcomerHasThoughNobodyKnowsOfItsClaim`,
 `TestALossDoesNotWaitForARemovedNewcomerThatHasNothing`, and the story `a_loss_waits_for_an_heir_to_hear_of_another`.

@@ -1,15 +1,16 @@
 package node
 
 import (
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
 // A replica reaches a seat's old holder only by way of the new one. If the new one is gone, or has forgotten, an accepted
@@ -17,11 +18,12 @@ import (
 // too, and the loss is held back until then. Like any salvage, that adds records and proves nothing.
 //
 // The same goes for a newcomer that was removed. Every disk that knew of its claim may be lost, and the map only says
-// that it may have made one. So each such node in reach is copied, unless it says that it runs no replica of the group.
+// that it may have made one. And a node that runs no replica of the group may still have records of it: a newcomer that
+// was removed before its claim, or a neighbour that has handed a seat over. Those answer from their stores.
 //
 // The nodes to copy are worked out anew until the replica votes, since one may be started while the loss waits.
 
-const topicRuns = "runs"
+const topicSpare = "spare"
 
 // lossCopy is what an accepted loss has copied of those nodes.
 type lossCopy struct {
@@ -43,19 +45,20 @@ func (g *group) acceptLoss(named, formers paxos.Seats) {
 	g.holdLoss(time.Now())
 }
 
-// uncopied returns the old holders and removed newcomers that have not been copied, in reach or not. One that has
-// connected again since its copy is among them, since it may have been given its real disk.
+// uncopied returns the nodes that may have records from an earlier seat and have not been copied, in reach or not. One
+// that has connected again since its copy is among them, since it may have been given its real disk.
 func (g *group) uncopied() (nodes []uint32) {
 	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	for i, mapped := range layout.Groups[g.id] {
-		for _, n := range layout.Nodes {
-			held := n.ID == mapped.Incumbent().Node || n.Leaving && layout.Lingers(g.id, paxos.Seat(i), n.ID)
-			if !held || n.ID == g.node.id || n.ID == epoch[i].Holder || slices.Contains(nodes, n.ID) {
-				continue
-			}
-			if at, copied := g.word.copied[n.ID]; !copied || g.node.up(n.ID) && g.node.links.BrokeWithin(n.ID, time.Since(at)) {
-				nodes = append(nodes, n.ID)
-			}
+	changedHands := slices.ContainsFunc(layout.Groups[g.id], func(s topology.Seat) bool { return s.Term > 0 })
+	for _, id := range g.node.neighbours() {
+		switch seat, seated := layout.SeatOf(g.id, id); {
+		case !seated && !changedHands:
+			continue
+		case seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node):
+			continue // the replica waits for a holder or an heir itself
+		}
+		if at, copied := g.word.copied[id]; !copied || g.node.up(id) && g.node.links.BrokeWithin(id, time.Since(at)) {
+			nodes = append(nodes, id)
 		}
 	}
 	return nodes
@@ -89,15 +92,16 @@ func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 	if !w.asked.IsZero() && (now.Sub(w.asked) < pullTimeout || g.node.links.Underway(w.source, w.asked, pullTimeout)) {
 		return
 	}
-	if !w.asked.IsZero() || w.after == "" {
-		go g.skipIfIdle(w, w.source, now)
-	}
 	header := g.replica.Header()
 	w.asked = now
-	g.transmit(out, &replica.Message{
+	pull := replica.Message{
 		Kind: replica.Pull, To: w.source, Seat: header.Seat, Epoch: header.Epoch, Homes: header.Homes,
 		Pull: replica.PullRequest{Boot: w.boot, After: w.after, Have: g.memory.Summary(w.after, false)},
-	})
+	}
+	transmit(out, g.id, &pull)
+	// One of the two is answered, by a page.
+	question := wire.AppendString(wire.AppendUint(wire.AppendUint(nil, uint64(g.node.id)), uint64(g.id)), string(pull.Append(nil)))
+	out.Send(w.source, peer.Bulk, rpcRequest(out, 0, topicSpare, question))
 }
 
 // takeBypassed takes a page that pullBypassed has asked for.
@@ -111,47 +115,40 @@ func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 	switch w.after = m.Page.Next; {
 	case !m.Page.End:
 		w.asked = time.Time{}
-		g.pullBypassed(out, time.Now())
-	case !m.Page.Unsalvaged: // otherwise it is asked again after pullTimeout
-		g.nextBypassed(out, w.asked)
+	case !m.Page.Unsalvaged:
+		w.owed = slices.DeleteFunc(w.owed, func(id uint32) bool { return id == w.source })
+		w.copied[w.source], w.source = w.asked, 0
+		g.holdLoss(time.Now())
+	default:
+		return // it is asked again after pullTimeout
 	}
+	g.pullBypassed(out, time.Now())
 }
 
-// nextBypassed notes that the source had no more to give when it was asked, and goes on to the next.
-func (g *group) nextBypassed(out *OutputBatch, asked time.Time) {
-	w, now := g.word, time.Now()
-	w.owed = slices.DeleteFunc(w.owed, func(id uint32) bool { return id == w.source })
-	w.copied[w.source], w.source = asked, 0
-	g.holdLoss(now)
-	g.pullBypassed(out, now)
-}
-
-// skipIfIdle does without a source that runs no replica of the group, and so would never answer a pull.
-func (g *group) skipIfIdle(w *lossCopy, source uint32, asked time.Time) {
-	question := wire.AppendUint(wire.AppendUint(nil, uint64(g.id)), uint64(g.node.Map().Version))
-	answer, err := g.node.rpc.ask(g.node.ctx, source, topicRuns, question)
-	if r := wire.NewReader(answer); err != nil || r.Bool() || r.Finish() != nil {
-		return
-	}
-	out := g.node.outbox.Begin()
-	defer out.End()
-	if g.enter() {
-		if g.word == w && w.source == source {
-			g.nextBypassed(out, asked)
-		}
-		g.leave(out)
-	}
-}
-
-// answerRuns tells whether this node runs a replica of a group, or is about to. That takes its store, and a map no older than the asker's.
-func (n *Node) answerRuns(question []byte) ([]byte, error) {
+// answerSpare serves such a pull from the store, unless this node runs a replica of the group or is about to.
+func (n *Node) answerSpare(question []byte) ([]byte, error) {
 	r := wire.NewReader(question)
-	group, version := r.Uint32(), r.Uint32()
+	from, group := r.Uint32(), r.Uint32()
+	pull, err := replica.DecodeMessage(from, n.id, []byte(r.Text()))
 	h, layout := n.replicas.host.Load(), n.Map()
-	if r.Finish() != nil || h == nil || layout.Version < version || int(group) >= len(layout.Groups) {
-		return nil, errors.New("it cannot tell yet")
+	if err != nil || r.Finish() != nil || pull.Kind != replica.Pull || int(group) >= len(layout.Groups) {
+		return nil, wire.ErrMalformed
 	}
-	running := h.group(group) != nil // looked at first, since its last flush may hold a claim
-	_, wanted := h.seating(layout, group)
-	return wire.AppendBool(nil, running || wanted), nil
+	if h == nil || h.group(group) != nil {
+		return nil, nil
+	}
+	if _, wanted := h.seating(layout, group); wanted {
+		return nil, nil
+	}
+	changes, err := h.spareChanges(layout, group, &pull.Pull)
+	if err != nil {
+		h.fail(err)
+		return nil, err
+	}
+	page := replica.Message{Kind: replica.Page, To: from, Seat: pull.Seat, Epoch: pull.Epoch, Homes: pull.Homes, Pull: pull.Pull, Page: &replica.PullReply{Changes: changes}}
+	page.Pull.Have = ""
+	out := n.outbox.Begin()
+	defer out.End()
+	transmit(out, group, &page)
+	return nil, nil
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
 )
 
 // plantLastCopy gives a stopped node the only copy of the decision of late0.
@@ -112,6 +114,75 @@ func TestALossKeepsWhatTheOldHolderHasBehindANewcomerThatHasForgotten(t *testing
 	c.ready(1, 2, 4)
 	c.challenge(1, "s", 20)
 	c.challenge(2, "late", 1)
+}
+
+// It had copied the group, and was stopped before it could claim the seat. So it runs no replica.
+func TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed(t *testing.T) {
+	const more = 3000 // than a page holds
+	c := startCluster(t, 3, 1)
+	c.stop(0)
+	c.changeUntil(2, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.members[3].file = c.members[2].Map()
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.start(3)
+	c.hasMap(2, 3)
+	c.awaitEach([]int{3}, "has no store", func(m *member) bool { return !m.AwaitsMap() })
+	c.stop(1, 2, 3)
+	records := map[string]paxos.Record{}
+	for i := range more {
+		slot := fmt.Sprint("late", i)
+		records[slot] = paxos.Decision(paxos.Proposal{Key: "first", Value: slot})
+	}
+	c.plant(3, records)
+	c.wipe(1, 2)
+	c.start(3, 0, 1, 2)
+	c.acceptLossAt([]int{1, 2}, 2, 3)
+	c.ready(1, 2)
+	c.challenge(2, "late", more)
+}
+
+// loseAllButSpareRecords decides a slot and hands a seat of its group over to n5, while one node of the group is down. So
+// the old holder keeps its records. The other disks that have the decision are then lost. It returns with every node stopped.
+func loseAllButSpareRecords(t *testing.T) (c *cluster, old int, lost []int, slot string) {
+	c = startCluster(t, 5, 2)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.follow(1, 0, 1, 2, 3, 4)
+	layout := c.members[0].Map()
+	group := layout.Arrivals()[6][0]
+	old = int(layout.Groups[group][slices.IndexFunc(layout.Groups[group], topology.Seat.Moving)].From) - 1
+	lost = []int{(old + 2) % 5, (old + 3) % 5, (old + 4) % 5, 5}
+	for i := 0; slot == "" || layout.Locate(slot).Group != group; i++ {
+		slot = fmt.Sprint("late", i)
+	}
+	c.stop((old + 1) % 5)
+	c.stop(lost[0]) // the old holder's vote is now needed
+	c.expect(old, propose(slot, "first", slot), node.Won, slot)
+	c.start(lost[0])
+	c.join(5, old)
+	c.follow(2, append(lost, old)...)
+	c.stop(c.all()...)
+	c.wipe(lost...)
+	return c, old, lost, slot
+}
+
+// acceptLossUntilReady gives the word, naming nobody, at each of the nodes until they are ready.
+func (c *cluster) acceptLossUntilReady(nodes ...int) {
+	c.t.Helper()
+	c.eventually(func() (waits error) {
+		for _, i := range nodes {
+			c.members[i].Replicas().AcceptLoss(nil)
+			waits = errors.Join(waits, c.members[i].Replicas().Ready())
+		}
+		return waits
+	})
+}
+
+func TestALossKeepsWhatIsLeftOfASeatThatWasHandedOver(t *testing.T) {
+	c, _, lost, slot := loseAllButSpareRecords(t)
+	c.start(c.all()...)
+	c.hasMap(2, c.all()...)
+	c.acceptLossUntilReady(lost...)
+	c.expect(5, propose(slot, "rival", "other"), node.Lost, slot)
 }
 
 func (c *cluster) hasMap(version uint32, nodes ...int) {

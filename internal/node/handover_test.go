@@ -152,7 +152,7 @@ func TestARetiredHolderSalvagesItsDamagedFilesForAnAcceptedLoss(t *testing.T) {
 		return nil
 	})
 	c.start(1, 2)
-	c.acceptLossAtTheRest()
+	c.acceptLossUntilReady(1, 2, 3)
 	c.challenge(3, "s", 20)
 }
 
@@ -171,19 +171,21 @@ func TestAnAcceptedLossDoesNotWaitForTheOldDamagedFilesOfARetiredHolder(t *testi
 	c.setDisk(1, vfs.NewCrashableMem())
 	c.setDisk(2, vfs.NewCrashableMem())
 	c.start(1, 2, 3)
-	c.acceptLossAtTheRest()
+	c.acceptLossUntilReady(1, 2, 3)
 	c.challenge(3, "s", 20)
 }
 
-// acceptLossAtTheRest gives the word, naming nobody, at every node but the first until they are ready.
-func (c *cluster) acceptLossAtTheRest() {
-	c.t.Helper()
-	c.eventually(func() error {
-		var waits []error
-		for _, m := range c.members[1:] {
-			m.Replicas().AcceptLoss(nil)
-			waits = append(waits, m.Replicas().Ready())
-		}
-		return errors.Join(waits...)
-	})
+// With the newcomer's, two disks of three are gone, and no wait would end that.
+func TestAGroupThatLacksADiskAndARemovedNewcomerNamesBothCures(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.stop(1)
+	c.wipe(1)
+	c.start(1)
+	c.join(4, 2)
+	c.refuses(2, read("fresh"), "first start n3 once more")
+	c.refuses(2, read("fresh"), "verdict node accept-loss --endpoints "+c.layout.Nodes[1].Address)
+	c.acceptLossAt([]int{1}, 2, 0, "n3")
+	c.ready(1, 2, 4)
+	c.challenge(4, "s", 20)
 }

@@ -156,6 +156,8 @@ type host struct {
 	// the other.
 	records, pages *reader
 	tasks          sync.WaitGroup
+	// discarding keeps spare records from being deleted under a page that is being read.
+	discarding sync.RWMutex
 	// filtered is closed once the store's filter is filled.
 	filtered chan struct{}
 	// damaged is set if there were damaged files when the store opened.

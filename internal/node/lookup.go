@@ -235,7 +235,7 @@ func (p *blankPage) read() {
 func (p *blankPage) finish(out *OutputBatch) {
 	if p.err == nil && p.group.enter() {
 		p.group.mu.Unlock()
-		p.group.transmit(out, &p.Message)
+		transmit(out, p.group.id, &p.Message)
 	}
 }
 

@@ -28,3 +28,21 @@ func TestKnownIssueARebootNeedsAVouchAfterThreeNewcomersStoppedInOneSeat(t *test
 	c.challenge(5, "s", 20)
 	known.Issue(t, broken)
 }
+
+// The old holder runs no replica of the group any more, so nothing reads its damaged files for that group.
+func TestKnownIssueALossOverlooksTheDamagedFilesOfANodeWithoutASeat(t *testing.T) {
+	c, old, lost, slot := loseAllButSpareRecords(t)
+	c.start(old, (old+1)%5)
+	c.hasMap(2, (old+1)%5)
+	c.stop(old)
+	c.loseManifests(old)
+	c.members[old].file = c.members[(old+1)%5].Map()
+	c.start(append(lost, old)...)
+	c.hasMap(2, c.all()...)
+	c.acceptLossUntilReady(append(lost, old)...)
+	var broken error
+	if got := c.insist(5, propose(slot, "rival", "other")); got.Outcome == node.Won {
+		broken = errors.New("a slot was decided again, though the damaged files of a node in reach have its decision")
+	}
+	known.Issue(t, broken)
+}

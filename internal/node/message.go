@@ -96,16 +96,16 @@ func (g *group) send(out *OutputBatch, m *replica.Message) {
 	if m.Kind == replica.Page && !m.Pull.Probe {
 		g.host.pages.add(&blankPage{group: g, Message: *m}, false)
 	} else {
-		g.transmit(out, m)
+		transmit(out, g.id, m)
 	}
 }
 
-func (g *group) transmit(out *OutputBatch, m *replica.Message) {
+func transmit(out *OutputBatch, group uint32, m *replica.Message) {
 	lane := peer.Urgent
 	if m.Kind == replica.Pull || m.Kind == replica.Page {
 		lane = peer.Bulk
 	}
-	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(TagReplica), uint16(g.id))))
+	out.Send(m.To, lane, m.Append(binary.LittleEndian.AppendUint16(out.Message(TagReplica), uint16(group))))
 }
 
 // receive hands another node's message, without its tag, to the replica that it is for.

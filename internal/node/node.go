@@ -159,7 +159,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.rpc = &RPC{node: n}
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)
-	n.rpc.Handle(topicRuns, n.answerRuns)
+	n.rpc.Handle(topicSpare, n.answerSpare)
 	n.rpc.Handle(topicMap, n.answerMap)
 	n.abstentions.last = map[uint32]abstention{}
 	n.rpc.Handle(topicAbstains, n.abstentions.hear)

@@ -221,6 +221,16 @@ func (h *host) spare(layout *topology.Map) []uint32 {
 	})
 }
 
+// spareChanges reads a page of a group in which this node has no seat.
+func (h *host) spareChanges(layout *topology.Map, group uint32, pull *replica.PullRequest) (replica.Changes, error) {
+	h.discarding.RLock()
+	defer h.discarding.RUnlock()
+	if !slices.Contains(h.spare(layout), group) {
+		return replica.Changes{End: true}, nil
+	}
+	return h.store.Group(group).Changes(pull.After, pull.Have, false)
+}
+
 // reclaim discards the spare groups that it can. The map must have been stored.
 func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	spare := h.spare(layout)
@@ -243,8 +253,10 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		}
 		disk := h.store.Group(id)
 		records := disk.Count()
-		if err := disk.Discard(); err != nil {
-			return err
+		h.discarding.Lock()
+		failure := disk.Discard()
+		if h.discarding.Unlock(); failure != nil {
+			return failure
 		}
 		h.node.log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)
 	}

@@ -358,6 +358,9 @@ func (g *group) explain(c census, m missing) string {
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
 		return text + fmt.Sprintf("; the disk of %s may have been rolled back, and too many others were lost to tell. "+
 			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], c[vouches][0])
+	case len(lost) > 0 && len(c[Behind])+len(c[Blank])+len(m.lingering) >= majority:
+		return text + "; first start " + commas(m.lingering) + " once more on its own disk, though it has been removed. " +
+			"If that disk is lost too, so may decisions be. To go on regardless, run: verdict node accept-loss --endpoints " + lost[0]
 	case len(m.stuck) > 0:
 		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
 	case len(c[orphaned]) > 0:
