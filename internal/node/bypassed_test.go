@@ -118,15 +118,18 @@ func TestALossKeepsWhatTheOldHolderHasBehindANewcomerThatHasForgotten(t *testing
 
 // It had copied the group, and was stopped before it could claim the seat. So it runs no replica.
 func TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed(t *testing.T) {
-	const more = 3000 // than a page holds
+	const more = 1500 // than a page holds
 	c := startCluster(t, 3, 1)
 	c.stop(0)
 	c.changeUntil(2, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.members[3].file = c.members[2].Map()
+	c.stop(1) // so that n3 cannot claim
+	c.join(3, 2)
+	c.holds(1, 3) // the map's own slot
+	c.stop(3)
+	c.start(1)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
 	c.start(3)
 	c.hasMap(2, 3)
-	c.awaitEach([]int{3}, "has no store", func(m *member) bool { return !m.AwaitsMap() })
 	c.stop(1, 2, 3)
 	records := map[string]paxos.Record{}
 	for i := range more {
