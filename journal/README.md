@@ -149,6 +149,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
 - [A backup that was written over a killed node's files passed for current](bug-restored-in-place.md)
 - [A directory that was renamed during a downgrade started as behind](bug-renamed-during-a-downgrade.md)
+- [A disk that was emptied during a downgrade is behind again](bug-emptied-during-a-downgrade.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

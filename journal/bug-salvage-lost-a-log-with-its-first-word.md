@@ -3,12 +3,15 @@
 **How it showed.** The tables that name the log's lineage were lost, and the log's start was damaged, as when every file loses its first sector.
 The salvage took nothing from that log, though its later commits were whole.
 
-**Cause.** The lineage was taken only from the first word. At first the first entry had to bear that out; then the second or the end markers could, but
-the word itself still had to be right.
+**Cause.** The lineage was taken only from the tables and from the first word.
 
-**Fix.** If the first word is not borne out, the lineage is that of the marker in which both logs end (`store/salvage.go`).
+**Fix.** It is also taken from the rollback counter and the lasting counter, which lie on other disks (`store/open.go`).
 
-**Test.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`.
+A first fix took it from the marker in which both logs end, and was undone. A client can fill its values with markers. If both logs were then cut inside
+their first commits, as at the end of a block, the salvage took decisions that nobody had proposed. Nothing else had to be damaged.
 
-**Cost.** A forged commit would be taken if one log's start were damaged, and both were cut off exactly at the ends of markers inside a client's values.
-Logs of 0.1.0 have no markers, and still need their first word or a table.
+**Tests.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`, `TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue`. **Cost.** None.
+
+**What remains.** The counters name the lineage only at the start that sets the files aside. If they are lost too, or the node restarts before its salvage,
+the log is passed over: `TestKnownIssueASalvageLosesALogWhoseLineageNothingNames`. The log alone cannot tell. With its first sector gone, it has the same
+bytes as one that was cut inside a value.

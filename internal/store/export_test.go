@@ -99,6 +99,9 @@ func FrameOf(lineage uint64, e replica.Entry) []byte {
 	return walEntry{lineage, 1, batch.Repr()}.append(nil)
 }
 
+// EndMarkerOf returns the bytes in which a log of some lineage ends.
+func EndMarkerOf(lineage uint64) []byte { return endMarker(lineage).append(nil) }
+
 // LoseSetHash leaves the group as if only 0.1.0 had written it.
 func (g *Group) LoseSetHash() error {
 	s := g.store

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"net/url"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -61,6 +63,11 @@ func Open(opts Options) (*Store, error) {
 	})
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())
+	}
+	for _, found := range append(slices.Collect(maps.Values(dir.lasting.found)), counter.found) {
+		if found != nil {
+			dir.counted = append(dir.counted, found.lineage)
+		}
 	}
 	s, err := start(dir, counter)
 	if errors.Is(err, ErrDamaged) {
@@ -169,6 +176,7 @@ type directory struct {
 	log  *slog.Logger
 
 	lasting *lastingCounter
+	counted []uint64 // the lineages that Open found in the counters, for a salvage
 }
 
 var (

@@ -41,7 +41,7 @@ const (
 // cursors vouch for records that may be lost.
 func (s *Store) Salvage(take func(group uint32, entries []replica.Entry) error) error {
 	if s.salvager == nil {
-		s.salvager = &salvager{store: s, done: map[string]bool{}, failing: map[string]badSectors{}}
+		s.salvager = &salvager{store: s, done: map[string]bool{}, failing: map[string]badSectors{}, lineages: slices.Clone(s.dir.counted)}
 	}
 	sv := s.salvager
 	sv.take, sv.pending, sv.bytes, sv.err = take, map[uint32][]replica.Entry{}, 0, nil
@@ -88,7 +88,7 @@ type salvager struct {
 	store   *Store
 	done    map[string]bool       // the tables and directories that have given all that they can
 	failing map[string]badSectors // by file
-	// lineages are those that the tables name. A log whose first bytes are spoilt does not tell its own.
+	// lineages are those that the counters and the tables name. A log whose first bytes are spoilt does not tell its own.
 	lineages []uint64
 
 	take    func(uint32, []replica.Entry) error
@@ -129,7 +129,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		unread = cmp.Or(unread, err)
 	}
 	for _, log := range logs {
-		sv.lineages = append(sv.lineages, lineageOf(log, logs))
+		sv.lineages = append(sv.lineages, lineageOf(log))
 	}
 	for _, commit := range commitsIn(logs, sv.lineages...) {
 		sv.readCommit(commit.batch)
@@ -140,8 +140,8 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 }
 
 // lineageOf returns a log's lineage, or 0. Damage may leave a first word that a client can foresee, so that must be borne
-// out where no value lies, by the first or second entry. Failing that, both logs must end in the same marker.
-func lineageOf(log []byte, both [2][]byte) uint64 {
+// out where no value lies, by the first or second entry. A log's end shows nothing, since a cut may put it inside a value.
+func lineageOf(log []byte) uint64 {
 	if len(log) < markerBytes {
 		return 0
 	}
@@ -150,10 +150,6 @@ func lineageOf(log []byte, both [2][]byte) uint64 {
 		if entry, size := decodeWALEntry(log[min(offset, uint64(len(log))):]); size > 0 && entry.lineage == first {
 			return first
 		}
-	}
-	last := walOrder.Uint64(log[len(log)-markerBytes:])
-	if marker := endMarker(last).append(nil); bytes.HasSuffix(both[0], marker) && bytes.HasSuffix(both[1], marker) {
-		return last
 	}
 	return 0
 }

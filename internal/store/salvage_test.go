@@ -277,6 +277,38 @@ func TestNoDamageToALogMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
 	}
 }
 
+// A value may be full of end markers, and one fault can cut both logs at the end of a block.
+func TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue(t *testing.T) {
+	const lineage, block = 1<<64 - 1, 4096
+	victim := replica.Entry{Slot: "victim", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "forged"})}
+	marker := store.EndMarkerOf(lineage)
+	for _, erased := range []int{0, 512} {
+		n := newNode(t)
+		n.decide(0, 100)
+		must(t, n.FlushTables()) // so that the value is the first commit of a log
+		value := noise(1000) + string(store.FrameOf(lineage, victim)) + strings.Repeat(string(marker), 1000)
+		n.merge(0, replica.Entry{Slot: "one", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: value})})
+		must(t, n.FlushTables())
+		n.merge(0, replica.Entry{Slot: "two", Record: paxos.Decision(paxos.Proposal{Key: "k", Value: value})})
+		n.crash()
+		for _, log := range n.logs() {
+			b := n.readFile(log)
+			if len(b) == 0 {
+				continue // Pebble's own
+			}
+			at := bytes.Index(b[block:], marker)
+			if at < 0 {
+				t.Fatalf("%s does not hold the value", log)
+			}
+			copy(b, bytes.Repeat([]byte{0xff}, erased))
+			n.writeFile(log, b[:block+at+len(marker)]) // a client can pad its value so that a block ends there
+		}
+		if forged := n.open().forgedSlots(); len(forged) > 0 {
+			t.Errorf("with %d bytes erased, the salvage took %q", erased, forged)
+		}
+	}
+}
+
 func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
 	n := agedNode(t).open()
 	list, orphan := store.BlockListOf(n.largest(".sst")), store.BlockListOf(n.disk.PathJoin(n.disk.PathDir(n.largest(".sst")), "999999.sst"))
@@ -290,30 +322,53 @@ func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
 	}
 }
 
-// No table names the lineage then, so only the logs do.
+// No table names the lineage then, so only the log's first word or a counter does.
 func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
-	for name, c := range map[string]struct{ at, cut int }{
-		"lineage": {0, 0}, "number": {8, 0}, "length": {17, 0}, "batch": {30, 0}, "batch, in logs with no end markers,": {30, 1},
+	for name, c := range map[string]struct {
+		at, cut   int
+		needsName bool
+	}{
+		"lineage": {0, 0, true}, "number": {8, 0, false}, "length": {17, 0, true}, "batch": {30, 0, false},
+		"lineage, in logs with no end markers,": {0, 1, true}, "batch, in logs with no end markers,": {30, 1, false},
 	} {
-		n := newNode(t)
-		n.decide(0, 100)
-		for _, slot := range []string{"one", "two"} {
-			n.merge(0, replica.Entry{Slot: slot, Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "v"})})
-		}
-		n.crash()
-		for _, path := range n.files(dataDir) {
-			if strings.HasSuffix(path, ".sst") {
-				n.writeFile(path, nil)
+		for _, left := range []string{"the rollback counter", "the lasting counter", "no counter"} {
+			if n := spoilFirstCommit(t, c.at, c.cut, left); (left != "no counter" || !c.needsName) && !n.salvagesLaterCommits() {
+				t.Errorf("with %s left, a wrong bit in the first commit's %s cost the later commits", left, name)
 			}
-		}
-		for _, log := range n.logs() {
-			if b := n.readFile(log); len(b) > c.at {
-				b[c.at] ^= 1
-				n.writeFile(log, b[:len(b)-c.cut])
-			}
-		}
-		if n.open().salvage(); n.record(0, "one") == (paxos.Record{}) || n.record(0, "two") == (paxos.Record{}) {
-			t.Errorf("a wrong bit in the first commit's %s cost the later commits", name)
 		}
 	}
+}
+
+// spoilFirstCommit returns a stopped node that has lost its tables, a bit and some last bytes of each log, and all counters but one.
+func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{t.TempDir()}
+	n.open().decide(0, 100)
+	for _, slot := range []string{"one", "two"} {
+		n.merge(0, replica.Entry{Slot: slot, Record: paxos.Decision(paxos.Proposal{Key: "k", Value: "v"})})
+	}
+	n.crash()
+	for _, path := range n.files(dataDir) {
+		if strings.HasSuffix(path, ".sst") {
+			n.writeFile(path, nil)
+		}
+	}
+	for _, log := range n.logs() {
+		if b := n.readFile(log); len(b) > at {
+			b[at] ^= 1
+			n.writeFile(log, b[:len(b)-cut])
+		}
+	}
+	if left != "the rollback counter" {
+		n.opts.CounterDir = t.TempDir()
+	}
+	if left != "the lasting counter" {
+		n.opts.StateDirs = nil
+	}
+	return n
+}
+
+func (n *node) salvagesLaterCommits() bool {
+	n.open().salvage()
+	return n.record(0, "one") != paxos.Record{} && n.record(0, "two") != paxos.Record{}
 }
