@@ -12,4 +12,4 @@ every small call is answered. The failure of the 4 s did not come again in over 
 **Test.** `TestTheQueueOnASlowLinkDoesNotKeepWideningItsWindow`.
 
 **Cost.** A route that becomes longer for the second time while its connection lasts is learned after 2 s and not 1. One that has become longer than
-half a second is taken for a full link half of the time.
+0.4 s, or 0.5 s if it is busy, is taken for a full link half of the time.
