@@ -397,6 +397,21 @@ func (n *Node) MajorityIsNew(slot string, while time.Duration) bool {
 	return old < paxos.Majority(len(seats))
 }
 
+// backlogDue is how long after an outage promise 4 wants the last of the waiting callers answered.
+const backlogDue = 7 * time.Second
+
+// mayHaveBacklog reports whether a link has come back within backlogDue, as one does after every outage.
+func (n *Node) mayHaveBacklog() bool {
+	select {
+	case <-n.started:
+	default:
+		return false // the store opens before the network
+	}
+	return slices.ContainsFunc(n.Map().Nodes, func(other topology.Node) bool {
+		return !n.peers.Down(other.ID) && (!n.peers.UpFor(other.ID, backlogDue) || n.peers.BrokeWithin(other.ID, backlogDue))
+	})
+}
+
 // alone reports whether only this node's replica is to be asked, as it is for a Direct request. The exception is a
 // seat that is being handed to or from this node. The caller cannot know which of the two holders votes, and would
 // take a refusal to mean that the whole node is unhealthy.

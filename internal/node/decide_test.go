@@ -172,6 +172,23 @@ func TestAMajorityIsNewOnlyIfThereHasBeenNone(t *testing.T) {
 	}
 }
 
+func TestANodeExpectsABacklogOnlyForAWhileAfterALinkHasComeBack(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	becomes := func(want bool) {
+		c.eventually(func() error {
+			if c.members[0].MayHaveBacklog() != want {
+				return fmt.Errorf("a backlog is expected: %v", !want)
+			}
+			return nil
+		})
+	}
+	c.stop(1)
+	time.Sleep(7 * time.Second) // the start counts as such a return
+	becomes(false)
+	c.start(1)
+	becomes(true)
+}
+
 func TestInAnOutageACrowdIsRefusedAtOnceAndServedAsSoonAsItEnds(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.expect(0, propose("known", "key", "value"), node.Won, "value")

@@ -77,3 +77,6 @@ func (n *Node) Stored(group uint32) replica.Header {
 
 // Connected reports whether messages are known to pass both ways to another node.
 func (n *Node) Connected(id uint32) bool { return n.peers.Connected(id) }
+
+// MayHaveBacklog reports what the store is told when a compaction is due.
+func (n *Node) MayHaveBacklog() bool { return n.storeOptions().Backlogged() }

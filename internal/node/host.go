@@ -191,6 +191,7 @@ func (n *Node) storeOptions() store.Options {
 	return store.Options{
 		Dir: n.cfg.Dir, Cluster: n.cfg.Map.Cluster, Node: n.id, NodeName: n.cfg.Name,
 		FS: n.cfg.FS, CounterDir: n.cfg.CounterDir, SyncCounter: n.cfg.SyncCounter, StateDirs: n.cfg.StateDirs, Logger: n.log,
+		Backlogged: n.mayHaveBacklog,
 	}
 }
 

@@ -11,22 +11,7 @@ import (
 )
 
 func TestARequestsDeadlineCountsItsTimeInTheSocketAndInTheHandshake(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	caller, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer caller.Close()
-	tcp, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := newConnSet(slog.New(slog.DiscardHandler)).add(socket.Wrap(tcp))
-	defer c.Close()
+	caller, c := accepted(t)
 	const tick = 20 * time.Millisecond // more than one of the kernel's clock
 	age := func(inSocket time.Duration, version int) (counted, most time.Duration) {
 		sent := time.Now()
@@ -67,22 +52,7 @@ func TestAConnectionThatHasLainInAPoolIsNotChargedForItsHandshake(t *testing.T) 
 
 // In HTTP/1.1 a request cannot begin until the caller has taken the answers to those that it sent before.
 func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer listener.Close()
-	caller, err := net.Dial("tcp", listener.Addr().String())
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer caller.Close()
-	tcp, err := listener.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	c := newConnSet(slog.New(slog.DiscardHandler)).add(socket.Wrap(tcp))
-	defer c.Close()
+	caller, c := accepted(t)
 	const tick, pause = 20 * time.Millisecond, 300 * time.Millisecond
 	request := &http.Request{ProtoMajor: 1}
 	caller.Write([]byte("12"))
@@ -98,4 +68,78 @@ func TestAPipelinedRequestIsNotChargedForTheAnswersBeforeIt(t *testing.T) {
 	if time.Sleep(pause); time.Since(c.arrival(request)) < pause-tick {
 		t.Error("a wait in the socket after that answer is not counted")
 	}
+}
+
+func TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection(t *testing.T) {
+	const late = abandonedAfter + 50*time.Millisecond
+	for name, story := range map[string]struct {
+		first, closed bool
+		idle, unread  time.Duration
+		read          bool
+	}{
+		"closed long ago":          {closed: true, unread: late},
+		"still open":               {unread: late, read: true},
+		"half closed just now":     {closed: true, idle: late, read: true},
+		"half closed, and no pool": {first: true, closed: true, unread: late, read: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			caller, c := accepted(t)
+			if c.served = (&servedConn{Conn: c, base: c}); !story.first {
+				c.served.Write([]byte("an earlier answer"))
+			}
+			time.Sleep(story.idle)
+			sent := time.Now()
+			if caller.Write([]byte("a request")); story.closed {
+				caller.CloseWrite()
+			}
+			time.Sleep(story.unread)
+			n, err := c.Read(make([]byte, 100))
+			if stalled := story.unread == 0 && time.Since(sent) > abandonedAfter/2; n > 0 != story.read && !stalled {
+				t.Errorf("read %d bytes: %v", n, err)
+			}
+		})
+	}
+}
+
+func TestTheKernelIsNotAskedAboutEachRequestOfABacklog(t *testing.T) {
+	_, c := accepted(t)
+	asks := func(version int) bool {
+		before := c.inspected.Load()
+		c.inspect(version)
+		return c.inspected.Load() != before
+	}
+	if !asks(2) {
+		t.Error("the first request has no round trip")
+	}
+	c.inspected.Load().at = time.Now().Add(time.Hour)
+	if c.answered.Store(new(time.Now().Add(time.Hour))); asks(1) || asks(2) {
+		t.Error("the kernel is asked just after an answer")
+	}
+	if c.answered.Store(new(time.Now().Add(-justAnswered))); !asks(1) {
+		t.Error("a wait in the socket goes unseen")
+	}
+	if c.inspected.Load().at = time.Now().Add(-roundTripLasts); !asks(2) {
+		t.Error("a round trip is believed for ever")
+	}
+}
+
+// accepted returns both ends of a connection.
+func accepted(t *testing.T) (*net.TCPConn, *conn) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	caller, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	tcp, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := newConnSet(slog.New(slog.DiscardHandler)).add(socket.Wrap(tcp))
+	t.Cleanup(func() { caller.Close(); c.Close() })
+	return caller.(*net.TCPConn), c
 }

@@ -62,7 +62,7 @@ const pooledAfter = time.Second
 // distant caller it is earlier still, by the round trips that the caller counts and the node cannot use.
 func (c *conn) arrival(r *http.Request) time.Time {
 	waited, first := time.Duration(c.queued.Swap(0)), !c.used.Swap(true)
-	state := socket.Inspect(c.Conn)
+	state := c.inspect(r.ProtoMajor)
 	if first && !c.shookHands.IsZero() && time.Since(c.shookHands)-state.Silence > pooledAfter {
 		waited, first = 0, false
 	}
@@ -74,6 +74,46 @@ func (c *conn) arrival(r *http.Request) time.Time {
 		trips = 2
 	}
 	return time.Now().Add(-waited - trips*state.RoundTrip)
+}
+
+const (
+	// justAnswered is a wait too short to be worth a system call.
+	justAnswered = 20 * time.Millisecond
+	// roundTripLasts is how long the kernel's figure for a connection is used.
+	roundTripLasts = time.Second
+)
+
+// inspection is what the kernel last said of a connection.
+type inspection struct {
+	at        time.Time
+	roundTrip time.Duration
+}
+
+// inspect returns as much of the socket's state as arrival needs. A node that clears a backlog cannot afford to ask
+// the kernel for each request, and need not: none in HTTP/1 has waited since before the last answer.
+func (c *conn) inspect(version int) socket.State {
+	if last := c.inspected.Load(); last != nil && time.Since(last.at) < roundTripLasts {
+		if answered := c.answered.Load(); version != 1 || answered != nil && time.Since(*answered) < justAnswered {
+			return socket.State{RoundTrip: last.roundTrip}
+		}
+	}
+	state := socket.Inspect(c.Conn)
+	c.inspected.Store(&inspection{time.Now(), state.RoundTrip})
+	return state
+}
+
+// abandonedAfter is how late a node must be to take a client that has closed its half of a connection for gone.
+const abandonedAfter = 500 * time.Millisecond
+
+// abandoned reports whether the input just read is from a pool in HTTP/1 that closed the connection long ago. A node
+// that was frozen finds thousands of those, and their refusals would stand before the answers that it owes.
+func (c *conn) abandoned() bool {
+	answered := c.answered.Load()
+	if answered == nil || c.served.switched.Load() || time.Since(*answered) < abandonedAfter {
+		return false
+	}
+	state := socket.Inspect(c.Conn)
+	return state.Closed && state.Silence >= abandonedAfter
 }
 
 // inputWait returns how long ago the input that was read last reached the machine.

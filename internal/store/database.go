@@ -119,7 +119,9 @@ func (s *Store) awaitCompactions() {
 		if err != nil || level0.Load() < tooDeep {
 			return
 		}
+		done := s.compactions.need()
 		time.Sleep(10 * time.Millisecond)
+		done()
 	}
 }
 
@@ -220,6 +222,10 @@ type compactions struct {
 	resumed atomic.Bool
 	running atomic.Int32
 
+	needed    atomic.Int32 // how many wait for a compaction
+	heldSince time.Time    // when compactions last began to make way. Only grant uses it
+	retry     *time.Timer
+
 	changed, stop chan struct{}
 	stopping      sync.Once
 	granting      sync.WaitGroup
@@ -232,8 +238,11 @@ func newCompactions(dir *directory) *compactions {
 // begin starts the pause of a database that has opened.
 func (c *compactions) begin(db *pebble.DB) {
 	c.deepen(db.Metrics().Levels[0].Sublevels)
+	c.heldSince = time.Now().Add(-compactionPause) // or repeated restarts would hold them back for ever
 	c.granting.Go(func() {
 		defer time.AfterFunc(compactionPause, c.resume).Stop()
+		c.retry = time.AfterFunc(compactionPause, c.wake)
+		defer c.retry.Stop()
 		for {
 			select {
 			case <-c.stop:
@@ -267,11 +276,32 @@ func (c *compactions) wake() {
 
 func (c *compactions) grant() {
 	for c.resumed.Load() && int(c.running.Load()) < c.db.GetAllowedWithoutPermission() && c.roomForAnother() {
-		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || !c.db.Schedule(c) {
+		if waiting, _ := c.db.GetWaitingCompaction(); !waiting || c.makeWay() || !c.db.Schedule(c) {
 			return
 		}
 		c.running.Add(1)
 	}
+}
+
+// makeWay reports whether a compaction that is due should leave the processor to a backlog of calls. Their writes
+// bring one on, and it would take a twentieth of a small node just when the answers are owed. Compactions make way
+// for half of the time at most, so a link that keeps breaking cannot stop them.
+func (c *compactions) makeWay() bool {
+	if backlogged := c.dir.opts.Backlogged; backlogged == nil || c.needed.Load() > 0 || !backlogged() {
+		return false
+	}
+	if time.Since(c.heldSince) >= 2*compactionPause {
+		c.heldSince = time.Now()
+	}
+	c.retry.Reset(compactionPause / 10)
+	return time.Since(c.heldSince) < compactionPause
+}
+
+// need lets compactions run whatever the backlog, until done is called.
+func (c *compactions) need() (done func()) {
+	c.needed.Add(1)
+	c.resume()
+	return func() { c.needed.Add(-1) }
 }
 
 // roomForAnother reports whether one more compaction may run. Each frees its input only when it has written all of

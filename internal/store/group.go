@@ -231,7 +231,7 @@ func (g *Group) Discard() error {
 // compact frees the space of deleted keys, which Pebble would leave until enough
 // else is written. It ends early with Close, and the fuse hears of any real failure.
 func (s *Store) compact(keys *pebble.IterOptions) {
-	s.compactions.resume()
+	defer s.compactions.need()()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	go func() {

@@ -35,6 +35,8 @@ type Options struct {
 	// StateDirs each hold a lasting counter (lasting.go). With none, there is no such counter.
 	StateDirs []string
 	Logger    *slog.Logger
+	// Backlogged, if set, reports whether callers need all of the processor just now. Compactions then wait for a while.
+	Backlogged func() bool
 }
 
 // currentBoot is a variable so that tests can reboot.
