@@ -80,3 +80,12 @@ func (n *Node) Connected(id uint32) bool { return n.peers.Connected(id) }
 
 // MayHaveBacklog reports what the store is told when a compaction is due.
 func (n *Node) MayHaveBacklog() bool { return n.storeOptions().Backlogged() }
+
+// SettledEpoch returns a group's epoch, if the replica has flushed it and will not change it by itself.
+func (n *Node) SettledEpoch(group uint32) (epoch replica.Epoch, settled bool) {
+	if g := n.replicas.group(group); g.enter() {
+		defer g.mu.Unlock()
+		return g.replica.Header().Epoch, !g.replica.CatchingUp() && !g.replica.Gated()
+	}
+	return epoch, false
+}

@@ -462,6 +462,7 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
 	c.follow(1, 0, 1, 2)
 	c.holds(21, 0, 1, 2) // with the map's own slot
+	c.shareAnEpoch(0, 1, 2)
 	mendOld, mendOther := stallOld(), stallOther()
 	defer mendOld()
 	defer mendOther()
@@ -477,6 +478,21 @@ func (c *cluster) claimAndStop(stallOld, stallOther func() func()) *cluster {
 	mendOther()
 	c.retiresForGood(0, 0)
 	return c
+}
+
+// shareAnEpoch waits until the nodes have flushed one epoch that lasts. A node renews its incarnation soon after a restart,
+// and one that hears of that while its disk is stalled can no longer be copied.
+func (c *cluster) shareAnEpoch(nodes ...int) {
+	c.t.Helper()
+	c.eventually(func() error {
+		first, _ := c.members[nodes[0]].SettledEpoch(0)
+		for _, i := range nodes {
+			if epoch, settled := c.members[i].SettledEpoch(0); !settled || epoch != first {
+				return fmt.Errorf("node %d has not settled in the epoch of the others", i)
+			}
+		}
+		return nil
+	})
 }
 
 // retiresForGood waits until a node has flushed the claim on its seat. Its status shows that earlier, and a stop does not flush it.
