@@ -12,5 +12,8 @@ last copy of a decision, and after `accept-loss` a rival won that slot. The same
 
 **Cost.** In a cluster whose members have changed, the loss waits for any neighbour in reach whose store is not open, or that runs 0.1.0 and cannot answer the question. The `503` names it.
 
-**What remains.** Such a node's damaged files are not read: `TestKnownIssueALossOverlooksTheDamagedFilesOfANodeWithoutASeat`. A salvage merges through a replica, and
-it has none. Nor is a node asked that shares no group with this one: no link to it is kept, so nothing shows whether to wait for it. Neither has been tried.
+**What remains.** That fix missed [damaged files and strangers](bug-accepted-loss-overlooked-strangers-and-damaged-files.md) at first.
+
+Old votes are copied too, since one may be the last trace of a decision. But a loss forgets promises, so a winner since an earlier loss can have a lesser ballot than a vote from
+before it, on a node that it did without. If no record of the decision is left either, that vote wins: `TestKnownIssueAVoteFromBeforeAnEarlierLossOutranksALaterWinner`.
+To leave votes out would lose decisions after a single loss. Ballots that count the losses could tell the two apart; that changes the protocol, and has not been tried.

@@ -19,7 +19,8 @@ import (
 //
 // The same goes for a newcomer that was removed. Every disk that knew of its claim may be lost, and the map only says
 // that it may have made one. And a node that runs no replica of the group may still have records of it: a newcomer that
-// was removed before its claim, or a neighbour that has handed a seat over. Those answer from their stores.
+// was removed before its claim, or any member that has handed a seat over. Those answer from their stores, once
+// they have salvaged their damaged files into them.
 //
 // The nodes to copy are worked out anew until the replica votes, since one may be started while the loss waits.
 
@@ -36,11 +37,12 @@ type lossCopy struct {
 }
 
 // acceptLoss gives the replica an operator's word. A repeated word lets a copy go on where it is.
-func (g *group) acceptLoss(named, formers paxos.Seats) {
+// Nothing shows that a stranger is in reach but its answer, so the caller names those that are silent.
+func (g *group) acceptLoss(named, formers paxos.Seats, silent []uint32) {
 	if g.word == nil {
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
-	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) })
+	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
 	g.holdLoss(time.Now())
 }
@@ -49,8 +51,8 @@ func (g *group) acceptLoss(named, formers paxos.Seats) {
 // that has connected again since its copy is among them, since it may have been given its real disk.
 func (g *group) uncopied() (nodes []uint32) {
 	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	changedHands := slices.ContainsFunc(layout.Groups[g.id], func(s topology.Seat) bool { return s.Term > 0 })
-	for _, id := range g.node.neighbours() {
+	changedHands := g.changedHands()
+	for _, id := range g.node.otherMembers() {
 		switch seat, seated := layout.SeatOf(g.id, id); {
 		case !seated && !changedHands:
 			continue
@@ -62,6 +64,22 @@ func (g *group) uncopied() (nodes []uint32) {
 		}
 	}
 	return nodes
+}
+
+// changedHands reports whether any seat of the group has had another holder. The map does not say who that was.
+func (g *group) changedHands() bool {
+	return slices.ContainsFunc(g.node.Map().Groups[g.id], func(s topology.Seat) bool { return s.Term > 0 })
+}
+
+// silentStrangers returns the strangers that do not answer. It asks none if the members have never changed.
+func (n *Node) silentStrangers() []uint32 {
+	neighbours := n.neighbours()
+	strangers := slices.DeleteFunc(n.otherMembers(), func(id uint32) bool { return slices.Contains(neighbours, id) })
+	if n.Map().Version == 0 {
+		return strangers
+	}
+	answering := n.answering(n.ctx, strangers)
+	return slices.DeleteFunc(strangers, func(id uint32) bool { return slices.Contains(answering, id) })
 }
 
 // holdLoss tells the replica whom an accepted loss must wait for: the heirs in reach, and any node that is still to
@@ -140,12 +158,12 @@ func (n *Node) answerSpare(question []byte) ([]byte, error) {
 	if _, wanted := h.seating(layout, group); wanted {
 		return nil, nil
 	}
-	changes, err := h.spareChanges(layout, group, &pull.Pull)
+	reply, err := h.sparePage(layout, group, &pull.Pull)
 	if err != nil {
 		h.fail(err)
 		return nil, err
 	}
-	page := replica.Message{Kind: replica.Page, To: from, Seat: pull.Seat, Epoch: pull.Epoch, Homes: pull.Homes, Pull: pull.Pull, Page: &replica.PullReply{Changes: changes}}
+	page := replica.Message{Kind: replica.Page, To: from, Seat: pull.Seat, Epoch: pull.Epoch, Homes: pull.Homes, Pull: pull.Pull, Page: reply}
 	page.Pull.Have = ""
 	out := n.outbox.Begin()
 	defer out.End()

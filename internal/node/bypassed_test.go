@@ -144,28 +144,34 @@ func TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed(t *testing.T) {
 	c.challenge(2, "late", more)
 }
 
-// loseAllButSpareRecords decides a slot and hands a seat of its group over to n5, while one node of the group is down. So
+// loseAllButSpareRecords decides a slot and hands a seat of its group over to a newcomer, while one node of the group is away. So
 // the old holder keeps its records. The other disks that have the decision are then lost. It returns with every node stopped.
-func loseAllButSpareRecords(t *testing.T) (c *cluster, old int, lost []int, slot string) {
-	c = startCluster(t, 5, 2)
+func loseAllButSpareRecords(t *testing.T, size int) (c *cluster, old, away int, lost []int, slot string) {
+	c = startCluster(t, size, 2)
+	founders := c.all()
 	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
-	c.follow(1, 0, 1, 2, 3, 4)
+	c.follow(1, founders...)
 	layout := c.members[0].Map()
-	group := layout.Arrivals()[6][0]
-	old = int(layout.Groups[group][slices.IndexFunc(layout.Groups[group], topology.Seat.Moving)].From) - 1
-	lost = []int{(old + 2) % 5, (old + 3) % 5, (old + 4) % 5, 5}
+	group := layout.Arrivals()[uint32(size+1)][0]
+	for _, seat := range layout.Groups[group] {
+		if lost = append(lost, int(seat.Node)-1); seat.Moving() {
+			old = int(seat.From) - 1
+		}
+	}
+	slices.Sort(lost)
+	away, lost = lost[0], lost[1:]
 	for i := 0; slot == "" || layout.Locate(slot).Group != group; i++ {
 		slot = fmt.Sprint("late", i)
 	}
-	c.stop((old + 1) % 5)
+	c.stop(away)
 	c.stop(lost[0]) // the old holder's vote is now needed
 	c.expect(old, propose(slot, "first", slot), node.Won, slot)
 	c.start(lost[0])
-	c.join(5, old)
+	c.join(size, old)
 	c.follow(2, append(lost, old)...)
 	c.stop(c.all()...)
 	c.wipe(lost...)
-	return c, old, lost, slot
+	return c, old, away, lost, slot
 }
 
 // acceptLossUntilReady gives the word, naming nobody, at each of the nodes until they are ready.
@@ -181,11 +187,86 @@ func (c *cluster) acceptLossUntilReady(nodes ...int) {
 }
 
 func TestALossKeepsWhatIsLeftOfASeatThatWasHandedOver(t *testing.T) {
-	c, _, lost, slot := loseAllButSpareRecords(t)
+	c, _, _, lost, slot := loseAllButSpareRecords(t, 5)
 	c.start(c.all()...)
 	c.hasMap(2, c.all()...)
 	c.acceptLossUntilReady(lost...)
 	c.expect(5, propose(slot, "rival", "other"), node.Lost, slot)
+}
+
+func TestALossKeepsWhatIsInTheDamagedFilesOfANodeWithoutASeat(t *testing.T) {
+	for name, newFile := range map[string]bool{"its file has the new map": true, "its file still seats it": false} {
+		t.Run(name, func(t *testing.T) {
+			c, old, away, lost, slot := loseAllButSpareRecords(t, 5)
+			c.start(old, away)
+			c.hasMap(2, away)
+			c.stop(old)
+			c.loseManifests(old)
+			if newFile {
+				c.members[old].file = c.members[away].Map()
+			}
+			c.start(old)
+			c.hasMap(2, old)
+			c.start(lost...)
+			c.hasMap(2, c.all()...)
+			c.acceptLossUntilReady(append(lost, old)...)
+			c.expect(5, propose(slot, "rival", "other"), node.Lost, slot)
+
+			c.stop(old)
+			c.start(old)
+			c.ready(old)
+			c.awaitEach([]int{old}, "keeps the records that it has salvaged", func(m *member) bool { return m.SpareGroups() == 0 })
+		})
+	}
+}
+
+// loseAllButAStrangersRecords starts every node. The old holder now shares no group with those that lost their disks.
+func loseAllButAStrangersRecords(t *testing.T) (c *cluster, old int, lost []int, slot string) {
+	c, old, _, lost, slot = loseAllButSpareRecords(t, 9)
+	c.start(c.all()...)
+	c.hasMap(2, c.all()...)
+	for _, i := range lost {
+		if slices.Contains(c.members[i].Map().Neighbours(uint32(i+1)), uint32(old+1)) {
+			t.Fatalf("the old holder is a neighbour of node %d", i)
+		}
+	}
+	c.awaitAnswer(old, lost...)
+	return c, old, lost, slot
+}
+
+func TestALossKeepsWhatANodeHasThatSharesNoGroup(t *testing.T) {
+	c, _, lost, slot := loseAllButAStrangersRecords(t)
+	c.acceptLossUntilReady(lost...)
+	c.expect(lost[0], propose(slot, "rival", "other"), node.Lost, slot)
+	c.awaitEach(lost, "still watches its strangers", func(m *member) bool { return !m.WatchesStrangers() })
+}
+
+// The word is given once, so nothing but the links can show that the node is down.
+func TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown(t *testing.T) {
+	c, old, lost, _ := loseAllButAStrangersRecords(t)
+	c.stop(old)
+	for _, i := range lost {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.ready(lost...)
+}
+
+func TestALossWaitsForANodeThatSharesNoGroupAndFailsAfterTheWord(t *testing.T) {
+	c, old, lost, slot := loseAllButAStrangersRecords(t)
+	c.stop(old)
+	mend := c.startSlowly(old)
+	c.awaitAnswer(old, lost...)
+	for _, i := range lost {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.members[old].CutLinks()
+	c.keepsRefusing(lost[0], slot)
+	c.refuses(lost[0], read(slot), fmt.Sprint("waits to copy n", old))
+	mend()
+	c.stop(old)
+	c.start(old)
+	c.ready(lost...)
+	c.expect(lost[0], propose(slot, "rival", "other"), node.Lost, slot)
 }
 
 func (c *cluster) hasMap(version uint32, nodes ...int) {
@@ -196,6 +277,12 @@ func (c *cluster) hasMap(version uint32, nodes ...int) {
 func (c *cluster) awaitUp(other int, nodes ...int) {
 	c.t.Helper()
 	c.awaitEach(nodes, "does not reach the node that was started", func(m *member) bool { return m.Connected(uint32(other + 1)) })
+}
+
+// awaitAnswer is awaitUp for a stranger, to which no link is kept.
+func (c *cluster) awaitAnswer(other int, nodes ...int) {
+	c.t.Helper()
+	c.awaitEach(nodes, "gets no answer from the node that was started", func(m *member) bool { return m.Answers(uint32(other + 1)) })
 }
 
 func (c *cluster) awaitDown(other int, nodes ...int) {

@@ -89,3 +89,15 @@ func (n *Node) SettledEpoch(group uint32) (epoch replica.Epoch, settled bool) {
 	}
 	return epoch, false
 }
+
+// SpareGroups counts the groups of which the open store holds records, though the node has no seat there.
+func (n *Node) SpareGroups() int { return len(n.replicas.host.Load().spare(n.Map())) }
+
+// WatchesStrangers reports whether the node keeps links beyond its neighbours.
+func (n *Node) WatchesStrangers() bool { return n.watchesStrangers.Load() }
+
+// CutLinks takes the node off the network for good, without waiting for its disk.
+func (n *Node) CutLinks() { n.peers.Close() }
+
+// Answers reports whether another node answers a question.
+func (n *Node) Answers(id uint32) bool { return len(n.answering(n.ctx, []uint32{id})) > 0 }

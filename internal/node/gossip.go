@@ -126,10 +126,9 @@ func (n *Node) keepMap(ctx context.Context) {
 				n.announce(n.strangers(1)...)
 			}
 		case <-n.gossip.spread:
-			neighbours := n.neighbours()
-			n.peers.Keep(neighbours)
+			n.keepLinks()
 			n.peers.DropLapsed() // those of a removed node, which dials again and is told why
-			n.announce(slices.Concat(neighbours, n.strangers(gossipFanOut))...)
+			n.announce(slices.Concat(n.neighbours(), n.strangers(gossipFanOut))...)
 		}
 	}
 }
@@ -243,4 +242,24 @@ func (n *Node) neighbours() []uint32 {
 		n.neighbourhood.Store(known)
 	}
 	return known.nodes
+}
+
+func (n *Node) otherMembers() (ids []uint32) {
+	for _, other := range n.Map().Nodes {
+		if other.ID != n.id {
+			ids = append(ids, other.ID)
+		}
+	}
+	return ids
+}
+
+// keepLinks has the network watch the neighbours, and the strangers too while an accepted loss may wait for one.
+func (n *Node) keepLinks() {
+	n.keeping.Lock()
+	defer n.keeping.Unlock()
+	if n.watchesStrangers.Load() {
+		n.peers.Keep(n.otherMembers())
+	} else {
+		n.peers.Keep(n.neighbours())
+	}
 }

@@ -156,8 +156,11 @@ type host struct {
 	// the other.
 	records, pages *reader
 	tasks          sync.WaitGroup
-	// discarding keeps spare records from being deleted under a page that is being read.
-	discarding sync.RWMutex
+	// spares is held to change the records of a group that has no replica, and for reading to read those or start one.
+	spares sync.RWMutex
+	// spareSalvaged has an *atomic.Bool for each such group that an accepted loss has asked for, if there are damaged
+	// files. It is set once the store has all that those hold of the group.
+	spareSalvaged sync.Map
 	// filtered is closed once the store's filter is filled.
 	filtered chan struct{}
 	// damaged is set if there were damaged files when the store opened.
@@ -212,6 +215,8 @@ func (n *Node) openStore() (*store.Store, error) {
 // startReplica starts the node's replica of a group. Resuming says that the store
 // has just been opened, rather than the map changed.
 func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
+	h.spares.RLock()
+	defer h.spares.RUnlock()
 	disk := h.store.Group(id)
 	cfg, _ := h.seating(layout, id)
 	cfg.Boot = rand.Uint64() | 1

@@ -84,6 +84,9 @@ type Node struct {
 	replicas      *Replicas
 	abstentions   abstentions
 
+	keeping          sync.Mutex // held by keepLinks
+	watchesStrangers atomic.Bool
+
 	timers    timers
 	admission admission
 	forwards  forwards
@@ -191,7 +194,7 @@ func (n *Node) connect() {
 	n.links = n.peers
 	n.outbox.Connect(n.peers)
 	close(n.started)
-	n.peers.Keep(n.neighbours())
+	n.keepLinks()
 }
 
 // closePatience is how long Close waits for the disk.

@@ -101,13 +101,18 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	defer out.End()
 	groups := r.host.all()
 	past := max(worstPast(groups), r.host.node.pastByAge(now))
+	needsStrangers := false
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
 			g.pullBypassed(out, now)
+			needsStrangers = needsStrangers || g.word != nil && g.changedHands()
 			g.leave(out)
 		}
+	}
+	if r.host.node.watchesStrangers.Swap(needsStrangers) != needsStrangers {
+		r.host.node.keepLinks()
 	}
 	return next
 }
@@ -223,8 +228,8 @@ const (
 func (h *host) salvageIfNeeded(ctx context.Context) {
 	for h.damaged {
 		waiting := slices.DeleteFunc(h.all(), func(g *group) bool { return g.salvaged.Load() })
-		if slices.ContainsFunc(waiting, (*group).needsSalvage) {
-			h.salvage(ctx, waiting)
+		if spares := h.askedSpares(); len(spares) > 0 || slices.ContainsFunc(waiting, (*group).needsSalvage) {
+			h.salvage(ctx, waiting, spares)
 		}
 		if !sleep(ctx, salvageCheck) {
 			return
@@ -232,10 +237,16 @@ func (h *host) salvageIfNeeded(ctx context.Context) {
 	}
 }
 
-// salvage gives some replicas all that the damaged files hold for them.
-func (h *host) salvage(ctx context.Context, groups []*group) {
+// salvage gives some replicas all that the damaged files hold for them, and likewise some groups that have no replica here.
+func (h *host) salvage(ctx context.Context, groups []*group, spares map[uint32]*atomic.Bool) {
 	records := 0
 	take := func(id uint32, entries []replica.Entry) error {
+		if spares[id] != nil {
+			if err := h.mergeSpare(ctx, id, entries); err != nil {
+				return err
+			}
+			records += len(entries)
+		}
 		for ctx.Err() == nil {
 			g := h.group(id)
 			if !slices.Contains(groups, g) {
@@ -270,6 +281,15 @@ func (h *host) salvage(ctx context.Context, groups []*group) {
 	}
 	for _, g := range groups {
 		g.salvaged.Store(true)
+	}
+	for _, salvaged := range spares {
+		salvaged.Store(true)
+	}
+	if len(spares) > 0 {
+		select {
+		case h.node.gossip.reseat <- struct{}{}: // so that those records are discarded in due course
+		default:
+		}
 	}
 }
 
@@ -312,13 +332,7 @@ func (n *Node) removeDamagedFiles(ctx context.Context) {
 		return
 	}
 	layout := n.Map()
-	var others []uint32
-	for _, other := range layout.Nodes {
-		if other.ID != n.id {
-			others = append(others, other.ID)
-		}
-	}
-	full := n.fullCopies(ctx, layout, others)
+	full := n.fullCopies(ctx, layout, n.otherMembers())
 	for id, seats := range layout.Groups {
 		copies := 0
 		for _, seat := range seats {

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -221,14 +223,71 @@ func (h *host) spare(layout *topology.Map) []uint32 {
 	})
 }
 
-// spareChanges reads a page of a group in which this node has no seat.
-func (h *host) spareChanges(layout *topology.Map, group uint32, pull *replica.PullRequest) (replica.Changes, error) {
-	h.discarding.RLock()
-	defer h.discarding.RUnlock()
-	if !slices.Contains(h.spare(layout), group) {
-		return replica.Changes{End: true}, nil
+// sparePage reads a page of a group in which this node has no seat. The first call leads to a salvage, if there are damaged files.
+func (h *host) sparePage(layout *topology.Map, group uint32, pull *replica.PullRequest) (page *replica.PullReply, err error) {
+	h.spares.RLock()
+	defer h.spares.RUnlock()
+	page = &replica.PullReply{Changes: replica.Changes{End: true}}
+	if h.damaged {
+		salvaged, _ := h.spareSalvaged.LoadOrStore(group, new(atomic.Bool))
+		page.Unsalvaged = !salvaged.(*atomic.Bool).Load()
 	}
-	return h.store.Group(group).Changes(pull.After, pull.Have, false)
+	if slices.Contains(h.spare(layout), group) {
+		page.Changes, err = h.store.Group(group).Changes(pull.After, pull.Have, false)
+	}
+	return page, err
+}
+
+// askedSpares returns the entries of spareSalvaged that are not set.
+func (h *host) askedSpares() map[uint32]*atomic.Bool {
+	asked := map[uint32]*atomic.Bool{}
+	for id, entry := range h.spareSalvaged.Range {
+		if salvaged := entry.(*atomic.Bool); !salvaged.Load() {
+			asked[id.(uint32)] = salvaged
+		}
+	}
+	return asked
+}
+
+// mergeSpare stores salvaged records of a group that has no replica here. It waits for room on a full disk.
+func (h *host) mergeSpare(ctx context.Context, group uint32, entries []replica.Entry) error {
+	err := h.commitSpare(group, entries)
+	if errors.Is(err, store.ErrFull) {
+		h.node.log.Error("the disk has no room for salvaged records; an accepted loss waits for that", "error", err)
+	}
+	for errors.Is(err, store.ErrFull) && sleep(ctx, fullRetry) {
+		err = h.commitSpare(group, entries)
+	}
+	if err != nil && ctx.Err() == nil {
+		h.fail(err)
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}
+
+func (h *host) commitSpare(group uint32, entries []replica.Entry) error {
+	h.spares.Lock()
+	defer h.spares.Unlock()
+	if h.group(group) != nil {
+		h.spareSalvaged.Delete(group) // a replica has started, and has a salvage of its own
+		return nil
+	}
+	found := map[string]paxos.Record{}
+	for _, e := range entries {
+		found[e.Slot] = found[e.Slot].Merge(e.Record)
+	}
+	update := store.Update{Group: h.store.Group(group)}
+	for _, slot := range slices.Sorted(maps.Keys(found)) {
+		was, err := update.Group.Record(slot)
+		if err != nil {
+			return err
+		}
+		update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Was: was, Now: was.Merge(found[slot])})
+	}
+	if !slices.Contains(h.store.Groups(), group) {
+		update.Batch.Header = &replica.Header{Standing: replica.Behind} // as after a discard, the records prove nothing
+	}
+	return h.store.Commit([]store.Update{update})
 }
 
 // reclaim discards the spare groups that it can. The map must have been stored.
@@ -253,9 +312,10 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		}
 		disk := h.store.Group(id)
 		records := disk.Count()
-		h.discarding.Lock()
+		h.spares.Lock()
+		h.spareSalvaged.Delete(id)
 		failure := disk.Discard()
-		if h.discarding.Unlock(); failure != nil {
+		if h.spares.Unlock(); failure != nil {
 			return failure
 		}
 		h.node.log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)

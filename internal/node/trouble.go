@@ -394,6 +394,7 @@ func (rs *Replicas) Vouch(also ...string) int {
 // no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
 // that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
 func (rs *Replicas) AcceptLoss(without []string) int {
+	silent := rs.node.silentStrangers()
 	count := rs.eachGroup(func(g *group) bool {
 		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
@@ -407,7 +408,7 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 				formers = formers.With(seat)
 			}
 		}
-		g.acceptLoss(named, formers)
+		g.acceptLoss(named, formers, silent)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
