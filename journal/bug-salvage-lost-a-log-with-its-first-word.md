@@ -6,12 +6,14 @@ The salvage took nothing from that log, though its later commits were whole.
 **Cause.** The lineage was taken only from the tables and from the first word.
 
 **Fix.** It is also taken from the rollback counter and the lasting counter, which lie on other disks (`store/open.go`).
+Those move on to the new store's lineage, so what they named is noted with the files that are set aside, for a salvage after a restart.
 
 A first fix took it from the marker in which both logs end, and was undone. A client can fill its values with markers. If both logs were then cut inside
 their first commits, as at the end of a block, the salvage took decisions that nobody had proposed. Nothing else had to be damaged.
 
-**Tests.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`, `TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue`. **Cost.** None.
+**Tests.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`, `TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue`,
+`TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad`. **Cost.** An empty file, `LINEAGE-N`, among the damaged ones; 0.1.0 ignores it.
 
-**What remains.** The counters name the lineage only at the start that sets the files aside. If they are lost too, or the node restarts before its salvage,
+**What remains.** If the counters are lost too, and the damage is in the first commit's lineage or length,
 the log is passed over: `TestKnownIssueASalvageLosesALogWhoseLineageNothingNames`. The log alone cannot tell. With its first sector gone, it has the same
 bytes as one that was cut inside a value.

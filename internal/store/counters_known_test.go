@@ -15,8 +15,10 @@ import (
 
 func TestKnownIssueASalvageLosesALogWhoseLineageNothingNames(t *testing.T) {
 	var broken error
-	if !spoilFirstCommit(t, 0, 0, "no counter").salvagesLaterCommits() {
-		broken = errors.New("with the tables and the counters lost, a wrong bit in a log's first word cost its later commits")
+	for word, at := range map[string]int{"lineage": 0, "length": 17} {
+		if !spoilFirstCommit(t, at, 0, "no counter").salvagesLaterCommits() {
+			broken = errors.Join(broken, fmt.Errorf("with the tables and the counters lost, a wrong bit in the %s of a log's first commit cost the later ones", word))
+		}
 	}
 	known.Issue(t, broken)
 }

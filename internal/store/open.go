@@ -267,7 +267,18 @@ func (d *directory) setAside(cause error) error {
 	}
 	aside := d.damaged(found.lastDamaged + 1)
 	d.log.Error("setting damaged files aside; remove them once this node has caught up", "to", aside, "cause", cause)
+	d.noteLineages(d.live())
 	return d.rename(d.live(), aside)
+}
+
+// noteLineages keeps what the counters name with files that are set aside, since the counters move on to a new lineage.
+// Few salvages need it, so failure is only logged.
+func (d *directory) noteLineages(path string) {
+	for _, lineage := range slices.Compact(slices.Sorted(slices.Values(d.counted))) {
+		if err := d.note(path, fmt.Sprintf(lineageNote, lineage)); err != nil {
+			d.log.Warn("cannot leave a note with the damaged files, so a salvage after a restart may find less in their logs", "in", path)
+		}
+	}
 }
 
 // copyLogsAside keeps the logs of a database that ends too early. It may be an
@@ -281,6 +292,7 @@ func (d *directory) copyLogsAside(n int) {
 			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
 		}
 	}
+	d.noteLineages(d.damaged(n))
 	d.log.Warn("copied the logs aside in case they are damaged; remove them once this node has caught up",
 		"to", d.damaged(n), "error", errors.Join(err, syncDir(d.fs, d.damaged(n))))
 }

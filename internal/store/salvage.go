@@ -88,7 +88,7 @@ type salvager struct {
 	store   *Store
 	done    map[string]bool       // the tables and directories that have given all that they can
 	failing map[string]badSectors // by file
-	// lineages are those that the counters and the tables name. A log whose first bytes are spoilt does not tell its own.
+	// lineages are those that the counters, the notes and the tables name. A log whose first bytes are spoilt does not tell its own.
 	lineages []uint64
 
 	take    func(uint32, []replica.Entry) error
@@ -118,6 +118,10 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 	}
 	sv.unsound = unsoundGroups(names)
 	for _, name := range names {
+		var lineage uint64
+		if _, err := fmt.Sscanf(name, lineageNote, &lineage); err == nil {
+			sv.lineages = append(sv.lineages, lineage)
+		}
 		if path := disk.PathJoin(from, name); isTable(name) && !sv.done[path] && sv.err == nil {
 			err := sv.readTable(path)
 			sv.done[path], unread = err == nil, cmp.Or(unread, err)
@@ -198,6 +202,9 @@ func (sv *salvager) readFile(path string) (content []byte, err error) {
 	dir.log.Warn("salvaging a file without the sectors that stay unreadable", "file", path, "sectors", len(bad))
 	return content, nil
 }
+
+// lineageNote names the files that say what the counters named when their directory was set aside.
+const lineageNote = "LINEAGE-%016x"
 
 // unsoundNote names the file that keeps a group from being salvaged.
 const unsoundNote = "UNSOUND-GROUP-%d"

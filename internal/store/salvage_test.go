@@ -339,6 +339,17 @@ func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 	}
 }
 
+// By then the counters name the lineage of the new store.
+func TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad(t *testing.T) {
+	for _, at := range []int{0, 17} {
+		for _, left := range []string{"the rollback counter", "the lasting counter"} {
+			if !spoilFirstCommit(t, at, 0, left).open().crash().salvagesLaterCommits() {
+				t.Errorf("with %s left, a wrong bit in byte %d cost the later commits", left, at)
+			}
+		}
+	}
+}
+
 // spoilFirstCommit returns a stopped node that has lost its tables, a bit and some last bytes of each log, and all counters but one.
 func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
 	n := newNodeIn(t, t.TempDir())
