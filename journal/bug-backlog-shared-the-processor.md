@@ -17,6 +17,7 @@ an answer at once. A reused connection that was closed half a second before the 
 | and a pause in accepting at 256 hellos | 6.1, 6.5, 6.0, 5.7, 5.8 |
 
 None of those runs had a late proposal, and the last two changes were dropped. Of 16 earlier runs of such variants, in which the woken nodes still compacted, three had: two while the machine stalled.
+With HTTP/2 beside it, as in CI, the final code took 5.4, 5.4 and 6.7 s, against 6.9, 6.4 and 8.7 s for `8674c9a`. In the third pair the machine was short of processor time, and both had thousands of late proposals.
 
 **Tests.** `TestACompactionMakesWayForABacklogButNotForEver`, `TestANodeExpectsABacklogOnlyForAWhileAfterALinkHasComeBack`, `TestTheKernelIsNotAskedAboutEachRequestOfABacklog`,
 `TestALateNodeReadsNoRequestFromAPoolThatHasClosedTheConnection`, and that scene in the job `deployed`.
