@@ -44,6 +44,8 @@ func CheckClusterID(id string) error {
 //
 // No length of silence counts as a refusal, since the silent endpoint may be the right one. But the cluster's map can
 // answer for it, by listing its address as a node's. So a client goes on though most of its endpoints are frozen.
+// Exactly half of the endpoints will do if they are all of a cluster's nodes, and some of the others refuse. A list
+// looks so once nodes have been replaced, and no stranger can have half of one that is mostly right.
 //
 // That leaves the case in which every right endpoint refuses, which looks just like a sound list with some
 // stale entries. Only a pin covers it. Without one, the client stops as soon as it hears of another cluster, unless
@@ -102,18 +104,24 @@ func (b *Binding) chooseIfAllWereAsked() {
 
 // doubtAbout returns a silent endpoint whose answer a choice of the cluster must wait for, or "".
 func (b *Binding) doubtAbout(cluster string) (endpoint string) {
-	belong := 0
+	belong, silent := 0, 0
 	for _, e := range b.endpoints {
 		if b.named[e] == cluster || slices.Contains(b.members[cluster], e) {
 			belong++
 		} else if b.silent[e] {
-			endpoint = e
+			endpoint, silent = e, silent+1
 		}
 	}
-	if belong > len(b.endpoints)/2 {
+	if belong > len(b.endpoints)/2 || 2*belong == len(b.endpoints) && silent < belong && b.listsAllOf(cluster) {
 		return ""
 	}
 	return endpoint
+}
+
+// listsAllOf reports whether the cluster's map is known, and each of its nodes is an endpoint.
+func (b *Binding) listsAllOf(cluster string) bool {
+	members := b.members[cluster]
+	return members != nil && !slices.ContainsFunc(members, func(m string) bool { return !slices.Contains(b.endpoints, m) })
 }
 
 // Doubt returns why no cluster has been chosen although one has been named, if a silent endpoint is the reason.
