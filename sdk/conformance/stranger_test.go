@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -222,6 +223,30 @@ func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
 		d.(*driver).propose(name, "v").blamesAnEndpoint(t)
 	})
 	stranger.expectEmpty(t)
+}
+
+// Three nodes have been replaced, and the list still has their addresses.
+func TestAWholeClusterThatIsHalfOfTheListServesANewClient(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	three, five := startPlain(t, 3).Endpoints(), startPlain(t, 5).Endpoints()
+	silent := func() string {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		return listener.Addr().String()
+	}
+	gone := []string{silent(), "127.0.0.1:1", "127.0.0.1:2"}
+	doubtful := map[string]string{
+		"a part of a cluster": endpoints(slices.Concat(five[:3], gone)...),
+		"as many are silent":  endpoints(slices.Concat(three, []string{silent(), silent(), silent()})...),
+	}
+	forEach(t, clients, func(t *testing.T, name string) {
+		startDriver(t, name, endpoints(slices.Concat(three, gone)...)).begin("propose", 20*time.Second, name, "v", "").result().is(t, "won", "v")
+		forEach(t, slices.Collect(maps.Keys(doubtful)), func(t *testing.T, list string) {
+			startDriver(t, name, doubtful[list]).begin("read", 5*time.Second, name).result().is(t, "Unavailable")
+		})
+	})
 }
 
 // A node of an earlier cluster at the same addresses has them in its map, but reaches no majority.

@@ -53,9 +53,11 @@ export class Binding {
     const cluster = !this.cluster && [...this.#named.values()].find(Boolean);
     if (!cluster) return '';
     const others = this.endpoints.filter(e => this.#named.get(e) !== cluster && !this.#members.get(cluster)?.includes(e));
-    const silent = others.find(e => !this.#named.has(e) || !this.#refusing.has(e));
-    if (!silent || 2 * others.length < this.endpoints.length) return '';
-    return `${silent} is silent, and may lead to another cluster than ${cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER`;
+    const silent = others.filter(e => !this.#named.has(e) || !this.#refusing.has(e));
+    if (!silent.length || 2 * others.length < this.endpoints.length) return '';
+    const whole = this.#members.get(cluster)?.every(e => this.endpoints.includes(e));
+    if (whole && 2 * others.length === this.endpoints.length && silent.length < others.length) return ''; // as after nodes were replaced
+    return `${silent[0]} is silent, and may lead to another cluster than ${cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER`;
   }
 
   /** Records the cluster that an endpoint has named, or with '' that it has failed to name one. */

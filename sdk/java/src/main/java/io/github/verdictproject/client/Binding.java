@@ -73,6 +73,10 @@ final class Binding {
     if (silent.isEmpty() || 2 * others.size() < endpoints.size()) {
       return null;
     }
+    boolean whole = members.containsKey(id) && endpoints.containsAll(members.get(id));
+    if (whole && 2 * others.size() == endpoints.size() && silent.size() < others.size()) { // as after nodes were replaced
+      return null;
+    }
     return silent.get(0) + " is silent, and may lead to another cluster than " + id + "; correct the endpoints, or name the right cluster in VERDICT_CLUSTER";
   }
 
