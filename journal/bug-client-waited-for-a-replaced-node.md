@@ -5,10 +5,10 @@ The client answered no call.
 
 **Cause.** While an endpoint is silent, [a cluster needs most of the list](bug-silence-chose-the-stranger.md). This one had exactly half, and its map no longer named the silent node.
 
-**Fix.** In all four clients, exactly half will do if it includes every node of the cluster's map, and some other endpoint refuses.
-A list that is mostly right still never leads to a stranger unless all its right endpoints refuse.
+**Fix.** In all four clients, exactly half will do if they have all answered, include every node of the cluster's map, and some other endpoint refuses.
+The map answers for none of that half: a left-over cluster's could list addresses that the right one has now.
 
 **Test.** `TestAWholeClusterThatIsHalfOfTheListServesANewClient`, and that seed.
 
-**Cost.** If half of a list is the whole of a wrong cluster, and no right endpoint answers, one that refuses is now enough to lead a client there. Before, all had to.
+**Cost.** If half of a list is the whole of a wrong cluster, and no right endpoint answers, any other entry that refuses is now enough to lead an unpinned client there. Before, all had to.
 A cluster with less than half of the list still waits for a silent endpoint, since that looks just like a stranger. Pin the cluster, or correct the list.

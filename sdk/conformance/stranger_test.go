@@ -237,9 +237,12 @@ func TestAWholeClusterThatIsHalfOfTheListServesANewClient(t *testing.T) {
 		return listener.Addr().String()
 	}
 	gone := []string{silent(), "127.0.0.1:1", "127.0.0.1:2"}
+	leftOver := startPlain(t, 3)
+	localtest.Apply(t, leftOver.Cluster, "pause", 2)
 	doubtful := map[string]string{
-		"a part of a cluster": endpoints(slices.Concat(five[:3], gone)...),
-		"as many are silent":  endpoints(slices.Concat(three, []string{silent(), silent(), silent()})...),
+		"a node is only in the map": endpoints(slices.Concat(leftOver.Endpoints(), gone)...),
+		"a part of a cluster":       endpoints(slices.Concat(five[:3], gone)...),
+		"as many are silent":        endpoints(slices.Concat(three, []string{silent(), silent(), silent()})...),
 	}
 	forEach(t, clients, func(t *testing.T, name string) {
 		startDriver(t, name, endpoints(slices.Concat(three, gone)...)).begin("propose", 20*time.Second, name, "v", "").result().is(t, "won", "v")

@@ -44,8 +44,8 @@ func CheckClusterID(id string) error {
 //
 // No length of silence counts as a refusal, since the silent endpoint may be the right one. But the cluster's map can
 // answer for it, by listing its address as a node's. So a client goes on though most of its endpoints are frozen.
-// Exactly half of the endpoints will do if they are all of a cluster's nodes, and some of the others refuse. A list
-// looks so once nodes have been replaced, and no stranger can have half of one that is mostly right.
+// Exactly half of the endpoints will do if they have answered, are all of a cluster's nodes, and some other refuses.
+// A list looks so once nodes have been replaced. A map cannot answer for any of that half, since addresses are reused.
 //
 // That leaves the case in which every right endpoint refuses, which looks just like a sound list with some
 // stale entries. Only a pin covers it. Without one, the client stops as soon as it hears of another cluster, unless
@@ -112,7 +112,7 @@ func (b *Binding) doubtAbout(cluster string) (endpoint string) {
 			endpoint, silent = e, silent+1
 		}
 	}
-	if belong > len(b.endpoints)/2 || 2*belong == len(b.endpoints) && silent < belong && b.listsAllOf(cluster) {
+	if belong > len(b.endpoints)/2 || 2*b.count(cluster) == len(b.endpoints) && silent < belong && b.listsAllOf(cluster) {
 		return ""
 	}
 	return endpoint

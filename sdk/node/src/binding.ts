@@ -55,8 +55,10 @@ export class Binding {
     const others = this.endpoints.filter(e => this.#named.get(e) !== cluster && !this.#members.get(cluster)?.includes(e));
     const silent = others.filter(e => !this.#named.has(e) || !this.#refusing.has(e));
     if (!silent.length || 2 * others.length < this.endpoints.length) return '';
-    const whole = this.#members.get(cluster)?.every(e => this.endpoints.includes(e));
-    if (whole && 2 * others.length === this.endpoints.length && silent.length < others.length) return ''; // as after nodes were replaced
+    const members = this.#members.get(cluster) ?? [];
+    const whole = members.length > 0 && members.every(e => this.endpoints.includes(e));
+    const answered = this.endpoints.filter(e => this.#named.get(e) === cluster);
+    if (whole && 2 * answered.length === this.endpoints.length && silent.length < others.length) return ''; // as after nodes were replaced
     return `${silent[0]} is silent, and may lead to another cluster than ${cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER`;
   }
 

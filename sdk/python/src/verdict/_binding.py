@@ -48,8 +48,8 @@ class Binding:
         silent = [e for e in others if e not in self._named or e not in self._refusing]
         if not silent or 2 * len(others) < len(self._endpoints):
             return ""
-        whole = cluster in self._members and set(self._members[cluster]) <= set(self._endpoints)
-        if whole and 2 * len(others) == len(self._endpoints) and len(silent) < len(others):  # as after nodes were replaced
+        whole = self._members.get(cluster) and set(self._members[cluster]) <= set(self._endpoints)
+        if whole and 2 * list(self._named.values()).count(cluster) == len(self._endpoints) and len(silent) < len(others):  # as after nodes were replaced
             return ""
         return f"{silent[0]} is silent, and may lead to another cluster than {cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER"
 

@@ -73,8 +73,8 @@ final class Binding {
     if (silent.isEmpty() || 2 * others.size() < endpoints.size()) {
       return null;
     }
-    boolean whole = members.containsKey(id) && endpoints.containsAll(members.get(id));
-    if (whole && 2 * others.size() == endpoints.size() && silent.size() < others.size()) { // as after nodes were replaced
+    boolean whole = !members.getOrDefault(id, List.of()).isEmpty() && endpoints.containsAll(members.get(id));
+    if (whole && 2 * named.values().stream().filter(id::equals).count() == endpoints.size() && silent.size() < others.size()) { // as after nodes were replaced
       return null;
     }
     return silent.get(0) + " is silent, and may lead to another cluster than " + id + "; correct the endpoints, or name the right cluster in VERDICT_CLUSTER";
