@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -52,8 +53,12 @@ func copyKeys(from, to string) (failures error) {
 		path := filepath.Join(to, name)
 		content, err := os.ReadFile(filepath.Join(from, name))
 		if old, missing := os.ReadFile(path); err == nil && (missing != nil || !bytes.Equal(old, content)) {
-			if err = os.WriteFile(path+".new", content, 0o600); err == nil {
-				err = os.Rename(path+".new", path)
+			draft := path + "." + rand.Text() // another container may be copying too
+			if err = os.WriteFile(draft, content, 0o600); err == nil {
+				err = os.Rename(draft, path)
+			}
+			if err != nil {
+				_ = os.Remove(draft) // if there is one
 			}
 		}
 		failures = errors.Join(failures, err)

@@ -1,0 +1,7 @@
+# Two copiers of a pod's keys shared a file
+
+**How it showed.** `TestPodsWhoseMachinesRebootWithoutTheirVolumesFoundNothing` failed by chance: `verdict node copy-keys` could not rename `tls.key.new`.
+
+**Cause.** The init container ran while the sidecar still did, and both wrote under that one name.
+
+**Fix.** Each draft has a random name. **Test.** `TestTwoContainersMayCopyTheKeysAtOnce`. **Cost.** A copier that is killed may leave its draft in the pod's volume.
