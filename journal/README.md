@@ -128,6 +128,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A listing through the proxy failed while one node was frozen](bug-listing-waited-for-a-frozen-node.md)
 - [A node in Kubernetes could read every node's key and an administrator's](bug-pods-hold-every-key.md)
 - [Two copiers of a pod's keys shared a file](bug-key-copiers-collided.md)
+- [The chart asked for an image that cannot run it](bug-chart-asked-for-the-old-image.md)
 - [A flood in HTTP/2 was begun before it was slowed](bug-flood-began-unpaced.md)
 - [The judge excused breaches](bug-judge-excused-breaches.md)
 - [The rig caused some of the misses that it reported](bug-rig-caused-misses.md)

@@ -6,7 +6,7 @@ import (
 )
 
 // number is that of the latest entry in CHANGELOG.md. It is here, and not in a tag, so that every build knows it.
-const number = "0.1.0"
+const number = "0.2.0"
 
 // commit is set by the linker where a build has no repository to look at.
 var commit string
