@@ -203,6 +203,12 @@ func TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing(t *testing
 		if recorded, err := c.Read(within(t, patience), name+"/once/1"); !errors.Is(err, client.ErrUndecided) {
 			t.Errorf("%s: recorded %q, with the error %v", way, recorded, err)
 		}
+		if way == "too large a result" && !strings.Contains(fmt.Sprint(err), "too large") {
+			t.Errorf("the error %v does not say that the result is too large", err)
+		}
+		if running := inProgress(t, c, name); running.Fence != 1 { // and does not run the action again
+			t.Errorf("%s: a second call waits for run %d", way, running.Fence)
+		}
 	}
 }
 

@@ -31,6 +31,21 @@ judge's rule for rebooted nodes (3) is argued in [waiting after reboots](bug-wai
 | 16 | The checker's hostile tests stop the clock. | Their programs share memory, so it was they that raced. Each method that `Run` could start, and that can say "safe", is run on them by itself. |
 | 17 | Three proofs in CI were given `--restarted --no-joins`. | The model had [always had those two restrictions](finding-deep-bugs.md#claims-that-said-less-than-they-seemed-to). The flags came when it lost them, so the bounds are the same. |
 
+## Replaced since, and read by a second reader
+
+A reader who wrote none of these compared each with the test that it replaced. Where the old one required what is now wrong, that alone may go.
+
+| the old test, and the commit | what may go | result |
+|---|---|---|
+| The scene `blackout`, `e3e7367` | Four go on without the fifth, [which is unsafe](bug-waiting-after-reboots.md). | As strict: a third loss of power, an emptied disk, and the same reading back. |
+| `TestAllNodesRebootAndFourReturnUnaided`, `e3e7367` | The same. | **Weaker:** the three rebooted nodes were asked for a fresh slot, and no longer for a decided one. They are now asked for both. |
+| `TestACallUnderWhichAReplicaFailsMayTakeLongerThanTheDeadline`, `fe8d71e` | Nothing. | Stricter: 1.85 s in place of 1.75, and without a failure too. |
+| `TestACounterRestoredWithItsDataDecidesASlotTwice`, `17adaca` | A backup of files decides a slot twice. | Stricter: that backup must now change no answer. One that is put back block for block still shows that the story can fail. |
+| `TestAFailureIsReplayedAndSoIsAResultThatIsTooLarge`, `16ef76f` | Too large a result is recorded as a failure. | **Weaker:** nothing required the error to say why, or a second call not to run the action. `TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing` now requires both. |
+| `TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes`, `92997b4` | An idle node pauses for a crowd. | **Weaker:** the pause had lost its bound of 3 s. Two other tests have had it since, and its successor has it again. |
+| `TestOnlyAHostThatHasShownACredentialCanMakeAStorm`, `58fafa6` | Hosts are remembered. | Stricter: the stranger now shares the caller's address. |
+| `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bug-accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
+
 ## Left
 
 | | what is still eased | |

@@ -27,5 +27,14 @@ func TestTwoContainersMayCopyTheKeysAtOnce(t *testing.T) {
 			})
 		}
 		copying.Wait()
+		files, err := os.ReadDir(to)
+		if err != nil || len(files) != 4 {
+			t.Errorf("want four files and no draft, got %v (%v)", files, err)
+		}
+		for _, file := range files {
+			if info, err := file.Info(); err != nil || info.Mode() != 0o600 {
+				t.Errorf("%s is not for its owner alone: %v (%v)", file.Name(), info, err)
+			}
+		}
 	}
 }

@@ -62,6 +62,7 @@ func TestRebootedNodesWaitForTheFifthSayWhyAndGoOnAfterEachCure(t *testing.T) {
 			c.stop(c.all()...)
 			c.reboot(c.all()...)
 			c.start(0, 1, 2)
+			c.refuses(0, read("slot/1"), "verdict node vouch")
 			c.refuses(0, read("fresh"), "verdict node vouch")
 			c.start(3)
 			c.staysStopped(0)

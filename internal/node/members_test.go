@@ -542,3 +542,39 @@ func TestANodeThatIsStoppedKeepsTheMapThatItHasJustLearned(t *testing.T) {
 		return nil
 	})
 }
+
+// The emptied disks have copied the old holder, which dies before the newcomer first starts.
+func TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll(t *testing.T) {
+	for _, order := range [][]int{{3, 1, 2}, {1, 2, 3}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			c := startCluster(t, 3, 1)
+			c.decide(0, "s", 20)
+			c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+			c.layout = c.members[0].Map()
+			c.holds(21, 0) // with the map's own slot
+			c.stop(1, 2)
+			c.setDisk(1, vfs.NewCrashableMem())
+			c.setDisk(2, vfs.NewCrashableMem())
+			c.start(1, 2)
+			c.holds(21, 1, 2)
+			c.stop(0)
+			c.start(3)
+			c.eventually(func() error {
+				for _, at := range order {
+					if advice := c.members[at].Replicas().WhyUnavailable(0); !strings.Contains(advice, "accept-loss --endpoints ") {
+						return fmt.Errorf("node %d says: %s", at, advice)
+					}
+				}
+				return nil
+			})
+			c.eventually(func() (waits error) {
+				for _, at := range order {
+					c.members[at].Replicas().AcceptLoss([]string{"n0"})
+					waits = errors.Join(waits, c.members[at].Replicas().Ready())
+				}
+				return waits
+			})
+			c.challenge(2, "s", 20)
+		})
+	}
+}

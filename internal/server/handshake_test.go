@@ -380,7 +380,7 @@ func TestOnlyInAStormAreNoMoreClientsAcceptedWhileACrowdWaits(t *testing.T) {
 			pool := (&crowd{dials: 500, accepted: true, requests: requests, queues: 20 * time.Millisecond}).arrive()
 			time.Sleep(200 * time.Millisecond)
 			began := time.Now()
-			if pool.limit.awaitRoom(); time.Since(began) > 0 != pauses {
+			if pool.limit.awaitRoom(); time.Since(began) > 0 != pauses || time.Since(began) > 3*time.Second {
 				t.Errorf("with %d requests a millisecond, accepting paused for %v", requests, time.Since(began))
 			}
 			<-pool.gone
