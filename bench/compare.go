@@ -56,6 +56,8 @@ callers that retry. That needs Linux and at least six cores; twelve are better.`
 	flags.StringToStringVar(&c.binaries, "binary", nil, "also run another Verdict, as `NAME=PATH`; the name verdict replaces the build of this tree")
 	flags.StringSliceVar(&c.only, "only", nil, "run only these of etcd, verdict-http, verdict-go, NAME-http and NAME-go")
 	flags.IntVar(&c.rounds, "rounds", 3, "how many times to run each")
+	// --plain compares the two with cores to spare: a p99 of 11 ms for etcd, against 3,100 as deployed. It is off since that
+	// hides what users meet. Give it to repeat the figures of journal/measuring.md.
 	flags.BoolVar(&c.plain, "plain", false, "run without TLS on shared cores, and use a lean HTTP/1.1 client")
 	flags.StringVar(&c.cpus, "cpus", "", "pin the nodes and the load generator together to these cores, as taskset's `LIST`")
 	flags.StringVar(&c.dir, "dir", "out", "where the results go, and the clusters' data meanwhile")

@@ -85,6 +85,8 @@ func newDriveEtcdCommand() *cobra.Command {
 	cmd.Flags().StringVar(&d.dir, "data", ".", "the `DIR` under which a local cluster lives")
 	cmd.Flags().Int64Var(&d.startAt, "start-at", 0, "start at this Unix time in `SECONDS`")
 	cmd.Flags().BoolVar(&d.json, "json", false, "print the report as JSON")
+	// As in "verdict bench": off so that a plain run needs few cores, and for any figure that is to be published
+	// (journal/measuring.md).
 	cmd.Flags().BoolVar(&d.deployed, "deployed", false, "persistent callers and, on a local cluster, mutual TLS and a core for each member")
 	cmd.Flags().StringVar(&d.ca, "ca", "", "with --endpoints, speak TLS and trust the authority in `FILE`")
 	cmd.Flags().StringVar(&d.credential, "credential", "", "the `FILE` with your certificate and key")

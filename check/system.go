@@ -31,6 +31,8 @@ type System struct {
 	// panic is a violation.
 	NewMonitor func() Monitor
 	// Network is what the links guarantee. By default that is nothing.
+	// A guarantee spares a protocol the faults that it need not bear; no gain was measured. None is assumed, since "safe" then
+	// says less. Choose one only if the real links give it (journal/choosing-the-search.md, "Other networks").
 	Network Network
 	// Budgets limits how often, over all nodes, actions of each kind are taken. It
 	// lists every budget that an action names, even those that are zero.
@@ -49,6 +51,7 @@ type System struct {
 	// Noise, if set, picks out messages that probably change nothing that
 	// matters, such as a refusal to a node that will not try again. It can make
 	// a search much smaller. It is checked, so a wrong guess only costs time.
+	// It is off since only the protocol's author can guess. Set it if a search is too large (journal/choosing-the-search.md).
 	Noise func(message any) bool
 	// Leads, if set, picks out the few messages that begin something, such as a
 	// ballot or its second phase, as opposed to replies. A proof by cases
@@ -61,6 +64,8 @@ type System struct {
 	// IgnoreCapacity is a promise that no handler depends on what lies beyond the length
 	// of a slice, as it would by appending twice to the same one. States that differ
 	// only there are then one, which can make a search much smaller. The report says so.
+	// It is off since a false promise can hide a bug. Set it only if a search is too large, and you have read every handler. Its
+	// gain was not measured by itself (journal/comparing-go-values.md).
 	IgnoreCapacity bool
 }
 

@@ -60,12 +60,19 @@ type options struct {
 
 // WithCluster pins the client to the cluster with the given id, which is in the cluster file. It then passes over
 // every endpoint of another cluster, even if no other is in reach. An empty id pins nothing.
+//
+// A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
+// ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
+// one cluster (journal/bug-two-clusters-one-client.md).
 func WithCluster(id string) Option {
 	return func(o *options) { o.cluster = id }
 }
 
 // WithTLS makes the client speak TLS to every node. Without it, it speaks plain text.
 // A certificate in config says who the client is; GetClientCertificate can rotate it.
+//
+// It is off since it needs the cluster's files. Turn it on for every cluster that has TLS. It gains secrecy and an identity,
+// and with a token added 9% to the p99, on an earlier server (journal/who-may-decide.md).
 func WithTLS(config *tls.Config) Option {
 	return func(o *options) { o.dialer.TLS, o.dialer.Authorities = config, nil }
 }
@@ -73,12 +80,18 @@ func WithTLS(config *tls.Config) Option {
 // WithAuthorities makes the client trust those that the function returns, in place of the RootCAs given to
 // [WithTLS], which must come before it. It is called for each new connection, so an authority can be replaced
 // while the client runs.
+//
+// It is off since a fixed configuration has no file to read again. Use it in a program that must outlive a change of
+// authority. There is no gain to measure (journal/bug-proxy-keeps-old-authority.md).
 func WithAuthorities(authorities func() *x509.CertPool) Option {
 	return func(o *options) { o.dialer.Authorities = authorities }
 }
 
 // WithToken makes the client say who it is with a bearer token, and needs
 // [WithTLS]. The function is called for each new connection, so it can rotate the token.
+//
+// It is off since a certificate does the same. Use it where none can be shown, as behind a balancer that ends TLS. The two
+// were not timed against each other (journal/who-may-decide.md).
 func WithToken(token func() string) Option {
 	return func(o *options) { o.dialer.Token = token }
 }
@@ -91,6 +104,9 @@ func WithDialer(dial func(ctx context.Context, network, address string) (net.Con
 // WithMaxConnections sets how many nodes the client stays connected to, besides
 // two endpoints; by default 1,000, which is all. A call for which it has no
 // connection takes one hop more.
+//
+// A lower number saves connections, which was not measured. It is not the default since 256, among 1,000 nodes, left nearly
+// a quarter of the groups with none. Lower it only if the process is short of descriptors (journal/fifty-machines.md).
 func WithMaxConnections(n int) Option {
 	return func(o *options) { o.maxConnections = max(n, 0) }
 }

@@ -46,6 +46,8 @@ type Options struct {
 	// Certificate, if set, is given a proof for package certificate when the outcome is
 	// [check.Safe]. Only [Merge] and [ByCases] write one, so none covers [check.System.Endings],
 	// or a protocol that sends for ever on any network but the default.
+	// It is off since checking it takes a second run; no gain was measured. Set it for a claim that others rely on
+	// (journal/choosing-the-search.md).
 	Certificate io.Writer
 
 	// Seed fixes the random schedules of [Sample], and so the violation that it finds

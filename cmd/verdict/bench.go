@@ -78,12 +78,17 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.endpoints.flag, "endpoints", "", "drive a running cluster through these nodes, as `HOST:PORT,...`")
 	flags.DurationVar(&b.endpoints.timeout, "timeout", load.DefaultTimeout, "how long a request may take before it is a miss")
 	flags.DurationVar(&b.config.Policy.Patience, "patience", load.DefaultPatience, "how long a plain HTTP request waits for one node")
+	// These choose what is measured, and gain nothing else. They are off so that a plain run needs no certificates and few
+	// cores. That hides what users meet, so give --deployed for any figure that is to be published (journal/measuring.md), and
+	// --go-client or --proxy for those callers (journal/client-stream.md).
 	flags.BoolVar(&b.config.GoClient, "go-client", false, "go through the Go client instead of plain HTTP")
 	flags.BoolVar(&b.proxy, "proxy", false, "go through a 'verdict proxy' in front of a local cluster")
 	flags.StringVar(&b.config.HTTP, "http", "", "go through Go's stock HTTP client, offering `VERSION` 2 or only 1.1")
 	flags.StringVar(&b.callers, "callers", "balancer", "how requests are retried: balancer, persistent or patient")
 	flags.BoolVar(&b.deployed, "deployed", false, "measure as users run it: mutual TLS, small machines and a stock client")
 	flags.BoolVar(&b.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
+	// --read-back shows a lost decision; there is no gain to measure. It is off since it lengthens the run. Give it if the
+	// workload has faults. No journal entry is about it.
 	flags.BoolVar(&b.config.ReadBack, "read-back", false, "end by reading every decided slot again")
 	flags.StringVar(&b.config.Prefix, "prefix", "", "start every slot's name with this (default a random one)")
 	flags.BoolVar(&b.overrides.Revisit, "revisit", false, "check the slots of the earlier run with this --prefix: all, or some at --rate")
@@ -92,6 +97,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&b.local.Dir, "data", ".", "the `DIR` under which a local cluster lives; put it on a real disk")
 	flags.IntVar(&b.local.Groups, "groups", 0, "how many groups a local cluster has (default that of init)")
 	flags.StringVar(&b.local.Binary, "binary", "", "the `PATH` of the verdict that a local cluster runs (default this one)")
+	// --tls alone shows the cost of TLS, which was 6 to 9% of the p99 (journal/who-may-decide.md).
 	flags.BoolVar(&b.local.TLS, "tls", false, "give a local cluster TLS, and use a token")
 	b.endpoints.addCredentialFlags(b.Command)
 	b.overrides.AddFlags(flags)

@@ -54,9 +54,12 @@ the nodes: whoever has it can be anyone.`,
 	flags.BoolVar(&c.renew, "renew", false, "replace the certificates that nodes already have")
 	flags.StringArrayVar(&c.hosts, "host", nil, "another `HOST` by which clients reach the nodes, such as a load balancer's")
 	flags.StringVar(&c.client, "client", "", "make a credential for the identity `NAME`")
+	// --token serves callers that cannot show a certificate, as behind a balancer that ends TLS. It is off since a token, unlike
+	// a key, is sent to whoever answers. The two were not timed against each other (journal/who-may-decide.md).
 	flags.BoolVar(&c.token, "token", false, "make that a bearer token, and not a certificate")
 	flags.StringArrayVar(&c.rights.Read, "read", nil, "let it read the slots that start with `PREFIX`; '' is all")
 	flags.StringArrayVar(&c.rights.Propose, "propose", nil, "let it propose for, and read, the slots that start with `PREFIX`")
+	// access.Rights says what --rate gains, why it is off, and when to give it (journal/sharing-a-cluster.md).
 	flags.UintVar(&c.rights.Rate, "rate", 0, "limit it to `N` calls a second at each node")
 	flags.BoolVar(&c.rights.Observe, "observe", false, "let it see the cluster's status and all identities' metrics, but no slot")
 	flags.BoolVar(&c.rights.Admin, "admin", false, "let it administer the cluster, which includes export and import")

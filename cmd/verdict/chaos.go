@@ -80,6 +80,9 @@ since the recorder stalled, left requests unsent or ran out of files.`,
 	flags.Float64Var(&o.rate, "rate", 200, "new slots a second, with a seed")
 	flags.BoolVar(&o.goClient, "go-client", false, "send the load through the Go client (default: with even seeds)")
 	flags.StringVar(&o.http, "http", "1.1", "the `VERSION` of HTTP that the load speaks: 1.1 or 2")
+	// --tls and --pin show the missed deadlines of small machines, which plain text on shared cores hides. They are off since
+	// --pin needs a core for each node, and more for the load. Give both after a change to timers or admission
+	// (journal/admission.md has the counts).
 	flags.BoolVar(&o.tls, "tls", false, "give a local cluster TLS, and use a token")
 	flags.BoolVar(&o.pin, "pin", false, "give each node of a local cluster one core, and the load the others")
 	flags.StringVar(&o.cluster.flag, "endpoints", "", "each node of a running cluster, as `HOST:PORT,...`")

@@ -58,6 +58,7 @@ unless the bounds that were given are then proved safe.`,
 	}
 	flags := cmd.Flags()
 	flags.SortFlags = false
+	// model.Scenario says what each setting gains, why it is off, and when to give it.
 	for _, setting := range c.scenario.Settings() {
 		if setting.Count != nil {
 			flags.IntVar(setting.Count, setting.Name, *setting.Count, setting.Help)
@@ -65,14 +66,23 @@ unless the bounds that were given are then proved safe.`,
 			flags.BoolVar(setting.Flag, setting.Name, false, setting.Help)
 		}
 	}
+	// --stateless is a second opinion by another method, in almost no memory: 6,736 runs stood for about 1e27. It is off since
+	// it writes no certificate, and ends only at small sizes. Give it if you doubt the merging search
+	// (journal/stateless-search.md).
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
+	// --cases proves a lost disk at five replicas, and found a real bug in 77 s. It is off elsewhere since it may end in doubt.
+	// Give it when the merging search does not end, or its verifier objects (journal/proof-by-cases.md).
 	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk, and for --rehome, --salvage and --wrong-data)")
+	// --samples reaches bounds that no complete search does: its runs from rare states found planted bugs 123 times, against 4
+	// for plain ones. It is off since it proves nothing. Give it when a search cannot end (journal/finding-deep-bugs.md).
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
 	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
 	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered")
 	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
+	// --certificate lets a small program check "safe" again. It is off since that takes a file and a second run; no gain was
+	// measured. Give it for a claim that is to be published (journal/choosing-the-search.md).
 	flags.StringVar(&c.plan.Certificate, "certificate", "", "write a proof of safety to this `file`, for 'verdict verify'")
 	flags.BoolVar(&c.verbose, "verbose", false, "with no bounds given, list every search of the ladder")
 	flags.BoolVar(&c.json, "json", false, "print the report as JSON")

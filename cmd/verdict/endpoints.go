@@ -30,6 +30,8 @@ func (e *endpoints) addFlags(cmd *cobra.Command) {
 func (e *endpoints) addClusterFlags(cmd *cobra.Command) {
 	e.timeout = cmp.Or(e.timeout, defaultTimeout)
 	cmd.Flags().StringVar(&e.flag, "endpoints", "", "some of the cluster's nodes, as `HOST:PORT,...` (default $VERDICT_ENDPOINTS, or those of 'verdict dev')")
+	// access.Settings says why the pin and TLS are off by default, and when to turn them on
+	// (journal/bug-two-clusters-one-client.md).
 	cmd.Flags().StringVar(&e.cluster, "cluster-id", "", "take answers only from the cluster with this `ID`, which is in its cluster file (default $VERDICT_CLUSTER)")
 	e.addCredentialFlags(cmd)
 }

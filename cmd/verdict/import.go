@@ -46,6 +46,9 @@ Exit codes:
 	}
 	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, which an interrupted import has done")
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that will retry these keys, which do not yet begin with it")
+	// --verbatim-keys lets in the wins of identities that are gone for good, and is only for those. It is off since a key
+	// without its identity tells the winner's retry that it lost. There is no gain to measure, and no journal entry on the flag;
+	// journal/who-may-decide.md explains the keys.
 	cmd.Flags().BoolVar(&o.keys.Verbatim, "verbatim-keys", false, "with TLS, accept keys that begin with no identity of this cluster")
 	cmd.MarkFlagsMutuallyExclusive("identity", "verbatim-keys")
 	o.timeout = 30 * time.Second // to outlast a restart

@@ -52,6 +52,8 @@ prefix counts. 'verdict home' changes the rules later.`,
 		},
 	}
 	cmd.Flags().IntVar(&groups, "groups", topology.DefaultGroups, "how many groups the slots are spread over")
+	// A rule took the p99 across regions from 159 ms to 38 to 40. There is none by default, since only the operator knows where
+	// a prefix's callers are. Give one if they are mostly in one of several distant zones (journal/regions.md).
 	cmd.Flags().StringArrayVar(&homes, "home", nil, "`PREFIX=ZONE`: decide the slots under PREFIX from ZONE; may be repeated")
 	return cmd
 }

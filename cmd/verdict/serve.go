@@ -110,21 +110,36 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&o.clusterFile, "cluster", "", "the cluster `FILE` that 'verdict init' printed")
 	flags.StringVar(&o.cfg.Node.Name, "node", "", "this node's `NAME` in the cluster file")
 	flags.StringVar(&o.cfg.Node.Dir, "data", "", "the `DIR` for this node's data; created if missing")
+	// --tls gains identities, rights and secrecy. It is off since it needs certificates, and a node without it listens only on
+	// loopback. Turn it on wherever others can reach the ports. It added 6 to 9% to the p99, on an earlier server
+	// (journal/who-may-decide.md).
 	flags.StringVar(&o.cfg.TLSDir, "tls", "", "require TLS and credentials, with this node's files from 'verdict certs' in `DIR`")
+	// --insecure spares the certificates, and those 6 to 9%. It is off since whoever reaches the port may then decide any slot,
+	// for good. Turn it on only in a network that nobody else can reach (journal/who-may-decide.md).
 	flags.BoolVar(&o.cfg.Insecure, "insecure", false, "allow plain text and no credentials on an address other than loopback")
+	// --host lets a load balancer's name through. It is off since a web page could point any other name at the node. Give it if
+	// honest callers get 421. There is no gain to measure (journal/serving-http.md).
 	flags.StringSliceVar(&o.cfg.Hosts, "host", nil, "without TLS, also answer requests for this host `NAME`, such as a load balancer's")
 	flags.StringVar(&o.cfg.Listen, "listen", "", "listen for clients on `HOST:PORT`, not on the address in the cluster file")
 	flags.StringVar(&o.cfg.PeerListen, "peer-listen", "", "listen for other nodes on `HOST:PORT`, not on that address's PORT+1")
 	flags.StringVar(&o.cfg.Node.CounterDir, "rollback-counter-dir", "", "the `DIR` for the rollback counter that shows the data to be current; never back it up or restore it")
+	// --sync-rollback-counter lets a rebooted node vote at once, so that no group waits for a missing node after reboots. It is
+	// off since it costs a second fsync with each flush, and is sound only on a device that is never put back with the data.
+	// Turn it on if there is such a device. Neither gain nor cost was timed (journal/bug-waiting-after-reboots.md).
 	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-rollback-counter", false, "sync the rollback counter with every flush, so that it holds after a reboot too; put --rollback-counter-dir on a second device")
 	// The former names of those two still work, so that an upgrade need not edit command lines.
 	flags.StringVar(&o.cfg.Node.CounterDir, "mark-dir", "", "")
 	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-mark", false, "")
 	flags.MarkHidden("mark-dir")
 	flags.MarkHidden("sync-mark")
+	// --trust-disk avoids the same wait with no second device; the gain was not timed. It is off since a machine that was put
+	// back to a snapshot then votes, and can decide a slot twice. Turn it on only where no disk can be rolled back
+	// (journal/bug-waiting-after-reboots.md, journal/bug-trust-missed-a-hand-over.md).
 	flags.BoolVar(&o.cfg.Node.TrustDisk, "trust-disk", false, "after a reboot, vote without proof that the data is current; unsafe if the disk can be rolled back")
 	flags.StringVar(&o.logFormat, "log-format", "text", "the log's `FORMAT`: text or json")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "the least `LEVEL` to log: debug, info, warn or error")
+	// --audit-log keeps those lines apart from the node's log, which otherwise has them. It is off since somebody must rotate
+	// the file. Give it if they are to be kept longer, or read by others. Nothing was measured (journal/sharing-a-cluster.md).
 	flags.StringVar(&o.auditFile, "audit-log", "", "append the audit log to `FILE` as JSON, and not to the node's log")
 	cmd.MarkFlagsMutuallyExclusive("tls", "insecure")
 }

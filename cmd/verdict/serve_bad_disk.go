@@ -12,6 +12,9 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
+// The tag baddisk lets a fault run fail a node's disk without root; there is no gain to measure. It is off since a file
+// could then make a released node lose writes. Turn it on only for "chaos" and "bench" (journal/fault-testing.md, "The bad
+// disk leaves the binary").
 func init() { labCommands = append(labCommands, newBadDiskServeCommand) }
 
 // newBadDiskServeCommand is what "chaos" and "bench" run in place of "serve"

@@ -17,6 +17,8 @@ revoked: [] # serial numbers of certificates
 
 proxy:
   # Each of these clients gets a ConfigMap RELEASE-proxy-NAME, with a patch that adds the sidecar to a caller's pods.
+  # It gives a caller in any language the Go client's retries, and hides a failing node; docs/proxy.md has the figures. It is
+  # off since it is one more process in each pod. Name the clients whose language has no package (journal/client-packages.md).
   clients: []
 
 tls:
@@ -24,6 +26,7 @@ tls:
   certManager: true
   # By default the chart makes an authority for this cluster alone. Another must fill in ca.crt,
   # and whoever may ask it for a certificate can be any node or client.
+  # Name one only if your rules require a common authority. There is no gain to measure, and no journal entry.
   issuerRef: {}
 
 data:
@@ -34,6 +37,8 @@ data:
 rollbackCounter:
   # false: it is in the pod's memory. Every new pod catches up before it votes, whatever was done to its volume.
   # true: it has a volume, and a new pod votes at once. RESTORING BOTH VOLUMES BLOCK FOR BLOCK CAN THEN DECIDE A SLOT TWICE.
+  # It is off since backup tools restore a namespace's claims together, and it costs a second fsync with each flush. Turn it
+  # on only if no such tool can reach that volume. The catch-up that it spares was not timed (journal/releasing.md).
   ownVolume: false
   storageClass: ""
 

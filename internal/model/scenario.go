@@ -36,71 +36,105 @@ type Scenario struct {
 	// ReadErrors make a disk fail to read a record.
 	ReadErrors int
 
+	// The switches below are all off by default, and the ladder gives them where they matter. Most widen the search. Each of
+	// those gains the bugs of what it names, and is off since it multiplies the states. Give it after a change to that part of
+	// the core. Those that narrow it say so. They gain time, and are off since "safe" then says less. Give one only if the
+	// search does not end without it. No gain was measured by itself unless a figure is given. Each names its entry in journal/,
+	// or says "no entry".
+
 	// Each gives every proposer its own Retries.
+	// At 5 x 3 that took a search since retired 542 minutes of processor (choosing-the-search.md).
 	Each bool
 	// Move adds a node that takes over the first seat, while the old holder lives on.
+	// See finding-deep-bugs.md.
 	Move bool
 	// Claimed narrows Move: that node has claimed the seat before the search begins, and nobody has heard of that yet.
+	// See bug-calms-during-a-move.md.
 	Claimed bool
 	// Redirect adds a further node, to which a later map gives that seat, while the first new holder lives on.
+	// See bug-hand-over-stalled-groups.md.
 	Redirect bool
 	// Crossing adds a further node, which takes over the second seat at the same time.
+	// See bug-hand-over-stalled-groups.md.
 	Crossing bool
 	// Rehome starts with the second seat as the slots' home. Each process may learn, at any time,
 	// of a map under which they are at their usual homes.
+	// See regions.md.
 	Rehome bool
 	// Forming starts from empty disks, instead of from a group that has formed.
+	// No entry.
 	Forming bool
 	// Renewal lets a home that has restarted copy, claim an incarnation and copy again,
 	// which earns it a new home ballot.
+	// The one real bug of fences needs it (proof-by-cases.md).
 	Renewal bool
 	// Vouches lets an operator vouch, truthfully, for a disk after a reboot.
+	// No entry.
 	Vouches bool
 	// Trusted starts every node with an operator's standing word for its disk.
+	// See bug-trust-missed-a-hand-over.md.
 	Trusted bool
 	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
+	// See whom-a-catch-up-waits-for.md.
 	AcceptLoss bool
 	// Salvage lets the second node's disk be damaged. It starts empty, and reads all of the damaged files when it likes.
+	// It found its planted bugs in 2 to 16 s (whom-a-catch-up-waits-for.md).
 	Salvage bool
 	// WrongData lets the second node start on an empty directory, and get its real disk back before it votes.
 	// A loss is accepted only after that, at the first node.
+	// It found its planted bug in 2 to 3 s (whom-a-catch-up-waits-for.md).
 	WrongData bool
 	// LastCopy lets the first two nodes' disks be emptied once a seat's new holder has copied a vote.
+	// See bug-accepted-loss-depended-on-order.md.
 	LastCopy bool
 	// InReach keeps every seat in reach of some replica, so that none is ever gone.
 	// An accepted loss of a minority must then be harmless.
+	// That narrows the search (whom-a-catch-up-waits-for.md).
 	InReach bool
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
+	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
 	// Export lets an export look at the disks at any time.
+	// See a-complete-export.md.
 	Export bool
 	// Hurried delivers messages even to a replica that is flushing a new epoch or
 	// standing. All its replies then pile up, which makes a search several times larger.
+	// With AnyBoot, one proof was far from its end at 1.7 million local states (proof-by-cases.md).
 	Hurried bool
 	// AnyBoot lets the process after a disk loss have a boot id above or below all
 	// earlier ones. That decides whether its first claim fences its forgotten incarnation.
+	// See finding-deep-bugs.md.
 	AnyBoot bool
 	// Anywhere lets the proposers be any of the nodes.
+	// No entry.
 	Anywhere bool
 	// OneReader narrows Reads to the last node.
+	// No entry.
 	OneReader bool
 	// Twins gives rival proposals the same value, which may be empty, or the same
 	// key. A third proposer retries for the first.
+	// See finding-deep-bugs.md.
 	Twins bool
 	// Paged copies a record at a time, with real cursors, summaries and probes, from a
 	// disk that may show a batch before it is durable.
+	// No entry.
 	Paged bool
 	// Prompt flushes every write in the step that makes it. That hides the bugs of
 	// the flush gate, and so proves less, but brings long catch-ups within reach.
+	// It narrows the search: a renewal at five replicas is proved only with it and Wipes (proof-by-cases.md).
 	Prompt bool
 	// Wipes narrows DiskLosses to disks that are emptied, and known to be.
+	// See proof-by-cases.md.
 	Wipes bool
 	// Restarted restarts every replica but a slot's home before the search begins. Their crashes then
 	// lead back to known states, but nothing is proved of what they do in their first process.
+	// That narrows 5 x 2 with two crashes from 16 s to 8 (finding-deep-bugs.md).
 	Restarted bool
 	// NoJoins leaves out the rival proposal that may otherwise join each open round.
+	// Beside Restarted, that narrows the same search from 8 s to 7 (finding-deep-bugs.md).
 	NoJoins bool
 	// Progress lets the faults stop at any moment, and requires answers in time.
+	// See checking-progress.md.
 	Progress bool
 }
 

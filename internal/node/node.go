@@ -62,6 +62,7 @@ type Config struct {
 	StateDirs   []string
 	// TrustDisk takes a disk of unknown standing to be current at every start, as if an operator had vouched for
 	// it.
+	// It is off by default: see --trust-disk in cmd/verdict/serve.go, and journal/bug-waiting-after-reboots.md.
 	TrustDisk bool
 
 	Logger  *slog.Logger

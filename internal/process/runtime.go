@@ -40,6 +40,10 @@ var Cores = min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 
 // TuneRuntime sets Go's runtime up for a node, unless the environment does.
 // journal/runtime-settings.md has the measurements. It returns a [Ballast].
+//
+// GOMAXPROCS, GOGC and GOMEMLIMIT are unset by default, and each turns a part of this off. GOGC=400 took a decision from 165
+// µs of processor to 149, but multiplies a heap that is large just when the node is in trouble. Set GOMEMLIMIT to keep to
+// another bound than [MemoryLimit], and the others only to measure.
 func TuneRuntime() (ballast []byte) {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.GOMAXPROCS(0) < minThreads {
 		runtime.GOMAXPROCS(minThreads)

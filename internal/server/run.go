@@ -20,6 +20,9 @@ import (
 )
 
 // Config describes a node's process.
+//
+// TLSDir, Insecure, Hosts and Audit are off by default. Their flags in cmd/verdict/serve.go say why, and name the journal's
+// entries.
 type Config struct {
 	Node node.Config // Run supplies its PeerListener, Guard and Metrics
 

@@ -45,6 +45,8 @@ var (
 // patience is the timeout of a call that must be answered. It is generous because tests share their machine.
 const patience = 30 * time.Second
 
+// VERDICT_SDKS adds the three packages to these tests; there is no gain to measure. It is unset so that "go test ./..."
+// needs Go alone. Set it after a change to a package, as ".ci/run clients" does. No journal entry is about it.
 func installed(t testing.TB) string {
 	dir := os.Getenv("VERDICT_SDKS")
 	if dir == "" {

@@ -17,6 +17,8 @@ import (
 	"time"
 )
 
+// -idle tests on a real clock what internal/server tests on a fake one; there is no gain to measure. It is off since it
+// takes five minutes. Give it after a change to how connections are closed (journal/eased-tests.md).
 var idle = flag.Bool("idle", false, "also wait five minutes for an idle connection to be closed")
 
 func TestASlowReaderIsCutOff(t *testing.T) {

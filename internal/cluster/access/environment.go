@@ -15,6 +15,14 @@ import (
 const DevPort = 7400
 
 // Settings say how to reach a cluster. The command line and the Go client share them.
+//
+// CA and Credential: TLS is off since it needs the cluster's files, and "verdict dev" has none. Turn it on for every cluster
+// that has it. It gains secrecy and an identity, and with a token added 6 to 9% to the p99 over HTTP and in Go, on an
+// earlier server (journal/who-may-decide.md).
+//
+// Cluster: A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up
+// to 250 ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more
+// than one cluster (journal/bug-two-clusters-one-client.md).
 type Settings struct {
 	Endpoints  string // HOST:PORT,...
 	CA         string // the file of the authority to trust

@@ -44,6 +44,9 @@ type Rights struct {
 	Read    []string `yaml:"read,omitempty,flow"`
 	Propose []string `yaml:"propose,omitempty,flow"`
 	// Rate, unless zero, is the most calls a second that each node takes from the identity.
+	// Beside a flood of 1,000 callers, a limit kept another tenant's p99 at 3.8 to 4.7 ms, against 69 to 86 without; later
+	// builds did worse. It is off since only the operator knows what a tenant needs. Set it wherever teams share a cluster
+	// (journal/sharing-a-cluster.md). Admin and Observe are off so that an identity has no right that it was not given.
 	Rate uint `yaml:"rate,omitempty"`
 }
 

@@ -3,6 +3,10 @@
 // Such a test is named TestKnownIssue..., stands behind the build tag "known", and has a line under
 // "Known issues" in the README. It plays its case to the end, and hands this package what went wrong.
 // Whatever else it asserts, such as its set-up and that no answer was wrong, fails it as usual.
+//
+// The tag shows that each known issue still stands; there is no gain to measure. It is off since these tests wait out
+// deadlines, and some need a machine to themselves. Turn it on, by ".ci/run known", after a change that might mend one. No
+// journal entry is about the tag; journal/eased-tests.md says which tests went behind it.
 package known
 
 import (

@@ -27,6 +27,7 @@ func (o *Overrides) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.Clients, "clients", 0, "run a closed loop of this many clients")
 	flags.IntVar(&o.Slots, "slots", 0, "stop after this many new slots, if the time is not up first")
 	flags.IntVar(&o.Nodes, "nodes", 0, "how many nodes a local cluster has (default the workload's)")
+	// --no-homes gains nothing. Give it only to see what the rules gain: a p99 of 159 ms without them (journal/regions.md).
 	flags.BoolVar(&o.NoHomes, "no-homes", false, "leave out the workload's home rules")
 	flags.Uint64Var(&o.Seed, "seed", 0, "the seed of the plan (default the workload's)")
 }

@@ -219,6 +219,9 @@ export class Client {
    * Read docs/once.md for what this cannot promise.
    */
   async once(name: string, request: Data, action: Action, options: CallOptions & {takeOver?: number} = {}): Promise<Outcome> {
+    // A takeover lets a name go on whose owner has died; there is no gain to measure. It is never made unasked, since the owner
+    // may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
+    // (journal/doing-something-once.md).
     return once(this, name, bytesOf(request), action, options.takeOver, limitOf(options));
   }
 }

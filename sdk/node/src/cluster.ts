@@ -22,10 +22,15 @@ const ENDPOINT = /^(?:https?:\/\/)?((?:\[[0-9a-fA-F:.]+\]|[^\s:/]+):\d+)\/?$/;
 export interface ClientOptions {
   /** Some nodes, as HOST:PORT. By default VERDICT_ENDPOINTS, or else those of `verdict dev`. */
   endpoints?: readonly string[];
+  // TLS is off since it needs the cluster's files. Turn it on for every cluster that has it. It gains secrecy and an identity;
+  // its cost was not measured in this package (journal/who-may-decide.md).
   /** The file of the authority to trust, which turns TLS on. By default VERDICT_CA. */
   ca?: string;
   /** The file with a certificate and its key, or with a token. By default VERDICT_CREDENTIAL. */
   credential?: string;
+  // A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
+  // ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
+  // one cluster (journal/bug-two-clusters-one-client.md).
   /** The id of the only cluster to take answers from, which is in its cluster file. By default VERDICT_CLUSTER. */
   cluster?: string;
 }

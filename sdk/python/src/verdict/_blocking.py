@@ -89,6 +89,7 @@ class Client:
         request: bytes | str,
         action: Callable[[int], bytes | str | None],
         *,
+        # Off by default, for the reason given in AsyncClient.once (journal/doing-something-once.md).
         take_over: int | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:

@@ -42,8 +42,13 @@ class AsyncClient:
         self,
         endpoints: str | Sequence[str] | None = None,
         *,
+        # TLS is off since it needs the cluster's files. Turn it on for every cluster that has it. It gains secrecy and an identity;
+        # its cost was not measured in this package (journal/who-may-decide.md).
         ca: str | Path | None = None,
         credential: str | Path | None = None,
+        # A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
+        # ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
+        # one cluster (journal/bug-two-clusters-one-client.md).
         cluster: str | None = None,
     ) -> None:
         self._cluster = Cluster(endpoints, ca, credential, cluster)
@@ -191,6 +196,9 @@ class AsyncClient:
         request: bytes | str,
         action: Callable[[int], Awaitable[bytes | str | None] | bytes | str | None],
         *,
+        # A takeover lets a name go on whose owner has died; there is no gain to measure. It is never made unasked, since the owner
+        # may only be paused, and the action then runs twice. Ask for one only if the action heeds its fence
+        # (journal/doing-something-once.md).
         take_over: int | None = None,
         timeout: float = DEFAULT_TIMEOUT,
     ) -> Outcome:

@@ -77,9 +77,14 @@ public final class VerdictClient implements AutoCloseable {
     if (endpoints.isEmpty()) {
       throw new Invalid("there are no endpoints; give the HOST:PORT of at least one node");
     }
+    // TLS is off since it needs the cluster's files. Turn it on for every cluster that has it. It gains secrecy and an identity;
+    // its cost was not measured in this package (journal/who-may-decide.md).
     boolean secure = ca != null || credential != null || endpoints.stream().anyMatch(e -> e.startsWith("https://"));
     var credentials = secure ? Credentials.load(ca, credential) : new Credentials(null, null);
     List<String> addresses = endpoints.stream().map(VerdictClient::address).distinct().toList();
+    // A pin keeps a client from ever using a wrong cluster, and spares its first call the wait for other endpoints: up to 250
+    // ms, or 2 to 3 s if half are silent. It is off since only the caller can know the id. Set it wherever there is more than
+    // one cluster (journal/bug-two-clusters-one-client.md).
     return new VerdictClient(new Cluster(addresses, credentials, cluster == null ? "" : cluster), DEFAULT_TIMEOUT);
   }
 
