@@ -1,5 +1,7 @@
 # A copy passed for a current disk
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Five directories restored from a backup were ready unaided, and gave a second `201`. One node restored
 with its rollback counter let a rival win 100 slots of 100. A clone of a node served a second site, and both sites had a winner.
 A counter's directory that was changed and changed back vouched for a backup from the first time.

@@ -1,5 +1,7 @@
 # A store without its logs passed for sound
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Five nodes were stopped cleanly, `*.log` was removed, and the machines rebooted. All was well, and
 2,000 of 2,000 slots were won again. A log that was cut short passed too.
 

@@ -1,5 +1,7 @@
 # A pause of three seconds changed an answer
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** a, b and c decided. The machines a and b were put back to a snapshot, and c paused for 8 s. A rival won 100 of 100 decided slots.
 
 **Cause.** A catch-up among disks of unknown standing did without a seat that nobody had reached for 3 s. That seat may hold the last copy.

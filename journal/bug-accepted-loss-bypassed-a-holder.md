@@ -1,5 +1,7 @@
 # `accept-loss` lost what an earlier holder of a seat had
 
+**Found by** the checker, in the second case; who found the first is not recorded.
+
 **How it showed.** A newcomer claimed a seat and died, and the other two disks were lost. The old holder was up, with every decision. After `accept-loss`,
 rivals won them all. The checker found a second case: a change was called off after its newcomer had voted, and a decision that only the newcomer held was lost.
 A third: every disk that knew of a removed newcomer's claim was lost, so nobody asked that node, though it was up and had the last copy.

@@ -1,5 +1,7 @@
 # `accept-loss` during a change of members depended on the order of nodes
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A new holder had copied two replicas, whose disks were then lost. With `accept-loss` on one of the empty disks first, a rival won
 slots that the new holder still had. Only a page of the manual gave the right order.
 

@@ -1,5 +1,7 @@
 # `accept-loss` passed over a node that was started while it waited
 
+**Found by** a reader of an earlier fix.
+
 **How it showed.** Found by reading [the fix before it](bug-accepted-loss-bypassed-a-holder.md). A loss was accepted, and waited for a slow node. A removed newcomer
 with the last copy of a decision was then started, and the command run again. A rival won that slot. It also won where the old holder had the last
 copy, every node was up, and the removed newcomer between it and the present holder had been put back to an older disk.

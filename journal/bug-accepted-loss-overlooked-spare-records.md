@@ -1,5 +1,7 @@
 # `accept-loss` overlooked the records of a node without a seat
 
+**Found by** random runs of changes of members.
+
 **How it showed.** In one of 600 random runs of changes of members, restarts and lost disks. A newcomer had copied a group, and was removed before its claim. It was up, with the
 last copy of a decision, and after `accept-loss` a rival won that slot. The same went for the records that an old holder keeps after a hand-over, as a copy of last resort.
 

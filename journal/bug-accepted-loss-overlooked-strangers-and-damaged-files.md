@@ -1,5 +1,7 @@
 # `accept-loss` overlooked strangers, and the damaged files of a node without a seat
 
+**Found by:** not recorded.
+
 **How it showed.** A node had handed a seat over, and had the last copy of a decision. It was up, and after `accept-loss` a rival won that slot, if the copy was in
 its damaged files, or if it no longer shared a group with the nodes that were given the command.
 

@@ -1,5 +1,7 @@
 # `accept-loss` waited for ever for a node that had no seat
 
+**Found by:** not recorded.
+
 **How it showed.** A node that had been added long before lost its disk, with a majority of its group. It started with the cluster file that it had been
 installed with, and `accept-loss` never took effect. Nor did it after a new node had claimed a seat and been removed.
 

@@ -1,5 +1,7 @@
 # A woken node did other work while it owed answers
 
+**Found by** a scene of `verdict bench`.
+
 **How it showed.** `verdict bench --deployed --http 1.1 frozen-majority --callers patient` had over a thousand late proposals in half of its runs on a slower processor.
 The backlog of a freeze of 12 s must be cleared within 7 s. That took 6.3 to 7.5 s, and 5.8 to 6.5 s at `8674c9a`.
 

@@ -1,5 +1,7 @@
 # Behind nginx, one bad node used up a package's retries
 
+**Found by** a scene of the audit.
+
 **How it showed.** While a node was cut off, package calls behind nginx took up to 3.4 s (`audit/run packages-nginx`).
 
 **Cause.** nginx checks no node's readiness, so a third of all requests went on reaching that one. The budget for hedges and retries is a tenth of the calls. Once it was

@@ -1,5 +1,7 @@
 # The shipped balancers decided what a node would refuse
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Some seventy odd requests were sent to a node, and through each balancer. Through nginx, HTTP/1.0 without a length decided
 the empty value, and `Transfer-Encoding` in HTTP/2 decided the chunks' framing. Through HAProxy, an HTTP/2 body longer than its
 `Content-Length` decided a prefix, and a missing one the empty value. And when nginx sent a `PUT` again that had won, a node

@@ -1,5 +1,7 @@
 # A batch stayed with a node that refused its calls
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A near node was cut off. Single calls moved on, and a batch failed at its timeout.
 
 **Cause.** The batch itself is a `200`, so the node was never a suspect. Being near, it also beat any hedge.

@@ -1,5 +1,7 @@
 # The checker made up stalls during a change of members
 
+**Found by** the checker.
+
 **How it showed.** `verdict check --move --claimed --progress` failed with `--accept-loss` and a reboot, and with `--crossing` and no fault at all.
 
 **Cause.** The model differed from a server, and the core was right. In a calm:

@@ -1,5 +1,7 @@
 # A new client waited for ever for a node that had been replaced
 
+**Found by** the simulator.
+
 **How it showed.** In the simulator's seed 1362 a client listed six addresses. Three were the whole cluster, two refused, and one was a replaced node that had lost power.
 The client answered no call.
 

@@ -1,5 +1,7 @@
 # Clients believed a node whose certificate was revoked
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A thief with a node's key, who could divert connections, took each client's token and told it that it had won a slot that was decided.
 
 **Cause.** Only nodes read `revoked`. The one cure was to replace the authority.

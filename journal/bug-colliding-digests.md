@@ -1,5 +1,7 @@
 # Two sets of records could be made to have one digest
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Wagner's algorithm finds two sets of 128 records with equal digests in a few seconds. If one replica held just the first beyond
 what they shared, and another just the second, each took the other's copy for complete, and sent nothing. To use that, one had to know each record to
 the byte, its time included, and decide which replicas missed which writes.

@@ -1,5 +1,7 @@
 # A crowd came back at one node, and was late
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With TLS and a core for each node, thousands of HTTP/1.1 requests took over 2 s in `far-outage` and `three-return`.
 
 **Cause.** A balancer shuns the nodes that refused, so for a second the first that answers gets all callers: 8,500 requests, each of which holds a connection for 200 ms.

@@ -1,5 +1,7 @@
 # Requests outlived their connection and their credential
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A token without rights, since revoked, left a node closing every connection until it was restarted.
 
 **Cause.** In HTTP/1.1 net/http stops reading when input follows a request, so nothing saw the client leave, and closing the

@@ -1,5 +1,7 @@
 # A replica dropped requests that only it could answer
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With few readers and a burst of requests, a sound replica's promise came most of a second late, and a call was refused.
 
 **Cause.** A replica whose reads are a quarter of a second behind drops what needs the disk, since the others will be quicker.

@@ -1,5 +1,7 @@
 # An edited cluster file was believed after the first change of members
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A node on an empty disk was given the output of `verdict node map`, edited to have fewer groups. It sent decided
 slots to groups that had never heard of them, and 7 of 100 were won again. If the edit also raised `version:`, that map spread and was
 stored, and four nodes panicked at every start.

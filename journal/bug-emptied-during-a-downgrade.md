@@ -1,5 +1,7 @@
 # A disk that was emptied during a downgrade is behind again
 
+**Found by:** not recorded.
+
 **How it showed.** A node went back to 0.1.0, lost its disk there, caught up, and was upgraded again. It counted as behind. With a second node of five emptied
 and a third down, the group refused, though three whole disks were up. That breaks promise 4.
 
@@ -10,3 +12,5 @@ also has fewer flushes than the counter. Put back block for block, with the roll
 Promise 1 comes first.
 
 **Test.** `TestKnownIssueADiskThatWasEmptiedDuringADowngradeIsBehindAgain`, which imitates 0.1.0.
+
+**Cost.** Nothing was changed. The lasting counter costs such a node one catch-up at its upgrade, and its groups a vote meanwhile. That was not timed.

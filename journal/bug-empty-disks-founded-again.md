@@ -1,5 +1,7 @@
 # Empty disks founded a cluster that had run
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Five machines rebooted with their volumes unmounted, formed the cluster again, and gave a second `201`.
 That took only the default flags, the shipped unit or the chart.
 

@@ -1,5 +1,7 @@
 # An ending was searched otherwise than it was replayed
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With a sender that used its buffer again, a system that made no progress was safe, and a correct one
 had a violation that did not replay.
 

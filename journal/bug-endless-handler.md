@@ -1,5 +1,7 @@
 # A handler that never returned hung every search
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Timeouts and interrupts were ignored, and nothing named the handler.
 
 **Cause.** A search waited for all its workers.

@@ -1,5 +1,7 @@
 # Ten seconds of failed reads condemned five sound stores
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Every read of the shared disk failed for ten seconds. All five nodes set their stores aside and said
 that they had salvaged them. The `accept-loss` that they advised lost 16,868 of 20,000 decisions.
 

@@ -1,5 +1,7 @@
 # A node hung when its store failed, or its disk hung
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A slow disk stalled commits, and then failed one call: the node neither opened its store again nor
 exited, with `/livez` at `200`. And `SIGTERM` did not end a node whose disk had hung, so others went on waiting for it.
 

@@ -1,5 +1,7 @@
 # A failing link on slow disks costs an answer
 
+**Found by** the simulator.
+
 **This is still open.** `TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer` shows it.
 
 **How it shows.** With every flush at 150 ms, and a fifth of the packets of one or two nodes lost, a call is refused or late though a sound majority is up.
@@ -17,3 +19,5 @@ costs about as much as a flush. And a lossy replica that cannot hear a sound one
 
 **What is left to try.** Only the proposer counts votes, so a decision that three sound replicas have flushed waits for the lossy one to learn of it.
 Acceptors could tell each other their votes when a second replica asks. That is a change of the core.
+
+**Cost.** None, since neither try was kept.

@@ -1,5 +1,7 @@
 # The first endpoint that was back chose the cluster
 
+**Found by:** not recorded.
+
 **How it showed.** A client made its first call while both its endpoints were down. When both came back, it won a slot
 at the stranger, in every language. So did the packages beside a right node of 0.1.0.
 

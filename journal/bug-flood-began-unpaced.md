@@ -1,5 +1,7 @@
 # A flood in HTTP/2 was begun before it was slowed
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A tenant with a rate of 100 took its neighbour's p99 from 3 ms to 22 to 42, in some runs and not in others. Counted at the node, a flooder
 that is allowed 350 requests a second had 275 begun in its first 0.12 s, and 633 in 0.39 s.
 

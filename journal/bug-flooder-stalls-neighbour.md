@@ -1,5 +1,7 @@
 # A tenant over its rate stalled its neighbour behind a load balancer
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Behind the shipped nginx, 189 of a neighbour's 200 calls failed or were late.
 
 **Cause.** The node paused or closed the flooder's connection, and the balancer gave that to the next caller. The debt that set the

@@ -1,5 +1,7 @@
 # A web server's page passed for a decision
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** nginx said `200` and "down for maintenance", and all three packages took that for the value of every
 slot.
 

@@ -1,5 +1,7 @@
 # A full disk stayed full of what the node no longer needed
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** One flipped bit on a half-full disk: the node set its store aside, filled the disk with the new copy,
 and never came back. And a full node that had handed seats over to new nodes never deleted their records.
 

@@ -1,5 +1,7 @@
 # Full links collapsed the cluster
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Five nodes had 100 Mbit/s each. Twenty callers with values of 64 KiB got 70 decisions a second, and a hundred got 8, with no `429`.
 
 **Cause.** Admission counted calls and no bytes, so seconds of data queued in each connection. Then every timer fired: calls went to a second

@@ -1,5 +1,7 @@
 # Two method values had one key
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A broken system was "safe, and complete".
 
 **Cause.** A method value was known by its name and its receiver's address. All instances of a generic type have one

@@ -1,5 +1,7 @@
 # A hand-over stalled groups, and could hide a vote
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** One reboot during a change of members stopped groups until an operator vouched. So did three claims that crossed, with no
 fault at all. And two rollbacks just after a claim lost what had been decided since the new holder's last copy.
 

@@ -1,5 +1,7 @@
 # HAProxy decided the empty value for a request that had a body
 
+**Found by:** not recorded.
+
 **How it showed.** An HTTP/2 `PUT` stated a length of 0, and then sent a body. A node refuses that. Through HAProxy 2.6 it decided the empty value.
 
 **Cause.** HAProxy marks such a request as complete once it has the headers, so `wait-for-body` did not wait.

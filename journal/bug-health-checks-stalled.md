@@ -1,5 +1,7 @@
 # More than sixteen health checks stalled their connection
 
+**Found by:** not recorded.
+
 **How it showed.** Seventeen gRPC health checks at once, on a connection without a credential, got no answer, and it was closed after 10 s.
 
 **Cause.** [The bound on a stranger's requests](bug-stranger-takes-memory.md) stopped reading at the seventeenth. The bodies for

@@ -1,5 +1,7 @@
 # Groups without a majority held up the others
 
+**Found by** a test that had been deleted, and [was brought back](eased-tests.md).
+
 **How it showed.** With the disks of three nodes in seven hung, calls for the groups that still had a majority got `429`.
 
 **Cause.** A node whose disk hangs answers probes, so it counted towards a majority. Each call for a group that had lost its own kept

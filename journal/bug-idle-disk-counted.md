@@ -1,5 +1,7 @@
 # A disk that hung while idle counted as a voter
 
+**Found by** a reader of [an earlier fix](bug-status-counted-hung-disks.md).
+
 **How it showed.** On a quiet cluster a disk had hung for four seconds, all were said to vote, and stopping one node stopped the group.
 A disk that filled meanwhile went unnoticed too. And a node whose reads hung passed `/readyz`, so a rolling restart could stop a majority.
 

@@ -1,5 +1,7 @@
 # An import exited 0, and the cluster had none of it
 
+**Found by:** not recorded.
+
 **How it showed.** `verdict import` said "Imported", and the new cluster lacked the decisions, when one endpoint was any of these:
 
 - A server that is no node, and answers everything with `200` and some JSON. `verdict conflicts` then found none, too.

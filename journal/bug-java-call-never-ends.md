@@ -1,5 +1,7 @@
 # A Java call outlived its timeout
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** After a moment without a free descriptor, or with a token file that began with a byte order mark, a
 call never returned.
 

@@ -1,5 +1,7 @@
 # The judge excused breaches
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** `verdict chaos slow-disks` exited 0 with 141 refusals while all five nodes were up. So did a run that left 102,903
 requests unsent, and one in which a stall of the recorder hid 870 missed answers.
 

@@ -1,5 +1,7 @@
 # Two copiers of a pod's keys shared a file
 
+**Found by** a test that failed by chance.
+
 **How it showed.** `TestPodsWhoseMachinesRebootWithoutTheirVolumesFoundNothing` failed by chance: `verdict node copy-keys` could not rename `tls.key.new`.
 
 **Cause.** The init container ran while the sidecar still did, and both wrote under that one name.

@@ -1,5 +1,7 @@
 # Node took anything for a key
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With a forgotten `await`, two rivals had the key `[object Promise]`, and both were told that they had
 won.
 

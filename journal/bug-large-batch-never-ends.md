@@ -1,5 +1,7 @@
 # A large batch was given up while its answer arrived
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** 1,000 reads of 64 KiB over 100 Mbit/s failed at any timeout.
 
 **Cause.** An attempt had 3 s in all, and its hedges shared the link with it.

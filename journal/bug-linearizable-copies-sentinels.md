@@ -1,5 +1,7 @@
 # `Linearizable` gave a specification false copies
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A system that leased one address twice was "safe, and complete", and a correct one was violated.
 
 **Cause.** The monitor copied all that a state or an input led to, so a sentinel error or a `netip.Addr` was no longer

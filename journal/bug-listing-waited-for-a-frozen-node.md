@@ -1,5 +1,7 @@
 # A listing through the proxy failed while one node was frozen
 
+**Found by** the review of 0.1.0, which saw it once.
+
 **How it showed.** With one of three nodes frozen, `GET /v1/decisions` at the proxy got `503`, once for each time that the frozen node was the one in use.
 
 **Cause.** The Go client keeps to one endpoint for listings, and gave it 3 s for a page. The proxy gives the whole call 1.9 s.

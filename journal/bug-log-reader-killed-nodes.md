@@ -1,5 +1,7 @@
 # A node died with the reader of its log
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** The programs that read five nodes' standard error had ended. When one node was killed, the other four
 logged that, and died of `SIGPIPE`.
 

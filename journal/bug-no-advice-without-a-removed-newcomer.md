@@ -1,5 +1,7 @@
 # A group that had lost a disk and a removed newcomer gave no advice
 
+**Found by** random runs of changes of members.
+
 **How it showed.** In random runs of changes of members. A newcomer claimed a seat in a group of three, died and was replaced, and another disk was lost.
 The group rightly refused, but said for ever that the others were catching up.
 

@@ -1,5 +1,7 @@
 # Go's `once` recorded a deadline as a failure
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** An action that the caller's deadline ended was recorded for ever as failed, in 17 of 100 runs,
 although the bank had paid.
 

@@ -1,5 +1,7 @@
 # `once` recorded a wrapped interrupt as a failure
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** An abandonment inside a future or a task group, or an interrupt inside a `RuntimeException`, was
 recorded as a final failure.
 

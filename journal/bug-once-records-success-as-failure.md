@@ -1,5 +1,7 @@
 # `once` recorded a success as a failure
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** In Python and Node, an action that paid and returned nothing or an object was recorded as failed. So
 was null in Java, and in every language a result of over 65,000 bytes.
 

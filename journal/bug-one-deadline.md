@@ -1,5 +1,7 @@
 # Calls were given up early, or ended late
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Calls that were owed an answer got `503` after 1.5 s, or `429` after 0.4 s, with time to spare. Others ended after 2.3 s,
 and 2.6 s at the proxy. At 450 ms a flush, a slot whose home was down could not be decided in time at all.
 

@@ -1,5 +1,7 @@
 # One host's handshakes kept all others out
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A tenant that drew out 200 handshakes a second kept every other host from connecting to an idle node. So did a stranger's flood of hellos.
 
 **Cause.** The storm rule let in 50 connections a second, however idle the node was. All hellos stood in one line, and while 64 waited the node accepted nobody.

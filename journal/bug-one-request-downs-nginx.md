@@ -1,5 +1,7 @@
 # One request shut everybody out of nginx
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** After a stranger's `PUT` with a control character in a header, every caller got `502` for 10 s. A gRPC read with a huge
 wait did the same.
 

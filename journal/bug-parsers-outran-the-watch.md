@@ -1,5 +1,7 @@
 # Headers that were completed at once outran the watch on memory
 
+**Found by:** not recorded.
+
 **How it showed.** Four thousand strangers each sent the last byte of 16 KiB of headers together. One run in 45 took a node to 1,046 MiB.
 
 **Cause.** Each of those reads was checked against the memory in use, but took its 900 KiB only afterwards. On a node whose collector is behind, or whose

@@ -1,5 +1,7 @@
 # Java returned part of a value
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Behind HAProxy, a node's connection ended during an answer, and Java returned what had come as the
 decision: 48 of 200 cut answers.
 

@@ -1,5 +1,7 @@
 # Behind a balancer, clients stayed with a node that was cut off
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Every call failed for as long as the cut lasted, while a new client was served at once.
 
 **Cause.** Only silence replaced a connection, and such a node answers pings and probes.

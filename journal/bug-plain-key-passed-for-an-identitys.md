@@ -1,5 +1,7 @@
 # A key that won without TLS passed for an identity's
 
+**Found by:** not recorded.
+
 **How it showed.** `billing:7` won without TLS, and then TLS was turned on, with an identity `billing`. A node with a new disk told the winner's retry
 that it lost. And every node told `billing` that it had won, when it proposed the same value with the key `7`.
 

@@ -1,5 +1,7 @@
 # A node in Kubernetes could read every node's key and an administrator's
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** By reading the chart. One flaw that let a caller read a node's files would have given away the cluster.
 
 **Cause.** A StatefulSet's pods have one template, which cannot name a Secret for each. And the hook that delays a stop ran as `admin`.

@@ -1,5 +1,7 @@
 # Go never repeated a posted call
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Behind a proxy that drops `Upgrade`, a call that met a frozen node lasted until its caller gave up.
 
 **Cause.** A posted call had no limit, and pings went to other nodes.

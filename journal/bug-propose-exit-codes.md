@@ -1,5 +1,7 @@
 # `verdict propose` exited 0 without a win
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A value of `-h` showed the help and exited 0, which means "won". A winner whose output failed exited
 1, or died of `SIGPIPE`, without its key.
 

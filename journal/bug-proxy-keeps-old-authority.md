@@ -1,5 +1,7 @@
 # The proxy kept the old authority
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** After the documented change of authority, the proxy said `503` until it was restarted.
 
 **Cause.** It read its credential for each connection, but `ca.pem` only once.

@@ -1,5 +1,7 @@
 # A proxy's own `404` said that nothing was proposed
 
+**Found by:** not recorded.
+
 **How it showed.** A proxy lost the answer to a proposal and said `404`, as nginx does if its `error_page` is missing.
 The three packages told the winner "invalid", which means that nothing was proposed, and gave it no key.
 

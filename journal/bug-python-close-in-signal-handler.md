@@ -1,5 +1,7 @@
 # Closing a Python client in a signal handler hung
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A busy program that closed its client on `SIGTERM` sometimes never ended.
 
 **Cause.** `close` took a lock that the interrupted call held.

@@ -1,5 +1,7 @@
 # A slow link took its own queue for distance
 
+**Found by** a test that failed by chance.
+
 **How it showed.** `TestFullLinksShedCallsAndDoNotCollapse` failed once in 230 runs with the largest values. Its small calls were slowest at the end of its 4 s. With
 20 s of that overload, three runs of eight refused a small call, and cards that carry 28 decisions a second gave 19 to 24.
 

@@ -1,5 +1,7 @@
 # A data race in a command's choice of endpoint
 
+**Found by** the race detector.
+
 **How it showed.** The race detector failed a test now and then.
 
 **Cause.** The probes of `/readyz` that were not waited for still read the client's cluster, while the client chose one.

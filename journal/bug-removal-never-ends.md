@@ -1,5 +1,7 @@
 # Removing a new node that never came could hang
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** While f was being added, b died and was replaced by g. That never came, and was removed. The command waited for
 ever, and so did every later change.
 

@@ -1,5 +1,7 @@
 # A removed newcomer was counted by its last page
 
+**Found by:** not recorded.
+
 **How it showed.** A group that needed a `vouch` said for ever that "the others are catching up", in about one run in
 sixteen.
 

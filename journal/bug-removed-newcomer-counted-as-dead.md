@@ -1,5 +1,7 @@
 # A newcomer that was removed after its claim counted as dead
 
+**Found by:** not recorded.
+
 **How it showed.** A new node claimed a seat, stopped, and was replaced. Another node rebooted. With every machine up again and every disk whole,
 a group of three refused until an operator vouched.
 

@@ -1,5 +1,7 @@
 # With TLS a removed node never learned that it was
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Removed machines were installed afresh with the first cluster file, and waited. When the last founder lost its disk,
 they founded the cluster again with it, and 20 of 20 decided slots were won again. Also, a node that ran through its removal kept its
 open links, and with them the right to propose anything.

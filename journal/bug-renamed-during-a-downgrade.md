@@ -1,5 +1,7 @@
 # A directory that was renamed during a downgrade started as behind
 
+**Found by:** not recorded.
+
 **How it showed.** A store ran on this release, was renamed, ran on 0.1.0, and was upgraded again. It then had to catch up; a majority would have needed `accept-loss`.
 
 **Cause.** The lasting counter named another directory, and a lineage that the store did not know as its own, since 0.1.0 keeps no ancestry.

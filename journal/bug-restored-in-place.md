@@ -1,5 +1,7 @@
 # A backup that was written over a killed node's files passed for current
 
+**Found by:** not recorded.
+
 **How it showed.** A node was killed, and `rsync -a --inplace` put back a backup of the same run, counters included. After `chown -R`,
 which Kubernetes does to each volume, the node voted on the old data. So it did after `rsync -rc --inplace` alone.
 

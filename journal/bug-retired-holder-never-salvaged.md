@@ -1,5 +1,7 @@
 # An accepted loss waited for ever for an old holder with damaged files
 
+**Found by:** not recorded.
+
 **How it showed.** A seat was changing hands, its old holder had damaged files, and the other disks were lost. `accept-loss` never took
 effect. The `503` advised stopping the old holder, which would have given up decisions that were whole in those files.
 

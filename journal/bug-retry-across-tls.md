@@ -1,5 +1,7 @@
 # Turning TLS on or off told a winner's retry that it lost
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A proposal won, the nodes were restarted with TLS or without, and its retry got `200`. So did a retry of a win that had been
 imported with its identity into a cluster without TLS.
 

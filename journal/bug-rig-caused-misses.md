@@ -1,5 +1,7 @@
 # The rig caused some of the misses that it reported
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With `--pin`, seeds that add a node missed deadlines, and passed with a core for each. `peak-replace` with TLS was
 blamed for refusals by the node that it had removed. One run ended with "too many open files" and no report.
 

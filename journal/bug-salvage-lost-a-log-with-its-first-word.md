@@ -1,5 +1,7 @@
 # A salvage lost a whole log with its first word
 
+**Found by:** not recorded.
+
 **How it showed.** The tables that name the log's lineage were lost, and the log's start was damaged, as when every file loses its first sector.
 The salvage took nothing from that log, though its later commits were whole.
 

@@ -1,5 +1,7 @@
 # A salvage passed over seats that its node had yet to learn of
 
+**Found by:** not recorded.
+
 **How it showed.** A node had gained seats when another was removed. Later its store was damaged, and a second node lost
 its disk. They started before the third. After `accept-loss`, rivals won slots whose decisions were whole in the damaged files.
 

@@ -1,5 +1,7 @@
 # A salvage skipped records that were readable
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Two flipped bits in a table, or one in its footer, cost a third to a half of its decisions.
 
 **Cause.** The salvage used Pebble's iterator, from each end up to the first bad block, and that needs the footer and index.

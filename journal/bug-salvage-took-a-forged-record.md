@@ -1,5 +1,7 @@
 # A salvage took a record from inside a client's value
 
+**Found by:** not recorded.
+
 **How it showed.** A value held the bytes of a small table. With its own block and the footer damaged, a salvage took that table's
 records for decisions, which nobody had proposed. So it did with a value that held an entry of the log, once the log's first sector read as ones.
 

@@ -1,5 +1,7 @@
 # A slow endpoint left the choice to a stranger
 
+**Found by:** not recorded.
+
 **How it showed.** A new client had two endpoints: a right node that was frozen, and a stale address. After 2 to 3 s it won a slot at the stranger,
 in every language and on the command line.
 

@@ -1,5 +1,7 @@
 # A silent name server kept the links between nodes down
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With host names in the cluster file, the first name server fell silent, and the network was cut for 3 s. The cluster stayed
 down until that server was back, though the second one answered.
 

@@ -1,5 +1,7 @@
 # One large frame broke a slow link
 
+**Found by:** not recorded.
+
 **How it showed.** At 1.5 Mbit/s a node, each proposal of 64 KiB had sound nodes taken for dead.
 
 **Cause.** A link was given up after a second without an echo, and only a whole frame can be echoed.

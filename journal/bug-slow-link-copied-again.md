@@ -1,5 +1,7 @@
 # A catch-up over a slow link copied everything three or four times
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A node with an empty disk, behind 20 Mbit/s, received several times the 61 MB that it lacked.
 
 **Causes.** A page that had queued for a second was taken for lost, and its records were fetched from another seat. When it came after all, it led to a

@@ -1,5 +1,7 @@
 # A stale address made a map that nobody could read
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Node c moved, and its old address went to a new node. Node e was then installed with the first cluster file. It
 stored a map that it could not read at its next start. When it ended a change, that map was decided, and no change was possible again.
 

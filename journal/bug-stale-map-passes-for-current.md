@@ -1,5 +1,7 @@
 # `verdict node map` gave an old map with exit 0
 
+**Found by** the review of 0.1.0, as a suspicion.
+
 **How it showed.** By reading, and then in a test: with no majority in reach, the command printed whatever map its node had, and exited 0.
 A new node could be given a file that did not name it.
 

@@ -1,5 +1,7 @@
 # The status counted replicas that could not vote
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With two disks hung, `verdict status` said that all was well, and `--can-stop` let a third node go. With three nodes
 restarted on full disks, the other two passed `/readyz` and showed two spare voters. In the simulator, a call was refused soon after three nodes had lost power.
 And new holders that had claimed their seats were taken for lost disks, so the `503` advised `accept-loss`.

@@ -1,5 +1,7 @@
 # A caller without a valid credential set off the storm rule
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With a revoked token, or from behind the same HAProxy as a tenant, slow handshakes kept new clients out of an idle node.
 
 **Cause.** A handshake counted if any connection from its address had ever shown a credential, and any request counted as overtaking it.

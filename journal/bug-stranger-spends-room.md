@@ -1,5 +1,7 @@
 # A stranger spent the room that was kept for a tenant's proposals
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A tenant had 12,000 reads waiting. A stranger began eight oversized health checks, and the tenant's proposals got `429`.
 Other identities' waits could do the same.
 

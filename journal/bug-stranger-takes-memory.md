@@ -1,5 +1,7 @@
 # A stranger took a node to 3 GiB
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** Forty connections without a credential each sent a TLS record but for its last byte, and then those bytes. Each record held
 a thousand HTTP/2 requests.
 

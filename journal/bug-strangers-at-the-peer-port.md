@@ -1,5 +1,7 @@
 # Strangers at the peer port kept nodes out, and took the store's files
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With 3,000 silent connections to each peer port no broken link was made again, until all five said `503`. With 1,024
 open files allowed, the nodes exited.
 

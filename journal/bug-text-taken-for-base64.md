@@ -1,5 +1,7 @@
 # Text was taken for base64 in the older batch
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** At `/v1/batch`, `VOID`, `Paid` and `2027` each decided three bytes that nobody meant.
 
 **Cause.** They are valid base64, and only words in lower case were refused.

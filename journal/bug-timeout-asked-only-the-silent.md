@@ -1,5 +1,7 @@
 # A timeout asked only the seats that were silent
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** `verdict check --progress` found proposals that were never answered: with a failed read, and with a change of members at five replicas.
 
 **Cause.** A round asked again only those who had not agreed. But only those who had agreed knew of the seat's new holder, or could repeat the vote

@@ -1,5 +1,7 @@
 # `--trust-disk` did not cover a seat that was changing hands
 
+**Found by:** not recorded.
+
 **How it showed.** Both holders of a seat rebooted just after the claim, with a third node away. Every node ran with `--trust-disk`, and the group waited for a `vouch`.
 
 **Cause.** The flag was one `vouch` at the start. A retired holder heeds none, and an heir heeds one only after it has copied a majority.

@@ -1,5 +1,7 @@
 # A turn for parsing was kept, or awaited, too long
 
+**Found by** reading; whose is not recorded.
+
 **How it showed.** By reading, and then over pipes. No attack over TCP has shown it, since a new socket has room for all that a handshake writes.
 
 **Cause.** Only 16 handshakes are parsed at once, at each port. At the client port a handshake kept its turn while it wrote, so

@@ -1,5 +1,7 @@
 # One stale endpoint gave two winners
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** With one endpoint of three in another cluster, both rivals won about half of 200 slots, in every
 package and from one run of the command line to the next.
 

@@ -1,5 +1,7 @@
 # An export lacked decisions, and exited 0
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A second `verdict export --output FILE` was started beside the first, and interrupted. The first said
 "Exported 100000 decisions", and its file lacked 53,961.
 

@@ -1,5 +1,7 @@
 # A true word for one disk covered another
 
+**Found by:** not recorded.
+
 **How it showed.** A seat's old holder was put back to a snapshot, and its new holder copied that disk. With the only other holder of 20 decisions
 down, the `503` asked whether the new holder's disk was current. It was, so the operator vouched, and rivals won the slots.
 

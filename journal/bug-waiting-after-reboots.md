@@ -1,5 +1,7 @@
 # A group that waited after reboots did not say why
 
+**Found by** the review of 0.1.0, for the wait itself; who found the missing advice is not recorded.
+
 **How it showed.** A catch-up among rebooted disks now waits for every seat. With four of five up, the `503` said only that
 "the others are catching up". It named neither the missing node nor a cure, and a node outside the group gave no reason at all.
 

@@ -1,5 +1,7 @@
 # A replica could give a withdrawn decision after `settle`
 
+**Found by** the review of 0.1.0.
+
 **How it showed.** A slot was decided twice, and settled while one replica was away that held only the withdrawn decision. `verdict settle` exited 0
 with a warning, and that replica answered with its decision until repair reached it, or for as long as it was cut off.
 
