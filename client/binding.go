@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/access"
@@ -80,20 +79,6 @@ func (c *Client) noteCluster(address, cluster string, silent bool) {
 	}
 }
 
-// askForMap has the cluster at an address answer for the silent endpoints.
-//
-// The map must be current, or a node that is left over from an earlier cluster at the same addresses could give it.
-func (c *Client) askForMap(address string) {
-	ctx, cancel := context.WithTimeout(c.open, pageTimeout)
-	defer cancel()
-	if m, err := c.lister.CurrentMap(ctx, address); err == nil {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.binding.NoteMap(m)
-		c.updateBinding()
-	}
-}
-
 func (c *Client) updateBinding() {
 	b := &c.binding
 	if b.confirmed, b.err = b.Confirmed(), b.Err(); b.err != nil {
@@ -115,16 +100,9 @@ func (c *Client) admit(address, cluster string, asked time.Time, err error) erro
 	if c.noteCluster(address, cluster, time.Since(asked) >= access.SlowFailure); err == nil && cluster == "" {
 		return errUnnamed
 	}
-	var asking atomic.Bool
 	for err == nil && b.Cluster() == "" && b.err == nil {
 		_ = c.checkEndpoints() // which asks again those that have failed; its error is b.err
 		changed := b.changed
-		if b.NeedsMap(cluster) && asking.CompareAndSwap(false, true) {
-			go func() {
-				defer asking.Store(false)
-				c.askForMap(address)
-			}()
-		}
 		c.mu.Unlock()
 		select {
 		case <-changed:

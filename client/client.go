@@ -116,7 +116,7 @@ func WithMaxConnections(n int) Option {
 // connects to nothing, so it succeeds while the cluster is down.
 //
 // The first call asks every endpoint for its cluster. If they disagree, calls fail with [ErrWrongCluster]. One that works
-// is enough, unless silent ones that the cluster's map does not list keep it from a majority. [WithCluster] lifts that.
+// is enough if the others refuse, but while any is silent, most must answer. [WithCluster] lifts that.
 func New(endpoints []string, opts ...Option) (*Client, error) {
 	if len(endpoints) == 0 {
 		return nil, because(ErrInvalid, errors.New("no endpoints; give the HOST:PORT of at least one node"))

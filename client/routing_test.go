@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -243,44 +244,23 @@ func TestAListingAsksASilentNodeOnlyOnceAtATime(t *testing.T) {
 	}
 }
 
-// A node of 0.1.0 gives its map even without a majority, so also if it is left over from an earlier cluster.
-func TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints(t *testing.T) {
+// The node that answers may be left over from an earlier cluster at the same addresses.
+func TestANodeDoesNotAnswerForSilentEndpoints(t *testing.T) {
 	t.Parallel()
 	slot := freshSlot()
-	mustWin(t, connect(t, endpoints), slot)
-	var ready atomic.Bool
-	var maps atomic.Int64
-	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: endpoints[0]})
-	relay.ModifyResponse = func(r *http.Response) error {
-		if r.Request.URL.Path == "/v1/cluster" {
-			maps.Add(1)
-			r.Header.Del("Verdict-Cluster")
-		} else if r.Request.URL.Path == "/readyz" && !ready.Load() {
-			r.StatusCode = http.StatusServiceUnavailable
-		}
-		return nil
-	}
-	old := httptest.NewServer(relay)
-	t.Cleanup(old.Close)
-	c := connect(t, endpoints[:3], client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+	direct := connect(t, endpoints)
+	mustWin(t, direct, slot)
+	onlyTheFirst := client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
 		if address != endpoints[0] {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		return new(net.Dialer).DialContext(ctx, network, old.Listener.Addr().String())
-	}))
-	if err := eventually(func() error {
-		if _, err := c.Read(within(t, 100*time.Millisecond), slot); err == nil {
-			t.Fatal("a node without a majority has chosen the cluster")
-		} else if maps.Load() < 2 {
-			return err
-		}
-		return nil
-	}); err != nil {
-		t.Fatal(err)
+		return new(net.Dialer).DialContext(ctx, network, address)
+	})
+	if _, err := connect(t, endpoints[:3], onlyTheFirst).Read(within(t, 5*time.Second), slot); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("without a pin, the error is %v", err)
 	}
-	ready.Store(true)
-	if _, err := c.Read(within(t, patience), slot); err != nil {
+	if _, err := connect(t, endpoints[:3], onlyTheFirst, client.WithCluster(direct.Cluster())).Read(within(t, patience), slot); err != nil {
 		t.Error(err)
 	}
 }

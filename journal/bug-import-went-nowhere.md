@@ -8,8 +8,8 @@
 - A node of 0.1.0 in another cluster, such as the one that was exported. A pin did not help, and `verdict export` gave that cluster's decisions.
 - A node that is left over from the exported cluster, and has no majority. It has each line's decision, and says so by itself.
 
-**Cause.** An operator's command took an answer that names no cluster, since 0.1.0 gives such. And it chooses its cluster by any map, since it must reach one
-whose majority is silent.
+**Cause.** An operator's command took an answer that names no cluster, since 0.1.0 gives such. And it took the word of a node
+without a majority.
 
 **Fix.** Such an answer counts only if the same address gives the right cluster's map (`admin/admin.go`). A pinned command finds that out before it sends
 its request. An import first gets a current map, and keeps to that cluster.

@@ -26,6 +26,7 @@ Exit codes:
 			if err != nil {
 				return err
 			}
+			cluster.Diagnosing = true
 			found, err := cluster.Inspect(cmd.Context(), args[0])
 			if err != nil {
 				return err

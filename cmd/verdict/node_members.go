@@ -180,6 +180,7 @@ func newMapCommand(use, short string, show func(*topology.Map) []byte) *cobra.Co
 			layout, err := cluster.CurrentMap(cmd.Context())
 			if _, unavailable := errors.AsType[admin.UnavailableError](err); unavailable {
 				// In an outage an old map is better than none: it will do to start a machine under its old name.
+				cluster.Diagnosing = true
 				if layout, _ = cluster.Map(cmd.Context()); layout != nil {
 					err = fmt.Errorf("this is version %d of the map, and may not be the newest: %w", layout.Version, err)
 				}

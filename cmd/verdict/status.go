@@ -50,6 +50,7 @@ func (o *statusOptions) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	cluster.Diagnosing = o.canStop == ""
 	for {
 		cluster.ChooseAgain()
 		view, err := cluster.Overview(ctx)

@@ -27,6 +27,9 @@ type Client struct {
 	Access    access.Client
 	// Cluster, unless empty, pins the client to the cluster with that id.
 	Cluster string
+	// Diagnosing lets a cluster be chosen though most endpoints are silent, if its map lists those. That may be a
+	// cluster that is left over at the same addresses, so it is only for commands that show what is wrong.
+	Diagnosing bool
 	// Timeout bounds one try, and the time in which further tries may begin.
 	Timeout time.Duration
 	// Hint is added to the error when no node can be reached at all.
@@ -254,7 +257,7 @@ func (c *Client) callAny(ctx context.Context, method, path string, body []byte) 
 }
 
 // bind chooses the cluster by the rule of [access.Binding], unless that has been done. A doubt means that no call may
-// be made yet. The map need not be current, since operators must reach a cluster whose majority is silent.
+// be made yet.
 //
 // If some endpoint is known to be up, bind waits as long as any call would, and to hear from none is a doubt too.
 func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
@@ -282,16 +285,25 @@ func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 		}()
 	}
 	binding := access.NewBinding(addresses, "")
+	var silent []string
+	var nodes []topology.Node
 	for range addresses {
 		r := <-replies
 		if someAreUp && r.slow && r.cluster == "" {
 			doubt = fmt.Errorf("%s is silent, and no other endpoint has named its cluster", r.address)
 		}
 		if r.layout != nil {
-			binding.NoteMap(r.layout)
+			nodes = r.layout.Nodes
+		} else if r.slow {
+			silent = append(silent, r.address)
 		}
 		if binding.Note(r.address, r.cluster, r.slow); binding.Quorate() {
 			defer time.AfterFunc(access.BindingGrace, cancel).Stop()
+		}
+	}
+	for _, n := range nodes {
+		if c.Diagnosing && slices.Contains(silent, n.Address) {
+			binding.Note(n.Address, "", false)
 		}
 	}
 	if c.Cluster = binding.Cluster(); c.Cluster != "" {

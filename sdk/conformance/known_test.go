@@ -48,3 +48,20 @@ func TestKnownIssueAnUnpinnedClientThatReachesOnlyTheWrongClusterUsesIt(t *testi
 		return startDriver(t, name, endpoints(ours.Nodes[0].Addr, stranger.Nodes[0].Addr))
 	})))
 }
+
+// The client cannot tell either list from one of TestALeftOverClusterIsNotChosenWhileTheRightEndpointsAreSilent.
+func TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	five, three := startPlain(t, 5), startPlain(t, 3)
+	localtest.Apply(t, five.Cluster, "kill", 0)
+	localtest.Apply(t, five.Cluster, "pause", 1)
+	for _, list := range [][]string{five.Endpoints()[:3], append(three.Endpoints(), silentAt(t, "127.0.0.1:0"), "127.0.0.1:1", "127.0.0.1:2")} {
+		var broken error
+		served := whoWins(t, "v", func(t *testing.T, name string) *driver { return startDriver(t, name, endpoints(list...)) })
+		if len(served) < len(clients) {
+			broken = fmt.Errorf("a majority is up, and %d of %d new clients with %d endpoints are served", len(served), len(clients), len(list))
+		}
+		known.Issue(t, broken)
+	}
+}

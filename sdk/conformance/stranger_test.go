@@ -225,30 +225,53 @@ func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
 	stranger.expectEmpty(t)
 }
 
-// Three nodes have been replaced, and the list still has their addresses.
-func TestAWholeClusterThatIsHalfOfTheListServesANewClient(t *testing.T) {
+// silentAt takes connections at an address, and says nothing.
+func silentAt(t *testing.T, address string) string {
+	listener, err := net.Listen("tcp", address)
+	must(t, err)
+	t.Cleanup(func() { listener.Close() })
+	return listener.Addr().String()
+}
+
+// A cluster is left running after a move. Its map has an address that is now the right cluster's, and silent.
+func TestALeftOverClusterIsNotChosenWhileTheRightEndpointsAreSilent(t *testing.T) {
 	installed(t)
 	t.Parallel()
-	three, five := startPlain(t, 3).Endpoints(), startPlain(t, 5).Endpoints()
-	silent := func() string {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		must(t, err)
-		t.Cleanup(func() { listener.Close() })
-		return listener.Addr().String()
+	whole, robbed := startPlain(t, 3), startPlain(t, 3)
+	localtest.Apply(t, robbed.Cluster, "kill", 2)
+	reused, right := silentAt(t, robbed.Nodes[2].Addr), silentAt(t, "127.0.0.1:0")
+	lists := map[string]string{
+		"its map has most of the list": endpoints(robbed.Nodes[0].Addr, reused, right),
+		"its map has all of the list":  endpoints(robbed.Nodes[0].Addr, reused),
+		"it is half of the list":       endpoints(append(whole.Endpoints(), right, silentAt(t, "127.0.0.1:0"), "127.0.0.1:1")...),
 	}
-	gone := []string{silent(), "127.0.0.1:1", "127.0.0.1:2"}
-	leftOver := startPlain(t, 3)
-	localtest.Apply(t, leftOver.Cluster, "pause", 2)
-	doubtful := map[string]string{
-		"a node is only in the map": endpoints(slices.Concat(leftOver.Endpoints(), gone)...),
-		"a part of a cluster":       endpoints(slices.Concat(five[:3], gone)...),
-		"as many are silent":        endpoints(slices.Concat(three, []string{silent(), silent(), silent()})...),
-	}
-	forEach(t, clients, func(t *testing.T, name string) {
-		startDriver(t, name, endpoints(slices.Concat(three, gone)...)).begin("propose", 20*time.Second, name, "v", "").result().is(t, "won", "v")
-		forEach(t, slices.Collect(maps.Keys(doubtful)), func(t *testing.T, list string) {
-			startDriver(t, name, doubtful[list]).begin("read", 5*time.Second, name).result().is(t, "Unavailable")
+	const longerThanAnyTimer = 6 * time.Second
+	commands := map[string][]string{"propose": {"slot", "v"}, "export": {"--output", filepath.Join(t.TempDir(), "export")}, "status": {"--can-stop", "n0"}}
+	forEach(t, slices.Collect(maps.Keys(lists)), func(t *testing.T, list string) {
+		forEach(t, slices.AppendSeq(slices.Clone(clients), maps.Keys(commands)), func(t *testing.T, name string) {
+			if args, ok := commands[name]; ok {
+				if code, said := command(t, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
+					t.Errorf("it exits %d, and says %q", code, said)
+				}
+				return
+			}
+			d := startDriver(t, name, lists[list])
+			d.begin("propose", longerThanAnyTimer, name, "v", "").result().is(t, "Unavailable")
+			eventually(t, "it says what to do", func() bool { return strings.Contains(d.begin("read", brief, name).result()[1], "VERDICT_CLUSTER") })
 		})
+	})
+	whole.expectEmpty(t)
+	robbed.expectEmpty(t)
+}
+
+// Three nodes have been replaced, and the list still has their addresses.
+func TestAPinnedClientIsServedThoughHalfOfItsListIsGone(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := startPlain(t, 3)
+	list := endpoints(append(c.Endpoints(), silentAt(t, "127.0.0.1:0"), "127.0.0.1:1", "127.0.0.1:2")...)
+	forEach(t, clients, func(t *testing.T, name string) {
+		startDriver(t, name, list, c.pin(t)).propose(name, "v").is(t, "won", "v")
 	})
 }
 
@@ -396,7 +419,7 @@ func TestANewClientIsServedThoughEndpointsAreDownOrFrozen(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, name string) {
 		d := c.driver(t, name)
 		d.propose(name+"/a minority", "v").is(t, "won", "v")
-		c.driver(t, name, endpoints(c.Endpoints()[:3]...)).propose(name+"/all but one", "v").is(t, "won", "v")
+		c.driver(t, name, endpoints(c.Endpoints()[:3]...), c.pin(t)).propose(name+"/all but one", "v").is(t, "won", "v")
 	})
 }
 

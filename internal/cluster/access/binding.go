@@ -7,8 +7,6 @@ import (
 	"regexp"
 	"slices"
 	"time"
-
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 // ClusterHeader holds a cluster's id. In an answer it names the cluster that gave it. In a request it names the
@@ -42,10 +40,9 @@ func CheckClusterID(id string) error {
 // and both win a slot. So all are asked, and none may disagree. The choice is made once most have answered, since two
 // majorities share an endpoint and so name one cluster; or once each has answered or refused.
 //
-// No length of silence counts as a refusal, since the silent endpoint may be the right one. But the cluster's map can
-// answer for it, by listing its address as a node's. So a client goes on though most of its endpoints are frozen.
-// Exactly half of the endpoints will do if they have answered, are all of a cluster's nodes, and some other refuses.
-// A list looks so once nodes have been replaced. A map cannot answer for any of that half, since addresses are reused.
+// No length of silence counts as a refusal, since the silent endpoint may be the right one. Nor can a cluster answer
+// for a silent endpoint, as its present or former node: the address may have passed to another cluster, unknown to it.
+// So however slow any endpoints are, clients with the same list choose the same cluster, or none.
 //
 // That leaves the case in which every right endpoint refuses, which looks just like a sound list with some
 // stale entries. Only a pin covers it. Without one, the client stops as soon as it hears of another cluster, unless
@@ -54,15 +51,13 @@ type Binding struct {
 	cluster   string
 	pinned    bool
 	endpoints []string
-	named     map[string]string   // by endpoint: the cluster that it named last, or "" if it has only failed
-	silent    map[string]bool     // by endpoint: whether its last failure was silence
-	members   map[string][]string // by cluster: the addresses in its map
+	named     map[string]string // by endpoint: the cluster that it named last, or "" if it has only failed
+	silent    map[string]bool   // by endpoint: whether its last failure was silence
 }
 
 // NewBinding returns a Binding for some different endpoints. A pin, unless empty, is the choice.
 func NewBinding(endpoints []string, pin string) *Binding {
-	return &Binding{cluster: pin, pinned: pin != "", endpoints: endpoints,
-		named: map[string]string{}, silent: map[string]bool{}, members: map[string][]string{}}
+	return &Binding{cluster: pin, pinned: pin != "", endpoints: endpoints, named: map[string]string{}, silent: map[string]bool{}}
 }
 
 // Cluster returns the id of the chosen cluster, or "" if there is none yet.
@@ -78,50 +73,22 @@ func (b *Binding) Note(endpoint, cluster string, silent bool) {
 	if cluster != "" || b.named[endpoint] == "" {
 		b.named[endpoint], b.silent[endpoint] = cluster, silent && cluster == ""
 	}
-	b.chooseIfAllWereAsked()
-}
-
-// NeedsMap reports whether the choice of a cluster waits for that cluster's map.
-func (b *Binding) NeedsMap(cluster string) bool {
-	return b.cluster == "" && len(b.named) == len(b.endpoints) && b.members[cluster] == nil && b.Err() == nil
-}
-
-// NoteMap records the map that an endpoint has given.
-func (b *Binding) NoteMap(m *topology.Map) {
-	var addresses []string
-	for _, node := range m.Nodes {
-		addresses = append(addresses, node.Address)
-	}
-	b.members[m.Cluster.String()] = addresses
-	b.chooseIfAllWereAsked()
-}
-
-func (b *Binding) chooseIfAllWereAsked() {
 	if len(b.named) == len(b.endpoints) {
 		b.choose(func(cluster string) bool { return b.doubtAbout(cluster) == "" })
 	}
 }
 
-// doubtAbout returns a silent endpoint whose answer a choice of the cluster must wait for, or "".
-func (b *Binding) doubtAbout(cluster string) (endpoint string) {
-	belong, silent := 0, 0
-	for _, e := range b.endpoints {
-		if b.named[e] == cluster || slices.Contains(b.members[cluster], e) {
-			belong++
-		} else if b.silent[e] {
-			endpoint, silent = e, silent+1
-		}
-	}
-	if belong > len(b.endpoints)/2 || 2*b.count(cluster) == len(b.endpoints) && silent < belong && b.listsAllOf(cluster) {
+// doubtAbout returns an endpoint whose answer a choice of the cluster must wait for, or "".
+func (b *Binding) doubtAbout(cluster string) string {
+	if b.count(cluster) > len(b.endpoints)/2 {
 		return ""
 	}
-	return endpoint
-}
-
-// listsAllOf reports whether the cluster's map is known, and each of its nodes is an endpoint.
-func (b *Binding) listsAllOf(cluster string) bool {
-	members := b.members[cluster]
-	return members != nil && !slices.ContainsFunc(members, func(m string) bool { return !slices.Contains(b.endpoints, m) })
+	for _, endpoint := range b.endpoints {
+		if _, known := b.named[endpoint]; !known || b.silent[endpoint] {
+			return endpoint
+		}
+	}
+	return ""
 }
 
 // Doubt returns why no cluster has been chosen although one has been named, if a silent endpoint is the reason.

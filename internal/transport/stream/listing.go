@@ -167,22 +167,6 @@ func (d Dialer) Lister() Lister {
 // Close closes the connections that are not in use.
 func (l Lister) Close() { l.web.CloseIdleConnections() }
 
-// CurrentMap asks the node at address for its cluster's map, once. Only a node that reaches a majority gives it.
-func (l Lister) CurrentMap(ctx context.Context, address string) (*topology.Map, error) {
-	response, file, err := l.get(ctx, l.dialer.url(address, "/v1/cluster")+"?current=true")
-	if err == nil && response.Header.Get(clusterHeader) == "" {
-		// Release 0.1.0 gives its map even without a majority, but is then not ready.
-		response, _, err = l.get(ctx, l.dialer.url(address, "/readyz"))
-	}
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		return nil, errors.New(response.Status)
-	}
-	return topology.Parse(file)
-}
-
 // get returns a response, and its body.
 func (l Lister) get(ctx context.Context, url string) (*http.Response, []byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

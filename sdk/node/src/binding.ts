@@ -3,12 +3,7 @@ import {InvalidError} from './errors.js';
 
 // Times are in milliseconds.
 const GRACE = 250; // for the other endpoints, once most agree
-const PATIENCE = 3000; // after the first answer, before the cluster's map may answer for silent endpoints
-const MAP_LEAD = 1000; // the map is asked for that much earlier
 const SLOW_FAILURE = 1000; // one that takes this long is most likely some timer's, and counts as silence
-
-/** Only a node that reaches a majority gives this, and not one left over from an earlier cluster at the same addresses. */
-export const MAP_PATH = '/v1/cluster?current=true';
 
 export class Binding {
   /** Empty until it is chosen. */
@@ -19,8 +14,6 @@ export class Binding {
   readonly #named = new Map<string, string>();
   /** Those whose last failure came at once. */
   readonly #refusing = new Set<string>();
-  /** By cluster: the addresses in its map. */
-  readonly #members = new Map<string, string[]>();
   #due = Infinity;
 
   constructor(private readonly endpoints: readonly string[], private readonly pin: string) {
@@ -40,25 +33,13 @@ export class Binding {
     this.note(endpoint, '');
   }
 
-  needsMap(endpoint: string): boolean {
-    return this.doubt() !== '' && !this.#members.has(this.#named.get(endpoint)!) && performance.now() >= this.#due - MAP_LEAD;
-  }
-
-  noteMap(cluster: string, text: string): void {
-    this.#members.set(cluster, [...text.matchAll(/[{,] ?address: "([^"]+)"/g)].map(match => match[1]!));
-  }
-
   /** Returns why the cluster that has been named cannot be chosen, if a silent endpoint is the reason. */
   doubt(): string {
     const cluster = !this.cluster && [...this.#named.values()].find(Boolean);
     if (!cluster) return '';
-    const others = this.endpoints.filter(e => this.#named.get(e) !== cluster && !this.#members.get(cluster)?.includes(e));
-    const silent = others.filter(e => !this.#named.has(e) || !this.#refusing.has(e));
-    if (!silent.length || 2 * others.length < this.endpoints.length) return '';
-    const members = this.#members.get(cluster) ?? [];
-    const whole = members.length > 0 && members.every(e => this.endpoints.includes(e));
+    const silent = this.endpoints.filter(e => !this.#named.has(e) || (!this.#named.get(e) && !this.#refusing.has(e)));
     const answered = this.endpoints.filter(e => this.#named.get(e) === cluster);
-    if (whole && 2 * answered.length === this.endpoints.length && silent.length < others.length) return ''; // as after nodes were replaced
+    if (!silent.length || 2 * answered.length > this.endpoints.length) return '';
     return `${silent[0]} is silent, and may lead to another cluster than ${cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER`;
   }
 
@@ -71,7 +52,7 @@ export class Binding {
     this.#named.set(endpoint, cluster);
     const named = [...this.#named].filter(([, id]) => id);
     if (!named.length) return;
-    const delay = this.#named.size === this.endpoints.length ? 0 : 2 * named.length > this.endpoints.length ? GRACE : PATIENCE;
+    const delay = this.#named.size === this.endpoints.length ? 0 : 2 * named.length > this.endpoints.length ? GRACE : Infinity;
     this.#due = Math.min(this.#due, performance.now() + delay);
     this.trouble = this.#disagreement(named);
   }

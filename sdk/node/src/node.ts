@@ -1,7 +1,7 @@
 // One node of the cluster: its HTTP/2 connection, and what the client knows of its health.
 import http2 from 'node:http2';
 
-import {type Binding, MAP_PATH} from './binding.js';
+import type {Binding} from './binding.js';
 
 // Times are in milliseconds.
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
@@ -109,15 +109,6 @@ export class Node {
     this.suspect = response.status !== 200;
     this.#distance = Math.min(this.#distance, now - began);
     this.#probes++;
-    if (this.binding.needsMap(this.address)) this.#askForMap();
-  }
-
-  #askForMap(): void {
-    this.#nextProbe = Infinity;
-    this.send({method: 'GET', path: MAP_PATH, inDoubt: 0}, Infinity, response => {
-      this.#nextProbe = performance.now() + PROBE_INTERVAL;
-      if (response?.status === 200) this.binding.noteMap(response.cluster, response.body.toString());
-    });
   }
 
   #fail(why: string): void {

@@ -7,12 +7,7 @@ from ._types import Invalid
 
 # Times are in seconds.
 _GRACE = 0.25  # for the other endpoints, once most agree
-_PATIENCE = 3.0  # after the first answer, before the cluster's map may answer for silent endpoints
-_MAP_LEAD = 1.0  # the map is asked for that much earlier
 _SLOW_FAILURE = 1.0  # one that takes this long is most likely some timer's, and counts as silence
-
-# Only a node that reaches a majority gives this, and not one left over from an earlier cluster at the same addresses.
-MAP_PATH = "/v1/cluster?current=true"
 
 
 class Binding:
@@ -24,7 +19,6 @@ class Binding:
         self._endpoints, self._pinned = endpoints, bool(pin)
         self._named: dict[str, str] = {}  # by endpoint: the cluster that it named last, or "" if it has only failed
         self._refusing: set[str] = set()  # those whose last failure came at once
-        self._members: dict[str, list[str]] = {}  # by cluster: the addresses in its map
         self._due = math.inf
 
     def leads_home(self, endpoint: str) -> bool:
@@ -34,22 +28,12 @@ class Binding:
         (self._refusing.add if took < _SLOW_FAILURE else self._refusing.discard)(endpoint)
         self.note(endpoint, "")
 
-    def needs_map(self, endpoint: str) -> bool:
-        return bool(self.doubt()) and self._named.get(endpoint) not in self._members and monotonic() >= self._due - _MAP_LEAD
-
-    def note_map(self, cluster: str, text: str) -> None:
-        self._members[cluster] = re.findall(r'[{,] ?address: "([^"]+)"', text)
-
     def doubt(self) -> str:
         """Return why the cluster that has been named cannot be chosen, if a silent endpoint is the reason."""
         if self.cluster or not (cluster := max(self._named.values(), default="")):
             return ""
-        others = [e for e in self._endpoints if self._named.get(e) != cluster and e not in self._members.get(cluster, ())]
-        silent = [e for e in others if e not in self._named or e not in self._refusing]
-        if not silent or 2 * len(others) < len(self._endpoints):
-            return ""
-        whole = self._members.get(cluster) and set(self._members[cluster]) <= set(self._endpoints)
-        if whole and 2 * list(self._named.values()).count(cluster) == len(self._endpoints) and len(silent) < len(others):  # as after nodes were replaced
+        silent = [e for e in self._endpoints if e not in self._named or not self._named[e] and e not in self._refusing]
+        if not silent or 2 * list(self._named.values()).count(cluster) > len(self._endpoints):
             return ""
         return f"{silent[0]} is silent, and may lead to another cluster than {cluster}; correct the endpoints, or name the right cluster in VERDICT_CLUSTER"
 
@@ -62,7 +46,7 @@ class Binding:
         self._named[endpoint] = cluster
         named = {endpoint: cluster for endpoint, cluster in self._named.items() if cluster}
         if named:
-            delay = 0 if len(self._named) == len(self._endpoints) else _GRACE if 2 * len(named) > len(self._endpoints) else _PATIENCE
+            delay = 0 if len(self._named) == len(self._endpoints) else _GRACE if 2 * len(named) > len(self._endpoints) else math.inf
             self._due = min(self._due, monotonic() + delay)
             self.trouble = self._disagreement(named)
 

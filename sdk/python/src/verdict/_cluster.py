@@ -16,7 +16,7 @@ from pathlib import Path
 from time import monotonic
 from typing import Any
 
-from ._binding import MAP_PATH, Binding
+from ._binding import Binding
 from ._http2 import Connection, Response, Trust, connect
 from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 
@@ -184,8 +184,6 @@ class _Node:
             self.up, self.suspect = True, response.status != 200
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
-            if self._binding.needs_map(self.address) and (response := await self.send(Request("GET", MAP_PATH))).status == 200:
-                self._binding.note_map(response.cluster, response.body.decode(errors="replace"))
         except Exception as error:  # such as a name that cannot be encoded, or a thread that cannot start
             self._fail(error)
             if self._connection:

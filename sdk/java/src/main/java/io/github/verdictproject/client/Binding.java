@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Chooses the one cluster whose answers a client takes. docs/clients.md gives the rule and its reasons. Only the
@@ -15,12 +14,7 @@ import java.util.regex.Pattern;
 final class Binding {
   // Times are in milliseconds.
   private static final double GRACE = 250; // for the other endpoints, once most agree
-  private static final double PATIENCE = 3000; // after the first answer, before the cluster's map may answer for silent endpoints
-  private static final double MAP_LEAD = 1000; // the map is asked for that much earlier
   private static final double SLOW_FAILURE = 1000; // one that takes this long is most likely some timer's, and counts as silence
-
-  /** Only a node that reaches a majority gives this, and not one left over from an earlier cluster at the same addresses. */
-  static final String MAP_PATH = "/v1/cluster?current=true";
 
   String cluster; // empty until it is chosen
   String trouble; // why no call may be made, or null
@@ -29,7 +23,6 @@ final class Binding {
   private final boolean pinned;
   private final Map<String, String> named = new HashMap<>(); // by endpoint: the cluster that it named last, or "" if it has only failed
   private final Set<String> refusing = new HashSet<>(); // those whose last failure came at once
-  private final Map<String, List<String>> members = new HashMap<>(); // by cluster: the addresses in its map
   private double due = Double.POSITIVE_INFINITY;
 
   Binding(List<String> endpoints, String pin) {
@@ -54,27 +47,14 @@ final class Binding {
     note(endpoint, "");
   }
 
-  boolean needsMap(String endpoint) {
-    return doubt() != null && !members.containsKey(named.get(endpoint)) && Cluster.now() >= due - MAP_LEAD;
-  }
-
-  void noteMap(String id, String text) {
-    members.put(id, Pattern.compile("[{,] ?address: \"([^\"]+)\"").matcher(text).results().map(match -> match.group(1)).toList());
-  }
-
   /** Returns why the cluster that has been named cannot be chosen, if a silent endpoint is the reason, or else null. */
   String doubt() {
     if (!cluster.isEmpty() || answered().isEmpty()) {
       return null;
     }
     String id = named.get(answered().get(0));
-    List<String> others = endpoints.stream().filter(e -> !id.equals(named.get(e)) && !members.getOrDefault(id, List.of()).contains(e)).toList();
-    List<String> silent = others.stream().filter(e -> !named.containsKey(e) || !refusing.contains(e)).toList();
-    if (silent.isEmpty() || 2 * others.size() < endpoints.size()) {
-      return null;
-    }
-    boolean whole = !members.getOrDefault(id, List.of()).isEmpty() && endpoints.containsAll(members.get(id));
-    if (whole && 2 * named.values().stream().filter(id::equals).count() == endpoints.size() && silent.size() < others.size()) { // as after nodes were replaced
+    List<String> silent = endpoints.stream().filter(e -> !named.containsKey(e) || named.get(e).isEmpty() && !refusing.contains(e)).toList();
+    if (silent.isEmpty() || 2 * named.values().stream().filter(id::equals).count() > endpoints.size()) {
       return null;
     }
     return silent.get(0) + " is silent, and may lead to another cluster than " + id + "; correct the endpoints, or name the right cluster in VERDICT_CLUSTER";
@@ -91,7 +71,7 @@ final class Binding {
     named.put(endpoint, id);
     List<String> answered = answered();
     if (!answered.isEmpty()) {
-      due = Math.min(due, Cluster.now() + (named.size() == endpoints.size() ? 0 : 2 * answered.size() > endpoints.size() ? GRACE : PATIENCE));
+      due = Math.min(due, Cluster.now() + (named.size() == endpoints.size() ? 0 : 2 * answered.size() > endpoints.size() ? GRACE : Double.POSITIVE_INFINITY));
       trouble = disagreement(answered);
     }
   }

@@ -2,7 +2,6 @@ package io.github.verdictproject.client;
 
 import static io.github.verdictproject.client.Cluster.NEVER;
 import static io.github.verdictproject.client.Cluster.now;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
@@ -125,19 +124,6 @@ final class Node {
     } else if (!up && !unreachable) { // the HttpClient itself may have died
       redialAt = Math.min(redialAt, now() + redialAfter);
     }
-    if (up && cluster.binding.needsMap(address)) {
-      askForMap();
-    }
-  }
-
-  private void askForMap() {
-    nextProbe = NEVER;
-    probe(Binding.MAP_PATH, response -> {
-      nextProbe = now() + PROBE_INTERVAL;
-      if (response != null && response.statusCode() == 200) {
-        cluster.binding.noteMap(clusterOf(response), new String(response.body(), UTF_8));
-      }
-    });
   }
 
   private void fail(String why) {
