@@ -203,7 +203,7 @@ func (w *world) run() {
 	formed := w.awaitReady()
 	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
 	var err error
-	w.record, err = chaos.NewRecord(endpoints, local.Healthy(w.setup.Nodes, joining))
+	w.record, err = chaos.NewRecord(w.founding.Cluster, endpoints, local.Healthy(w.setup.Nodes, joining))
 	check(err)
 	if w.setup.Counter == syncedCounter {
 		w.record.ExpectSyncedCounters()
