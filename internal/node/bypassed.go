@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -22,41 +21,44 @@ import (
 // was removed before its claim, or any member that has handed a seat over. Those answer from their stores, once
 // they have salvaged their damaged files into them.
 //
+// This node's map may be old, as the founding file or a restored disk has it, and the group that would tell may be the
+// one that is lost. So every member is asked, even if the map shows no change, and so is a node that the map lacks but
+// that has dialled this one. A node answers only once its store is open and it believes a map, which it then spreads.
+//
 // The nodes to copy are worked out anew until the replica votes, since one may be started while the loss waits.
 
 const topicSpare = "spare"
 
 // lossCopy is what an accepted loss has copied of those nodes.
 type lossCopy struct {
-	owed   []uint32             // in reach when the word was last given, so it cannot do without them
-	copied map[uint32]time.Time // when the last page of each was asked for
-	source uint32               // is being copied, or 0 if none is left
-	boot   uint64               // marks its pages
-	after  replica.Cursor
-	asked  time.Time
+	unmapped []uint32             // have been connected since the word was last given, though the map lacked them
+	owed     []uint32             // in reach when the word was last given, so it cannot do without them
+	copied   map[uint32]time.Time // when the last page of each was asked for
+	source   uint32               // is being copied, or 0 if none is left
+	boot     uint64               // marks its pages
+	after    replica.Cursor
+	asked    time.Time
 }
 
 // acceptLoss gives the replica an operator's word. A repeated word lets a copy go on where it is.
 // Nothing shows that a stranger is in reach but its answer, so the caller names those that are silent.
-func (g *group) acceptLoss(named, formers paxos.Seats, silent []uint32) {
+func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32) {
 	if g.word == nil {
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
+	g.word.unmapped = slices.Clone(unmapped)
 	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
 	g.holdLoss(time.Now())
 }
 
-// uncopied returns the nodes that may have records from an earlier seat and have not been copied, in reach or not. One
+// uncopied returns the nodes that may have records from another seat and have not been copied, in reach or not. One
 // that has connected again since its copy is among them, since it may have been given its real disk.
 func (g *group) uncopied() (nodes []uint32) {
 	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	changedHands := g.changedHands()
-	for _, id := range g.node.otherMembers() {
-		switch seat, seated := layout.SeatOf(g.id, id); {
-		case !seated && !changedHands:
-			continue
-		case seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node):
+	unmapped := slices.DeleteFunc(slices.Clone(g.word.unmapped), func(id uint32) bool { return !g.node.isUnmapped(id) })
+	for _, id := range append(unmapped, g.node.otherMembers()...) {
+		if seat, seated := layout.SeatOf(g.id, id); seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node) {
 			continue // the replica waits for a holder or an heir itself
 		}
 		if at, copied := g.word.copied[id]; !copied || g.node.up(id) && g.node.links.BrokeWithin(id, time.Since(at)) {
@@ -66,18 +68,22 @@ func (g *group) uncopied() (nodes []uint32) {
 	return nodes
 }
 
-// changedHands reports whether any seat of the group has had another holder. The map does not say who that was.
-func (g *group) changedHands() bool {
-	return slices.ContainsFunc(g.node.Map().Groups[g.id], func(s topology.Seat) bool { return s.Term > 0 })
+// isUnmapped reports whether a node is neither a member nor a removed one. Only a later map can have it.
+func (n *Node) isUnmapped(id uint32) bool {
+	layout := n.Map()
+	_, member := layout.Node(id)
+	return !member && int(id) > len(layout.Nodes)+len(layout.Removed)
 }
 
-// silentStrangers returns the strangers that do not answer. It asks none if the members have never changed.
-func (n *Node) silentStrangers() []uint32 {
+// unmapped returns those of them that are connected. One that has gone away holds nothing up, whoever it was.
+func (n *Node) unmapped() []uint32 {
+	return slices.DeleteFunc(n.peers.AllConnected(), func(id uint32) bool { return !n.isUnmapped(id) })
+}
+
+// silentStrangers returns those that do not answer, of the strangers in the map and the given ones.
+func (n *Node) silentStrangers(unmapped []uint32) []uint32 {
 	neighbours := n.neighbours()
-	strangers := slices.DeleteFunc(n.otherMembers(), func(id uint32) bool { return slices.Contains(neighbours, id) })
-	if n.Map().Version == 0 {
-		return strangers
-	}
+	strangers := slices.DeleteFunc(append(n.otherMembers(), unmapped...), func(id uint32) bool { return slices.Contains(neighbours, id) })
 	answering := n.answering(n.ctx, strangers)
 	return slices.DeleteFunc(strangers, func(id uint32) bool { return slices.Contains(answering, id) })
 }
@@ -90,7 +96,11 @@ func (g *group) holdLoss(now time.Time) {
 		g.word = nil
 	}
 	if w := g.word; w != nil {
-		sources := slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !slices.Contains(w.owed, id) && g.stayedDown(id, now) })
+		gone := func(id uint32) bool { return !slices.Contains(w.owed, id) && g.stayedDown(id, now) }
+		w.unmapped = append(slices.DeleteFunc(w.unmapped, gone), g.node.unmapped()...)
+		slices.Sort(w.unmapped)
+		w.unmapped = slices.Compact(w.unmapped)
+		sources := slices.DeleteFunc(g.uncopied(), gone)
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}

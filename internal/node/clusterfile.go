@@ -134,20 +134,14 @@ func (n *Node) askForMaps(ctx context.Context, nodes []uint32) map[uint32]mapRep
 }
 
 // TrustFile takes an operator's word for the cluster file of a node that awaits its map, and returns once its
-// replicas run. It first asks every other node, and does without only those that are named. A map that one of them
-// has counts for more than the word, and files that contradict each other are not believed.
+// replicas run. It first asks every other node, even one that the file lacks, and does without only those that are
+// named. A map that one of them has counts for more than the word, and files that contradict each other are not believed.
 func (n *Node) TrustFile(ctx context.Context, without []string) error {
 	if n.Unconfirmed() != nil {
 		if !n.AwaitsMap() {
 			return errors.New("this node's store is not open yet")
 		}
-		file := n.cfg.Map
-		var others []uint32
-		for _, other := range file.Nodes {
-			if other.ID != n.id {
-				others = append(others, other.ID)
-			}
-		}
+		others := append(n.otherMembers(), n.unmapped()...)
 		reports := n.askForMaps(ctx, others)
 		if err := n.believeFile(others, reports, without); err != nil {
 			return err
@@ -170,7 +164,7 @@ func (n *Node) believeFile(others []uint32, reports map[uint32]mapReport, withou
 	file := n.cfg.Map
 	for _, id := range others {
 		report, answered := reports[id]
-		switch name, theirs := n.nameOf(id), report.layout; {
+		switch name, theirs := n.describe(id), report.layout; {
 		case !answered && (n.peers.Connected(id) || slices.Contains(n.neighbours(), id) && !slices.Contains(without, name)):
 			return fmt.Errorf("node %s may have the map, and has not answered; send the command again", name)
 		case !answered:

@@ -26,6 +26,9 @@ const (
 	// gossipFanOut is how many nodes, chosen at random, each node tells of a new map besides its neighbours.
 	// Neighbours alone would not do: some sets of nodes share no group with the rest.
 	gossipFanOut = 3
+	// maxAskedStrangers bounds how many nodes, chosen at random, a node without a map calls at once besides its neighbours.
+	// Their maps may lack it, and only its call keeps them from accepting a loss without it (bypassed.go).
+	maxAskedStrangers = 32
 	// resendMapAfter keeps a burst of stale messages from costing a map each.
 	resendMapAfter = 500 * time.Millisecond
 )
@@ -108,13 +111,14 @@ func (n *Node) adopt(layout *topology.Map) {
 func (n *Node) keepMap(ctx context.Context) {
 	ticker := time.NewTicker(gossipInterval)
 	defer ticker.Stop()
-	for {
+	for asked := 1; ; {
 		var poll <-chan time.Time
 		if layout := n.Map(); n.version() > 0 && len(layout.Arrivals()[n.id]) > 0 {
 			n.trySettle(ctx, layout)
 			poll = time.After(settlePoll)
 		} else if n.Unconfirmed() != nil {
-			n.announce(append(n.strangers(1), n.neighbours()...)...)
+			n.announce(append(n.strangers(asked), n.neighbours()...)...)
+			asked = min(4*asked, maxAskedStrangers)
 			poll = time.After(resendMapAfter)
 		}
 		select {

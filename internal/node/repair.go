@@ -101,13 +101,16 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	defer out.End()
 	groups := r.host.all()
 	past := max(worstPast(groups), r.host.node.pastByAge(now))
+	if past == replica.New && len(r.host.node.unmapped()) > 0 {
+		past = replica.Unheard // a later map would show that the cluster has run
+	}
 	needsStrangers := false
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
 			g.pullBypassed(out, now)
-			needsStrangers = needsStrangers || g.word != nil && g.changedHands()
+			needsStrangers = needsStrangers || g.word != nil
 			g.leave(out)
 		}
 	}

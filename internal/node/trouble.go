@@ -329,9 +329,12 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case g.word != nil && g.word.source != 0 && g.node.isUnmapped(g.word.source):
+		return text + "; a loss has been accepted here, and waits for node " + g.node.describe(g.word.source) + ". This node's map lacks it, " +
+			"and so may be out of date: see /readyz there. If that node is gone or is no member, stop it and accept the loss again"
 	case g.word != nil && g.word.source != 0:
 		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.source) +
-			", which may have held a seat before, and have the last copy of a decision. If that node is gone, stop it and accept the loss again"
+			", which may have held a seat before, and have the last copy of a decision. If this lasts, see /readyz there. If that node is gone, stop it and accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
@@ -394,7 +397,8 @@ func (rs *Replicas) Vouch(also ...string) int {
 // no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
 // that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
 func (rs *Replicas) AcceptLoss(without []string) int {
-	silent := rs.node.silentStrangers()
+	unmapped := rs.node.unmapped()
+	silent := rs.node.silentStrangers(unmapped)
 	count := rs.eachGroup(func(g *group) bool {
 		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
 			return false
@@ -408,7 +412,7 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 				formers = formers.With(seat)
 			}
 		}
-		g.acceptLoss(named, formers, silent)
+		g.acceptLoss(named, formers, unmapped, silent)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
@@ -430,6 +434,14 @@ func (n *Node) nameOf(id uint32) string {
 		return holder.Name
 	}
 	return "#" + strconv.Itoa(int(id))
+}
+
+// describe is nameOf, with the address that a node has given if the map has none.
+func (n *Node) describe(id uint32) string {
+	if n.isUnmapped(id) {
+		return fmt.Sprintf("%s (which listens for peers at %.300q)", n.nameOf(id), n.peers.AddressOf(id))
+	}
+	return n.nameOf(id)
 }
 
 func (g *group) holderNames(seats paxos.Seats) (names []string) {

@@ -147,6 +147,24 @@ func (n *Network) Connected(node uint32) bool {
 	return r != nil && r.state() == up
 }
 
+// AllConnected returns the nodes that are Connected, be they known to Config.Address or not, in no order.
+func (n *Network) AllConnected() (nodes []uint32) {
+	for _, r := range n.all() {
+		if r.state() == up {
+			nodes = append(nodes, r.id)
+		}
+	}
+	return nodes
+}
+
+// AddressOf returns where a node with a link would be dialled, which may be on its own word; or "".
+func (n *Network) AddressOf(node uint32) (address string) {
+	if r := n.find(node); r != nil {
+		address, _ = r.dialAddress()
+	}
+	return address
+}
+
 // Down reports whether the last attempt to reach the node failed. Before the first has ended, a neighbour is neither up nor down.
 func (n *Network) Down(node uint32) bool {
 	r := n.find(node)
