@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -180,6 +181,42 @@ func (l *limits) pruneBefore(head change, pruned uint64) uint64 {
 		return 0
 	}
 	return head.seq - keep
+}
+
+// readers remembers how far back in a log the copies in progress are. A scan whose starting point is pruned must begin
+// again, so without this, one that takes longer than the log lasts would never end.
+type readers struct {
+	began        time.Time // when the present period did
+	now, earlier uint64    // the least seq that a page began at, in this period and the one before. 0 if none did
+}
+
+// readerPeriod is how long, at least, a copy may pause between pages and keep its place.
+const readerPeriod = 30 * time.Second
+
+func (r *readers) note(seq uint64, now time.Time) {
+	r.age(now)
+	r.now = min(cmp.Or(r.now, seq), seq)
+}
+
+func (r *readers) age(now time.Time) {
+	switch since := now.Sub(r.began); {
+	case since >= 2*readerPeriod:
+		*r = readers{began: now}
+	case since >= readerPeriod:
+		*r = readers{began: now, earlier: r.now}
+	}
+}
+
+// spare lowers a seq below which to prune to what the readers need. It gives up on one that is more changes behind than
+// the group has records, since a new scan then costs no more. That bounds the log.
+func (r *readers) spare(seq uint64, head change, now time.Time) uint64 {
+	r.age(now)
+	for _, needed := range [...]uint64{r.now, r.earlier} {
+		if needed != 0 && head.seq-needed <= head.count {
+			seq = min(seq, needed)
+		}
+	}
+	return seq
 }
 
 // journal makes the tails of all change logs durable with one key for each commit, however many groups the commit

@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"maps"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -103,8 +104,10 @@ func (p *page) askForWider() bool {
 	switch {
 	case p.compared:
 		p.at.width = iblt.WidthFor(len(p.lacks.Ours) + len(p.lacks.Theirs))
-	case gap > uint64(iblt.Full.Capacity()):
+	case gap > uint64(iblt.Full.Capacity()+p.group.store.limits.pageEntries):
 		p.at.width = iblt.Narrow // no sketch can decode so large a difference, so ask for the cheapest
+	case gap > uint64(iblt.Full.Capacity()):
+		p.at.width = iblt.Full // a page ahead: under load, an empty page would let the gap grow too large again
 	default:
 		p.at.width = iblt.Full
 		return have.sketch != nil && have.sketch.Width() < iblt.Full
@@ -126,6 +129,9 @@ func (p *page) fill() error {
 		p.at.moveTo(p.log.head.point)
 		p.at.scanning = true
 	}
+	p.group.mu.Lock()
+	p.group.readers.note(p.at.seq, time.Now())
+	p.group.mu.Unlock()
 	if p.at.scanning {
 		return p.group.store.iterate(groupBounds(recordSpace, p.group.id), p.scan)
 	}

@@ -68,6 +68,35 @@ func TestACursorThatHasFallenOffTheLogStartsOver(t *testing.T) {
 	n.expectDecided(0, 3000)
 }
 
+func TestACopyThatTakesLongerThanTheLogLastsEnds(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	held, sent := 10000, 0
+	source.decide(0, held)
+	for page := (replica.Changes{}); !page.End; {
+		source.decide(held, held+150) // while a page of 256 is on its way
+		held += 150
+		page = n.pullPage(source, page.Next, false)
+		if sent += len(page.Entries); sent > 2*held || held > 60000 {
+			t.Fatalf("%d entries were sent of a group of %d, and the copy has not ended", sent, held)
+		}
+	}
+	n.expectDecided(0, held)
+}
+
+func TestACopyThatStandsStillDoesNotKeepTheLogForEver(t *testing.T) {
+	source, n := newNode(t), newNode(t)
+	source.Shrink()
+	source.decide(0, 20)
+	stuck := n.pullPage(source, "", false).Next
+	first := n.pullPage(source, stuck, false).Entries[0].Slot
+	for round := uint64(1); n.pullPage(source, stuck, false).Entries[0].Slot == first; round++ {
+		if round > 100 {
+			t.Fatal("the log of a group of 21 records still reaches back 100 changes")
+		}
+		source.merge(0, replica.Entry{Slot: "~", Record: paxos.Record{Promised: paxos.Ballot{Round: round}}})
+	}
+}
+
 func TestASourceThatLagsSaysSoUntilItHasCaughtUpAndCanBeCopiedAllTheSame(t *testing.T) {
 	slow, n := newNode(t), newNode(t)
 	n.decide(0, 1000)

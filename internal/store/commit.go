@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -151,7 +152,13 @@ func (st *stager) chunk(g *Group) {
 	set(st.batch, st.key, log.tail)
 	log.chunked, log.tail, g.journaled = log.head.seq, make([]byte, 0, len(log.tail)), 0
 	// Open needs the changes since the stored sketch.
-	if seq := min(st.store.limits.pruneBefore(log.head, g.pruned), g.sketched); seq > g.pruned {
+	seq := min(st.store.limits.pruneBefore(log.head, g.pruned), g.sketched)
+	if seq > g.pruned {
+		g.mu.Lock()
+		seq = g.readers.spare(seq, log.head, time.Now())
+		g.mu.Unlock()
+	}
+	if seq > g.pruned {
 		_ = st.batch.DeleteRange(logKey(nil, g.id, 0), logKey(nil, g.id, seq), nil) // as for set
 		g.pruned = seq
 	}

@@ -38,6 +38,7 @@ type Group struct {
 	synced  groupState
 	sketch  *iblt.Live // of the synced records
 	written writeCache
+	readers readers
 }
 
 var _ replica.Disk = (*Group)(nil)
