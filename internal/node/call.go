@@ -136,10 +136,9 @@ func (n *Node) submit(caller context.Context, out *OutputBatch, req Request, don
 	if req.Propose && access.Unmarked(req.Proposal.At) == 0 {
 		req.Proposal.At += uint64(now.UnixMilli())
 	}
-	c := &call{
-		node: n, req: replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal},
-		route: n.replicasFor(&req), caller: caller, deadline: req.DeadlineFrom(now), direct: req.Direct, makeWay: req.MakeWay, done: done,
-	}
+	c := n.newCall(&req)
+	c.req = replicaRequest{Slot: req.Slot, Propose: req.Propose, Proposal: req.Proposal}
+	c.caller, c.deadline, c.direct, c.makeWay, c.done = caller, req.DeadlineFrom(now), req.Direct, req.MakeWay, done
 	c.refuseFrom = now.Add(max(req.left(now)-refusalMargin, Patience))
 	c.start(out, maxQueueWait-req.Unread)
 }
@@ -189,6 +188,7 @@ type call struct {
 	makeWay  bool            // likewise
 	caller   context.Context // ends when nobody waits for the result
 	route    topology.Route
+	formers  []uint32 // asked after the seats' holders: while seats change hands, these may be the only voters
 	deadline time.Time
 	// refuseFrom is a little before the node's own deadline. A call that has no majority by then is owed no answer.
 	refuseFrom time.Time
@@ -198,7 +198,8 @@ type call struct {
 	mu       sync.Mutex
 	done     func(Result) // nil once called
 	admitted bool
-	attempts [paxos.MaxSeats]attempt // by seat
+	attempts []attempt               // by seat, and from MaxSeats on one for each of formers
+	bySeat   [paxos.MaxSeats]attempt // is attempts, if there are no formers
 	timer    timer
 	refusal  string // why another node's replica refused, if it said
 }
@@ -219,6 +220,16 @@ const (
 	waiting
 	refused
 )
+
+// newCall returns a call that knows only whom to ask.
+func (n *Node) newCall(req *Request) *call {
+	c := &call{node: n, route: n.replicasFor(req)}
+	c.attempts = c.bySeat[:]
+	if c.formers = n.Map().Formers(c.route.Group); c.formers != nil {
+		c.attempts = make([]attempt, paxos.MaxSeats+len(c.formers))
+	}
+	return c
+}
 
 // replicasFor returns the replicas that a request tries, in order.
 func (n *Node) replicasFor(req *Request) topology.Route {
@@ -354,12 +365,12 @@ func (c *call) choose(now time.Time) *attempt {
 	n, alone := c.node, c.alone() || c.node.forwards.refused.Load() && c.inMinority() && c.node.Busy()
 	seats := n.Map().Groups[c.route.Group]
 	for _, lastResort := range [...]bool{false, true} {
-		for _, seat := range c.route.Order[:c.route.Size] {
-			a, id := &c.attempts[seat], seats[seat].Node
+		for rank := range c.route.Size + len(c.formers) {
+			a, id := c.candidate(rank, seats)
 			if a.state != unasked || id != n.id && (alone || n.peers.Down(id)) || !lastResort && (c.avoids(id) || !a.since.IsZero()) {
 				continue
 			}
-			if slices.ContainsFunc(c.attempts[:], func(a attempt) bool { return a.state == waiting }) {
+			if slices.ContainsFunc(c.attempts, func(a attempt) bool { return a.state == waiting }) {
 				n.hedges.Inc()
 			}
 			if a.call == nil { // a late reply to an earlier attempt reads it without the lock
@@ -370,6 +381,15 @@ func (c *call) choose(now time.Time) *attempt {
 		}
 	}
 	return nil
+}
+
+// candidate returns the node that has a rank in the call's order, and the attempt for it.
+func (c *call) candidate(rank int, seats []topology.Seat) (*attempt, uint32) {
+	if former := rank - c.route.Size; former >= 0 {
+		return &c.attempts[paxos.MaxSeats+former], c.formers[former]
+	}
+	seat := c.route.Order[rank]
+	return &c.attempts[seat], seats[seat].Node
 }
 
 // inMinority reports whether this node's links to a majority of the group are down, or lead to disks that cannot vote.
@@ -491,7 +511,7 @@ func (c *call) finish(out *OutputBatch, result Result) {
 	done, admitted := c.done, c.admitted
 	if c.done = nil; done != nil && c.timer.expired != nil {
 		c.node.timers.stop(&c.timer)
-		c.node.forwards.remove(c.attempts[:])
+		c.node.forwards.remove(c.attempts)
 	}
 	c.mu.Unlock()
 	if done == nil {

@@ -30,7 +30,7 @@ func (n *Node) Reaches(id uint32) bool { return n.up(id) }
 
 // Candidates returns the nodes that a read of the slot would ask.
 func (n *Node) Candidates(slot string) (ids []uint32) {
-	c := &call{node: n, route: n.replicasFor(&Request{Slot: slot})}
+	c := n.newCall(&Request{Slot: slot})
 	for a := c.choose(time.Now()); a != nil; a = c.choose(time.Now()) {
 		ids = append(ids, a.node)
 	}

@@ -27,6 +27,34 @@ func (c *cluster) decidesInTime(at int) {
 	}
 }
 
+func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := startCluster(t, size, 1)
+			all, majority := c.all(), paxos.Majority(size)
+			c.stop(0) // a change may overlap another only to replace a node that is down
+			c.changeUntil(size-1, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+			c.start(0)
+			for i := 1; i < majority; i++ {
+				c.ready(all...)
+				c.stop(i)
+				c.changeUntil(size-1, topology.Change{Remove: fmt.Sprint("n", i), Add: c.newcomer()}, begun)
+				c.start(i)
+			}
+			c.hasMap(uint32(majority), all...)
+			c.ready(all...)
+			c.shareAnEpoch(all...)
+			c.stop(all[majority:]...)
+			for _, at := range all[:majority] {
+				c.decidesInTime(at)
+				if got := c.insist(at, read("fresh")); got.Outcome != node.Undecided {
+					t.Errorf("a read at %d: %+v", at, got)
+				}
+			}
+		})
+	}
+}
+
 func TestARebootNeedsNoOperatorThoughANewcomerWasRemovedAfterItsClaim(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)

@@ -94,7 +94,7 @@ func (n *Node) hearOfDecision(slot string) {
 // watchElsewhere subscribes to the slot's decision at a node of its group, unless this node has a replica of that
 // group.
 func (n *Node) watchElsewhere(slot string) {
-	c := call{node: n, route: n.replicasFor(&Request{Slot: slot})}
+	c := n.newCall(&Request{Slot: slot})
 	if first := c.choose(time.Now()); first != nil && first.node != n.id {
 		n.sendSlot(first.node, TagWatch, slot)
 	}

@@ -149,6 +149,23 @@ func (m *Map) Lingers(group uint32, seat paxos.Seat, node uint32) bool {
 	return n.Leaving && !seated && m.Groups[group][seat].Moving()
 }
 
+// Formers returns the nodes that may still vote in a group though its seats are others': the previous holders of those
+// that are being handed over, and then the nodes that [Map.Lingers] keeps for them.
+func (m *Map) Formers(group uint32) (nodes []uint32) {
+	moving := -1
+	for i, seat := range m.Groups[group] {
+		if seat.Moving() {
+			nodes, moving = append(nodes, seat.From), i
+		}
+	}
+	for i := 0; moving >= 0 && i < len(m.Nodes); i++ {
+		if n := m.Nodes[i]; n.Leaving && m.Lingers(group, paxos.Seat(moving), n.ID) {
+			nodes = append(nodes, n.ID)
+		}
+	}
+	return nodes
+}
+
 // GroupsOf returns the groups in which the node has a seat, in order.
 func (m *Map) GroupsOf(node uint32) []uint32 {
 	var groups []uint32
