@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/verdict-project/verdict/internal/admin"
 )
 
 func newWaitToStopCommand() *cobra.Command {
@@ -13,8 +15,8 @@ func newWaitToStopCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait-to-stop [NAME]",
 		Short: "Wait until stopping a node would cost no group its majority",
-		Long: `Wait until each of the node's groups has a majority without it, or it has no vote
-to lose. NAME is $VERDICT_NODE by default, for hooks that have no shell.
+		Long: `Wait until each of the node's groups has a majority without it, or it says that it
+has no vote to lose. NAME is $VERDICT_NODE by default, for hooks that have no shell.
 
 It takes no lock: stop one node at a time.`,
 		Example:           `  verdict node wait-to-stop c && ssh c reboot`,
@@ -39,7 +41,8 @@ It takes no lock: stop one node at a time.`,
 				switch {
 				case err != nil:
 					why = err.Error()
-				case member && (n.CanStop || n.Voting == 0):
+				// A node that has not answered may be voting, out of the asked node's reach.
+				case member && (n.CanStop || n.Voting == 0 && n.State != admin.NodeDown):
 					return nil
 				case !member:
 					if layout, err := cluster.Map(ctx); err == nil && slices.Contains(layout.Removed, name) {

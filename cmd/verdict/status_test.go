@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"context"
 	"encoding/json"
 	"os"
@@ -43,5 +44,26 @@ func TestAWatchOutlastsTheNodeThatItAsks(t *testing.T) {
 	watch.Process.Signal(os.Interrupt)
 	if err := watch.Wait(); err != nil {
 		t.Errorf("after Ctrl-C: %v", err)
+	}
+}
+
+// To the node that is asked, the others might as well be deciding beyond a partition.
+func TestWaitToStopWaitsForANodeThatIsOutOfTheAskedNodesReach(t *testing.T) {
+	t.Parallel()
+	cluster := localtest.Start(t, local.Config{Nodes: 3, Groups: 4})
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	localtest.Apply(t, cluster, "kill", 1, 2)
+	wait := exec.CommandContext(ctx, localtest.Binary(t), "node", "wait-to-stop", cluster.Nodes[1].Name, "--endpoints", cluster.Endpoints()[0])
+	said, _ := wait.StderrPipe()
+	if err := wait.Start(); err != nil {
+		t.Fatal(err)
+	}
+	if line, _ := bufio.NewReader(said).ReadString('\n'); !strings.HasPrefix(line, "Waiting:") {
+		t.Errorf("it did not wait, and said %q", line)
+	}
+	localtest.Apply(t, cluster, "start", 1, 2)
+	if err := wait.Wait(); err != nil {
+		t.Errorf("with all nodes up: %v", err)
 	}
 }
