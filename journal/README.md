@@ -204,6 +204,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A left-over cluster's map chose it for a client](bug-left-over-map-chose-the-cluster.md)
 - [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
 - [An import exited 0, and the cluster had none of it](bug-import-went-nowhere.md)
+- [An imported time that looked like a mark broke every export](bug-imported-mark-broke-exports.md)
+- [An import doubled an identity, and a winner's retry lost](bug-import-doubled-an-identity.md)
 - [A web server's page passed for a decision](bug-foreign-200.md)
 - [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
 - [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)
@@ -221,6 +223,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
+- [`wait-to-stop` let a node go that it could not see](bug-wait-to-stop-believed-silence.md)
+- [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
+- [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
 - [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
 - [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)

@@ -67,7 +67,8 @@ func (d Decision) MarshalJSON() ([]byte, error) {
 func proposalOf(from paxos.Proposal) (p proposal) {
 	p.Value, p.ValueBase64 = split(from.Value)
 	p.Key, p.KeyBase64 = split(from.Key)
-	if p.PlainKey = access.IsPlain(from.At); access.Unmarked(from.At) != 0 {
+	// No client can send a longer key, so there the mark is only a time that was imported.
+	if p.PlainKey = access.IsPlain(from.At) && len(from.Key) <= topology.MaxKey; access.Unmarked(from.At) != 0 {
 		p.At = Decision{Proposal: from}.Time()
 	}
 	return p
@@ -102,6 +103,8 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 			return errors.New(`no export has "plain_key" with so late a time or so long a key`)
 		}
 		d.At += access.PlainMark
+	} else if access.IsPlain(d.At) && len(key) > topology.MaxKey {
+		return errors.New("a time in the years 6429 to 6708 marks a key that has no identity, and this key is too long for that")
 	}
 	return errors.Join(topology.CheckName(l.Slot), badValue, badKey)
 }
@@ -370,12 +373,15 @@ func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) err
 		switch {
 		case k.Identity != "" && len(d.Key) > topology.MaxKey:
 			return fmt.Errorf("the key of slot %q is longer than the %d bytes that a client can send", d.Slot, topology.MaxKey)
+		case k.Identity != "" && access.MayBeOwned(d.Key) && exists(owner) && !access.IsPlain(d.At):
+			return fmt.Errorf(`the key of slot %q begins with the identity %s already, and with another before it the winner's retry would lose: `+
+				`if it was won with TLS, give --verbatim-keys in place of --identity; if not, add "plain_key": true to its line`, d.Slot, owner)
 		case k.Identity != "":
 			d.Key, d.At = (&access.Identity{Name: k.Identity}).Own(d.Key), access.Unmarked(d.At)
 		case access.IsPlain(d.At): // any identity's retry wins
 		case !owned || !exists(owner):
-			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry would lose: "+
-				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good", d.Slot, access.AccessFile)
+			return fmt.Errorf("the key of slot %q is not IDENTITY:KEY for an identity in %s, so the winner's retry could lose: "+
+				"say whose the keys are with --identity, or make the identity first, or give --verbatim-keys if it is gone for good or TLS was turned on after this slot was won", d.Slot, access.AccessFile)
 		}
 	}
 	return nil
