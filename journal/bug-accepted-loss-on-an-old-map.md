@@ -19,4 +19,8 @@ A node that is no member holds a loss up only while it runs: stop it, and give t
 `TestAFileIsNotTrustedBesideALaterOneAtAMemberThatItLacks`, `TestEmptyDisksDoNotFoundAClusterBesideAMemberThatTheirFileLacks`, `TestALossWaitsForANodeThatIsNoMemberOnlyWhileThatRuns`.
 
 **Cost.** Even if the members have never changed, a loss waits for any of them in reach whose store is not open or that runs 0.1.0, and up to 3 s for one that is down.
-A member that an old map lacks and that is down cannot be named by the command, so start every node first.
+
+## What no protocol can mend
+
+If every later member is down, new machines with an old file hold the same bytes, and hear the same messages, as in a cluster that never changed. The command cannot name those members then, and its warning says so.
+`TestKnownIssueALossCannotNameAMemberThatIsDownAndThatNoMapHas`.

@@ -135,7 +135,8 @@ func (n *Node) askForMaps(ctx context.Context, nodes []uint32) map[uint32]mapRep
 
 // TrustFile takes an operator's word for the cluster file of a node that awaits its map, and returns once its
 // replicas run. It first asks every other node, even one that the file lacks, and does without only those that are
-// named. A map that one of them has counts for more than the word, and files that contradict each other are not believed.
+// named. A map that one of them has counts for more than the word, and files that contradict each other are not
+// believed.
 func (n *Node) TrustFile(ctx context.Context, without []string) error {
 	if n.Unconfirmed() != nil {
 		if !n.AwaitsMap() {
