@@ -59,7 +59,9 @@ type FailedError struct {
 }
 
 func (e *FailedError) Error() string { return "the action failed: " + e.Message }
-func (e *FailedError) Unwrap() error { return e.Err }
+
+// Unwrap does not lead to the errors of the action's own calls to Verdict, which are in Err.
+func (e *FailedError) Unwrap() error { return ofAction(e.Err) }
 
 // InProgressError says that a run had not ended when the caller stopped waiting. Its
 // owner may be working, paused or dead. Ask again, or call [Client.TakeOver] with Fence.
@@ -174,9 +176,9 @@ func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
 	value, err := o.action(ctx, o.fence)
 	switch {
 	case err != nil && (hasEnded(ctx) || leavesDoubt(err)):
-		return Result{}, abandoned{err}
+		return Result{}, abandoned(err)
 	case err == nil && len(value) > maxOnceBody:
-		return Result{}, abandoned{errors.New("the action succeeded, but its result is too large to record")}
+		return Result{}, abandoned(errors.New("the action succeeded, but its result is too large to record"))
 	}
 	ending := record(resultLine, string(value))
 	if o.actionErr = err; err != nil {
@@ -186,12 +188,12 @@ func (o *once) claimAndRun(ctx context.Context, n int) (Result, error) {
 	decision, err = o.client.Propose(context.WithoutCancel(ctx), o.slot(o.fence), ending)
 	if err != nil {
 		// The cause is kept as text, because ErrUnavailable would say that nothing has run.
-		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), o.actionErr)}
+		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), ofAction(o.actionErr))}
 	}
 	result, err := o.follow(ctx, o.fence, decision.Value)
-	if _, failed := errors.AsType[*FailedError](err); !failed && (errors.Is(err, ErrInvalid) || errors.Is(err, ErrMismatch)) {
+	if errors.Is(err, ErrInvalid) || errors.Is(err, ErrMismatch) {
 		// Somebody has written to the name's slots by hand. These errors too would say that nothing has run.
-		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), o.actionErr)}
+		return Result{}, &NotRecordedError{Fence: o.fence, Value: value, Err: errors.Join(errors.New(err.Error()), ofAction(o.actionErr))}
 	}
 	return result, err
 }
@@ -231,23 +233,32 @@ func leavesDoubt(err error) bool {
 	return leavesDoubt(errors.Unwrap(err))
 }
 
-// abandoned is [ErrAbandoned] with the action's error. It does not pass for the errors of a call that
-// the action made itself, such as [ErrUnavailable], because from Once those say that nothing has run.
-type abandoned struct{ cause error }
-
-func (e abandoned) Error() string {
-	if errors.Is(e.cause, ErrAbandoned) {
-		return e.cause.Error()
+func abandoned(cause error) error {
+	if errors.Is(cause, ErrAbandoned) {
+		return ofAction(cause)
 	}
-	return ErrAbandoned.Error() + ": " + e.cause.Error()
+	return because(ErrAbandoned, ofAction(cause))
 }
 
-func (e abandoned) Is(target error) bool {
+// actionError is an action's error as Once passes it on. It does not pass for the errors of a call that the action
+// made itself, because from Once those say that nothing has run, or that a failure has been recorded.
+type actionError struct{ cause error }
+
+func ofAction(err error) error {
+	if err == nil {
+		return nil
+	}
+	return actionError{err}
+}
+
+func (e actionError) Error() string { return e.cause.Error() }
+
+func (e actionError) Is(target error) bool {
 	nothingRan := slices.Contains([]error{ErrUnavailable, ErrClosed, ErrDenied, ErrInvalid, ErrWrongCluster, ErrMismatch, ErrConflict, ErrUndecided}, target)
-	return target == ErrAbandoned || !nothingRan && errors.Is(e.cause, target)
+	return !nothingRan && errors.Is(e.cause, target)
 }
 
-func (e abandoned) As(target any) bool {
+func (e actionError) As(target any) bool {
 	switch target.(type) {
 	case **FailedError, **InProgressError, **NotRecordedError, **UnknownOutcomeError:
 		return false

@@ -401,3 +401,23 @@ func TestARunWhoseResultCannotBeRecordedSaysSo(t *testing.T) {
 		t.Errorf("got the error %v, want only a result that is not recorded", err)
 	}
 }
+
+// An action may call Once for a step, and return that call's error.
+func TestTheErrorOfAnActionsOwnCallDoesNotPassForThatOfOnce(t *testing.T) {
+	t.Parallel()
+	for _, recorded := range []bool{false, true} {
+		c := connect(t, endpoints)
+		_, err := c.Once(within(t, patience), freshSlot(), request, func(context.Context, int) ([]byte, error) {
+			if !recorded {
+				c.Close()
+			}
+			return nil, errors.Join(&client.FailedError{Message: "declined", Fence: 7}, client.ErrMismatch, client.ErrDenied, client.ErrInvalid, io.EOF)
+		})
+		if failure, failed := errors.AsType[*client.FailedError](err); failed != recorded || failed && failure.Fence != 1 {
+			t.Errorf("recorded is %v, and the error passes for the failure %+v", recorded, failure)
+		}
+		if errors.Is(err, client.ErrMismatch) || errors.Is(err, client.ErrDenied) || errors.Is(err, client.ErrInvalid) || !errors.Is(err, io.EOF) {
+			t.Errorf("recorded is %v, and the error says that nothing has run, or has lost its cause: %v", recorded, err)
+		}
+	}
+}
