@@ -393,6 +393,36 @@ func TestAProxysOwnRejectionDoesNotSayThatNothingWasProposed(t *testing.T) {
 	})
 }
 
+// It says 404 to every call, and may still pass probes on. The sound endpoint is the slower one.
+func TestAnEndpointThatHasBecomeAnotherWebServerCostsNoCallItsAnswer(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	c := startPlain(t, 3)
+	node := passTo(func() string { return c.Nodes[0].Addr })
+	sound := servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(20 * time.Millisecond)
+		node.ServeHTTP(w, r)
+	}))
+	forEach(t, clients, func(t *testing.T, name string) {
+		for _, passes := range []string{"", "/readyz"} {
+			var changed atomic.Bool
+			d := c.only(t, name, endpoints(sound, servePlain(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if changed.Load() && r.URL.Path != passes {
+					http.NotFound(w, r)
+				} else {
+					node.ServeHTTP(w, r)
+				}
+			}))))
+			for i := range 40 {
+				changed.Store(i >= 25)
+				slot := fmt.Sprint(name, passes, i)
+				d.propose(slot, "v").is(t, "won", "v")
+				d.read(slot).is(t, "value", "v")
+			}
+		}
+	})
+}
+
 func TestABalancerThatTurnsToAnotherClusterGetsNothingDecidedThere(t *testing.T) {
 	ours, stranger := startTwo(t)
 	forEach(t, clients, func(t *testing.T, name string) {

@@ -96,7 +96,7 @@ class Pace {
 export class Cluster {
   closed = false;
   readonly binding: Binding;
-  readonly #nodes: Node[];
+  readonly nodes: Node[];
   readonly #paces = {GET: new Pace(), PUT: new Pace(), POST: new Pace(), wait: new Pace(), list: new Pace()};
 
   constructor(options: ClientOptions) {
@@ -112,12 +112,12 @@ export class Cluster {
     const credentials = secure ? loadCredentials(ca, credential) : {};
     const distinct = [...new Set(addresses)];
     this.binding = new Binding(distinct, options.cluster || env.VERDICT_CLUSTER || '');
-    this.#nodes = distinct.map(address => new Node(address, credentials, this.binding));
+    this.nodes = distinct.map(address => new Node(address, credentials, this.binding));
   }
 
   close(): void {
     this.closed = true;
-    for (const node of this.#nodes) node.close();
+    for (const node of this.nodes) node.close();
   }
 
   /** Returns the first answer of any node, or nothing if that is "undecided". */
@@ -129,14 +129,14 @@ export class Cluster {
 
   choose(tried: Map<Node, number>): Node | undefined {
     this.binding.chooseIfDue();
-    for (const node of this.#nodes) node.probeIfDue();
-    const ranked = this.#nodes.filter(node => node.usable()).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
+    for (const node of this.nodes) node.probeIfDue();
+    const ranked = this.nodes.filter(node => node.usable()).map(node => ({node, tries: tried.get(node) ?? 0, cost: node.cost()}));
     return ranked.sort((a, b) => a.tries - b.tries || Number(a.node.suspect) - Number(b.node.suspect) || a.cost - b.cost)[0]?.node;
   }
 
   trouble(): string {
     if (this.closed) return 'the client is closed';
-    return this.binding.doubt() || (this.#nodes.find(node => !node.usable())?.trouble ?? 'no reply in time');
+    return this.binding.doubt() || (this.nodes.find(node => !node.usable())?.trouble ?? 'no reply in time');
   }
 }
 
@@ -150,6 +150,8 @@ interface Attempt {
 class Call {
   readonly #open = new Set<Attempt>();
   readonly #tried = new Map<Node, number>();
+  /** Those that have rejected it without naming a cluster. */
+  readonly #unnamed = new Set<Node>();
   readonly #began = performance.now();
   // The next attempt is made at #due. Before #free, it must be paid for from the budget.
   #due = 0;
@@ -238,17 +240,24 @@ class Call {
     const error = isAnswer ? new UnavailableError(`${attempt.node.address}: ${UNNAMED}`) : errorOf(problem);
     if (error instanceof ConflictError) return this.#finish(error);
     if (error instanceof UnavailableError) {
-      const now = performance.now();
-      this.#refusal = error;
       this.#shed ||= response.status === 429;
-      attempt.node.refused();
-      this.#due = now + pauseAfter(now - this.#began);
-      this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
-    } else {
+      this.#refused(error, attempt.node);
+    } else if (response.cluster) {
       this.#rejection = error;
-      if (response.cluster) this.request.inDoubt--; // a proxy may say anything about an answer that it has lost
+      this.request.inDoubt--;
+    } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
+      this.#refused(new UnavailableError(`${attempt.node.address}: ${error.message}`), attempt.node);
+      if (this.#unnamed.add(attempt.node).size === this.cluster.nodes.length) this.#rejection = error;
     }
     this.#step();
+  }
+
+  #refused(error: VerdictError, node: Node): void {
+    const now = performance.now();
+    this.#refusal = error;
+    node.refused();
+    this.#due = now + pauseAfter(now - this.#began);
+    this.#free = Math.min(this.#free, now + 1000 * (1 + Math.random()));
   }
 
   #answered({node, sent}: Attempt, response: Response | undefined): void {

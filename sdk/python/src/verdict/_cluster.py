@@ -216,13 +216,13 @@ class Cluster:
         tls, token = _load_tls(ca, credential) if secure else (None, None)
         addresses = dict.fromkeys((match[2], int(match[3])) for match in found)
         self.binding = Binding([f"{host}:{port}" for host, port in addresses], pin or os.environ.get("VERDICT_CLUSTER") or "")
-        self._nodes = [_Node(host, port, tls, token, self.binding) for host, port in addresses]
+        self.nodes = [_Node(host, port, tls, token, self.binding) for host, port in addresses]
         self._paces: dict[str, _Pace] = defaultdict(_Pace)
         self.closed = False
 
     async def close(self) -> None:
         self.closed = True
-        for node in self._nodes:
+        for node in self.nodes:
             await node.close()
 
     def ask(self, request: Request, deadline: float) -> "asyncio.Future[Response | None]":
@@ -232,15 +232,15 @@ class Cluster:
 
     def choose(self, tried: Counter[_Node]) -> _Node | None:
         self.binding.choose_if_due()
-        for node in self._nodes:
+        for node in self.nodes:
             node.probe_if_due()
-        up = [node for node in self._nodes if node.usable() and not self.binding.trouble]
+        up = [node for node in self.nodes if node.usable() and not self.binding.trouble]
         return min(up, key=lambda node: (tried[node], node.suspect, node.cost())) if up else None
 
     def trouble(self) -> str:
         if self.closed:
             return "the client is closed"
-        return self.binding.doubt() or next((node.trouble for node in self._nodes if not node.usable()), "no reply in time")
+        return self.binding.doubt() or next((node.trouble for node in self.nodes if not node.usable()), "no reply in time")
 
 
 class _Call:
@@ -251,6 +251,7 @@ class _Call:
         self._cluster, self._pace, self._request, self._deadline = cluster, pace, request, deadline
         self._open: dict[asyncio.Future[Response], tuple[_Node, float]] = {}  # with the time of sending
         self._tried: Counter[_Node] = Counter()
+        self._unnamed: set[_Node] = set()  # those that have rejected it without naming a cluster
         self._refusal: VerdictError | None = None
         self._rejection: VerdictError | None = None
         # The next attempt is made at _due. Before _free, it must be paid for from the budget.
@@ -326,9 +327,14 @@ class _Call:
         elif isinstance(error, Unavailable):
             self._shed |= response.status == 429
             self._refused(error, node)
-        else:
+        elif response.cluster:
             self._rejection = error
-            self._request.in_doubt -= bool(response.cluster)  # a proxy may say anything about an answer that it has lost
+            self._request.in_doubt -= 1
+        else:  # a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
+            self._unnamed.add(node)
+            self._refused(Unavailable(f"{node.address}: {error}"), node)
+            if len(self._unnamed) == len(self._cluster.nodes):
+                self._rejection = error
 
     def _refused(self, error: VerdictError, node: _Node) -> None:
         now = monotonic()

@@ -12,8 +12,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -179,6 +181,7 @@ final class Cluster {
     private final Pace pace;
     private final List<Attempt> open = new ArrayList<>();
     private final Map<Node, Integer> tried = new HashMap<>();
+    private final Set<Node> unnamed = new HashSet<>(); // those that have rejected it without naming a cluster
     private final double began = now();
     private double due; // when the next attempt is made
     private double free; // until then, it must be paid for from the budget
@@ -314,15 +317,25 @@ final class Cluster {
       if (error instanceof Conflict) {
         finish(null, error);
       } else if (error instanceof Unavailable) {
-        refusal = error;
         shed |= response.statusCode() == 429;
-        attempt.node.refused();
-        due = now() + pauseAfter(now() - began);
-        free = Math.min(free, now() + 1000 * (1 + Math.random()));
-      } else {
+        refused(error, attempt.node);
+      } else if (!named.isEmpty()) {
         rejection = error;
-        inDoubt -= named.isEmpty() ? 0 : 1; // a proxy may say anything about an answer that it has lost
+        inDoubt--;
+      } else { // a proxy may say anything about an answer that it has lost, and another endpoint may serve the call
+        unnamed.add(attempt.node);
+        refused(new Unavailable(attempt.node.address + ": " + error.getMessage()), attempt.node);
+        if (unnamed.size() == nodes.size()) {
+          rejection = error;
+        }
       }
+    }
+
+    private void refused(VerdictException error, Node node) {
+      refusal = error;
+      node.refused();
+      due = now() + pauseAfter(now() - began);
+      free = Math.min(free, now() + 1000 * (1 + Math.random()));
     }
 
     private void answered(Attempt attempt, HttpResponse<byte[]> response) {
