@@ -209,6 +209,10 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A web server's page passed for a decision](bug-foreign-200.md)
 - [The first endpoint that was back chose the cluster](bug-first-endpoint-back-chose.md)
 - [A proxy's own `404` said that nothing was proposed](bug-proxy-rejection-hid-a-win.md)
+- [The packages stayed with an endpoint that had become a web server](bug-packages-stayed-with-a-web-server.md)
+- [A nested `Once` passed for a recorded failure](bug-nested-once-passed-for-a-failure.md)
+- [HAProxy refused every slot when one group had stopped](bug-haproxy-refused-sound-groups.md)
+- [Behind HAProxy, fifty waits held up every proposal](bug-waits-took-every-stream.md)
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
 - [Behind nginx, one bad node used up a package's retries](bug-balancer-spent-the-retries.md)

@@ -1,6 +1,6 @@
 # A left-over cluster's map chose it for a client
 
-**Found by** a reviewer of the clients.
+**Found by** a reviewer of the rule, and a tester of the clients.
 
 **How it showed.** An old cluster was left running, and one of its addresses went to the new one. A client listed an old node, that address and another new node.
 While the two new ones were silent, it won a slot at the old cluster. A client that heard those two and not the old node chose the new cluster.

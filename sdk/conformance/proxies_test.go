@@ -21,6 +21,7 @@ import (
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
@@ -111,6 +112,58 @@ func TestTheShippedProxiesCarryEveryNameAndValueAndHideAFailingNode(t *testing.T
 				})
 			}
 		})
+	}
+}
+
+// Three of six nodes are down, so each of the others sits in a group that has stopped, and in one that has not.
+func TestHAProxyServesTheSoundGroupsThoughNoNodeIsReady(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 6})
+	web, passthrough := c.startProxy(t, "haproxy.cfg")
+	layout, err := topology.Load(c.File)
+	must(t, err)
+	localtest.Apply(t, c.Cluster, "kill", 3, 4, 5)
+	for _, node := range c.Nodes[:3] {
+		eventually(t, node.Name+" is not ready", func() bool {
+			response, err := c.Client.Do(t.Context(), http.MethodGet, node.Addr, "/readyz", nil)
+			return err == nil && response.Body.Close() == nil && response.StatusCode != http.StatusOK
+		})
+	}
+	time.Sleep(3 * time.Second) // for the checks
+	sound := func(slot string) string {
+		for !slices.Contains(layout.GroupsOf(1), layout.Locate(slot).Group) || !slices.Contains(layout.GroupsOf(2), layout.Locate(slot).Group) ||
+			!slices.Contains(layout.GroupsOf(3), layout.Locate(slot).Group) {
+			slot += "x"
+		}
+		return slot
+	}
+	forEach(t, clients, func(t *testing.T, name string) {
+		for _, d := range []*driver{c.behind(t, name, web, token), c.behind(t, name, passthrough, certificate)} {
+			for _, value := range []string{"v", ""} {
+				d.propose(sound(fmt.Sprint(d.process.Process.Pid, value, "/")), value).is(t, "won", value)
+			}
+		}
+	})
+}
+
+// A package holds each wait twice, on the one connection that its proposals need too.
+func TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	config := c.Client.TLS.Clone()
+	config.NextProtos = []string{"h2"}
+	for _, file := range []string{"nginx.conf", "haproxy.cfg"} {
+		address, _ := c.startProxy(t, file)
+		conn, err := tls.Dial("tcp", address, config)
+		must(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, http2.ClientPreface)
+		must(t, err)
+		frames := http2.NewFramer(conn, conn)
+		must(t, frames.WriteSettings())
+		first, err := frames.ReadFrame()
+		must(t, err)
+		if streams, _ := first.(*http2.SettingsFrame).Value(http2.SettingMaxConcurrentStreams); streams < 1024 {
+			t.Errorf("%s allows %d streams", file, streams)
+		}
 	}
 }
 
