@@ -167,6 +167,27 @@ func TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits(t *testi
 	}
 }
 
+// The node that is up holds the waits, so least_conn sends each request to both frozen ones first.
+func TestNginxCanAnswerInTimeThoughTwoNodesAreFrozen(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	localtest.Apply(t, c.Cluster, "pause", 0, 1)
+	address, _ := c.startProxy(t, "nginx.conf")
+	var waits sync.WaitGroup
+	t.Cleanup(waits.Wait)
+	for range 20 {
+		waits.Go(func() {
+			if response, err := c.Client.Do(t.Context(), http.MethodGet, address, "/v1/slots/never?wait=1m", nil); err == nil {
+				response.Body.Close()
+			}
+		})
+	}
+	time.Sleep(4 * time.Second)
+	eventually(t, "a proposal is answered within 2 s", func() bool {
+		began := time.Now()
+		return c.put(t, address, "slot") < http.StatusMultipleChoices && time.Since(began) < 2*time.Second
+	})
+}
+
 func TestAnNginxThatCleansPathsMakesCallsFailRatherThanDecide(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
 	address, _ := c.startProxy(t, "nginx.conf", "location / {", "location /v1/ {", "proxy_pass https://verdict;", "proxy_pass https://verdict/v1/;")
