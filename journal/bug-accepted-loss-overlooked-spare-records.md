@@ -16,6 +16,4 @@ last copy of a decision, and after `accept-loss` a rival won that slot. The same
 
 **What remains.** That fix missed [damaged files and strangers](bug-accepted-loss-overlooked-strangers-and-damaged-files.md) at first.
 
-Old votes are copied too, since one may be the last trace of a decision. But a loss forgets promises, so a winner since an earlier loss can have a lesser ballot than a vote from
-before it, on a node that it did without. If no record of the decision is left either, that vote wins: `TestKnownIssueAVoteFromBeforeAnEarlierLossOutranksALaterWinner`.
-To leave votes out would lose decisions after a single loss. Ballots that count the losses could tell the two apart; that changes the protocol, and has not been tried.
+Old votes are copied too, since one may be the last trace of a decision. One from before an earlier loss [no longer outranks a later winner](bug-a-ballot-outlived-an-accepted-loss.md).

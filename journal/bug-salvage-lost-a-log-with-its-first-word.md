@@ -13,9 +13,10 @@ Those move on to the new store's lineage, so what they named is noted with the f
 A first fix took it from the marker in which both logs end, and was undone. A client can fill its values with markers. If both logs were then cut inside
 their first commits, as at the end of a block, the salvage took decisions that nobody had proposed. Nothing else had to be damaged.
 
-**Tests.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`, `TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue`,
-`TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad`. **Cost.** An empty file, `LINEAGE-N`, among the damaged ones; 0.1.0 ignores it.
+The counters may be lost too. So each start also names its lineage in an empty file beside the logs, before it writes to them. No damage to a file's content changes its name, and no client chooses it.
 
-**What remains.** If the counters are lost too, and the damage is in the first commit's lineage or length,
-the log is passed over: `TestKnownIssueASalvageLosesALogWhoseLineageNothingNames`. The log alone cannot tell. With its first sector gone, it has the same
+**Tests.** `TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost`, `TestNoCutOfTheLogsMakesASalvageTakeARecordFromInsideAValue`,
+`TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad`. **Cost.** An empty file, `LINEAGE-N`, in the store; 0.1.0 ignores it.
+
+**What no salvage can mend.** If that file is gone as well, or 0.1.0 wrote the log, nothing names the lineage. The log alone cannot tell. With its first sector gone, it has the same
 bytes as one that was cut inside a value.

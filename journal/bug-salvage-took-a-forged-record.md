@@ -11,7 +11,7 @@ for the entries of whatever lineage the first word named, which after such damag
 **Fix.** No search can be right: once the start of a block is gone, one inside its value has the same bytes as a real one in another table.
 So each table gets a second list of its blocks, in a file of its own (`store/blocklist.go`). A salvage reads a block only where that list or the
 index puts one, or in an unbroken row from the table's start. A log's first word counts only if its first or second entry
-bears it out. [If neither does](bug-salvage-lost-a-log-with-its-first-word.md), the tables or the counters must name the lineage.
+bears it out. [If neither does](bug-salvage-lost-a-log-with-its-first-word.md), the tables, the counters or a note must name the lineage.
 
 A keyed checksum in each record would need no file, but 0.1.0 could not read it.
 

@@ -138,6 +138,9 @@ func waitingFor(p node.Progress) (hint string) {
 		hint += fmt.Sprintf("Waiting for node %s, which does not answer. If it is new, start it:\n%s\n"+
 			"If it will not come, remove or replace it.\n", name, startingANode)
 	}
+	if len(p.Lagging) > 0 {
+		hint += "Waiting for the others to copy the leaving node's last decisions.\n"
+	}
 	return hint
 }
 

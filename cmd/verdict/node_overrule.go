@@ -38,6 +38,9 @@ It is also the word that is needed after a majority was moved to new disks at on
 and for a new cluster that is first started long after 'verdict init'. With every
 node up, and none run on its old disk since it was copied, neither loses anything.
 
+Each group in which it takes effect needs two flushes for a decision from then on,
+in place of one.
+
 WARNING: a decision that only the lost disks held is forgotten, and its slot may
 be decided again, differently. Bringing the disks back is always safe.`)
 }

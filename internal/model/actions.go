@@ -316,6 +316,9 @@ func (n *node) offerDiskLoss(offer offer) {
 		}
 		return
 	}
+	if record := n.disk.durable.records[0]; n.group.Unvoted && (n.id < n.group.Replicas-1 || record.Promised.IsZero() || record.HasVote()) {
+		return
+	}
 	if n.backup != nil {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)
 		lose("restore the backup, unnoticed", unnoticed, n.backup, replica.Unknown)

@@ -33,7 +33,7 @@ func standard() []rung {
 		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
 		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(2*pairSamples, lossesOnTheMove), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
-		byCases(fences[1:]), byCases(losses[1:]),
+		byCases(fences[1:]), byCases(losses[1:]), []rung{{Scenario: forgottenPromise}},
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
@@ -183,6 +183,9 @@ var lateWords = withoutJoins([]Scenario{
 
 // slowInheritance lets an heir's page outrun the flush of what it has inherited. If hurried, the search does not end.
 var slowInheritance = Scenario{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Claimed: true, DiskLosses: 1, Wipes: true, NoJoins: true}
+
+// forgottenPromise lets a ballot from before an accepted loss live on, at a node that the loss did without.
+var forgottenPromise = Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Unvoted: true, AcceptLoss: true, Prompt: true, NoJoins: true}
 
 // lossesOnTheMove are accepted while a seat changes hands.
 var lossesOnTheMove = withoutJoins([]Scenario{

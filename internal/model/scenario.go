@@ -87,6 +87,8 @@ type Scenario struct {
 	// LastCopy lets the first two nodes' disks be emptied once a seat's new holder has copied a vote.
 	// See bug-accepted-loss-depended-on-order.md.
 	LastCopy bool
+	// Unvoted narrows Wipes to the last disk, while it holds a promise and no vote. To accept its loss must be harmless, whoever is left out.
+	Unvoted bool
 	// InReach keeps every seat in reach of some replica, so that none is ever gone.
 	// An accepted loss of a minority must then be harmless.
 	// That narrows the search (whom-a-catch-up-waits-for.md).
@@ -174,6 +176,7 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
 		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
 		{Name: "last-copy", Flag: &s.LastCopy, Help: "with move: two disks are emptied once the new holder has copied a vote"},
+		{Name: "unvoted", Flag: &s.Unvoted, Help: "with wipes: let the lost disk only be the last node's, while it holds a promise and no vote"},
 		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so an accepted loss leaves none out"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
@@ -245,6 +248,8 @@ func (s Scenario) Validate() error {
 		return errors.New("claimed needs move, and cannot go with forming")
 	case s.LastCopy && (!s.Move || !s.InReach || !s.NoJoins || s.Proposers > 1 || s.Retries+s.DiskLosses > 0):
 		return errors.New("last-copy needs move, in-reach, no-joins and one proposer, and cannot go with retries or disk losses")
+	case s.Unvoted && !s.Wipes:
+		return errors.New("unvoted needs wipes")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:

@@ -165,6 +165,7 @@ func (s *Scenario) bounds() []string {
 	add(len(none) > 0, "no "+strings.Join(none, ", "))
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
+	add(s.Unvoted, "only the last node's disk is lost, while it holds a promise and no vote")
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
 	add(s.InReach, fmt.Sprintf("any %d of the replicas may take all others for unreachable, from any moment; the rest reach every seat", s.mostCutOff()))
 	add(s.setsAside(), "only the first node's disk is lost, and only the second's set aside, each once it holds a record")

@@ -49,6 +49,7 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 	g.word.unmapped = slices.Clone(unmapped)
 	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
+	g.replica.DateLoss(uint32(time.Now().Unix()))
 	g.holdLoss(time.Now())
 }
 

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
@@ -49,6 +50,9 @@ type copying struct {
 	brought  int       // the entries of this fetch so far
 	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
 	race     race
+	// terms is the sum of the seats' terms, and handedOver when that last changed.
+	terms      uint64
+	handedOver time.Time
 }
 
 // source is another seat, as seen through its pages.
@@ -90,6 +94,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 		g.stopFetching()
 		return idleTick
 	}
+	g.noteHandOver(&header.Epoch, now)
 	next = idleTick
 	for seat := range paxos.Seat(header.Epoch.Size()) {
 		s := &c.seats[seat]
@@ -168,7 +173,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if !s.asked.IsZero() && now.Sub(s.asked) > g.timeoutFor(s) && !g.awaitsPage(seat, now) {
 		g.giveUp(s)
 	}
-	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !g.node.Busy())
+	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !s.synced.reached.After(c.handedOver) || !g.node.Busy())
 	if s.asked.IsZero() && (c.fetching == s || due || g.needs(seat) && s.misses == 0) {
 		g.pull(seat, now)
 	}
@@ -406,10 +411,38 @@ func (g *group) syncedWith(seat paxos.Seat) time.Time {
 
 // isFullCopy reports whether the disk has recently been in sync with enough voters to make a majority with this
 // replica. Every decision has a vote on some member of a majority, so the disk then has them all.
-func (g *group) isFullCopy(now time.Time) bool {
+func (g *group) isFullCopy(now time.Time) bool { return g.syncedSince(now.Add(-syncLasts)) }
+
+// noteHandOver has every seat compared anew once one has changed hands.
+func (g *group) noteHandOver(epoch *replica.Epoch, now time.Time) {
+	c, terms := &g.copying, uint64(0)
+	for _, incarnation := range epoch {
+		terms += uint64(incarnation.Term)
+	}
+	if terms != c.terms {
+		c.terms, c.handedOver = terms, now
+		for i := range c.seats {
+			c.seats[i].due = time.Time{}
+		}
+	}
+}
+
+// lacksLeaversDecisions reports whether a voter may lack a decision in which a leaving node took part.
+func (g *group) lacksLeaversDecisions(layout *topology.Map) bool {
+	epoch := g.replica.Header().Epoch
+	g.noteHandOver(&epoch, time.Now())
+	for i, seat := range layout.Groups[g.id] {
+		if handsOverForGood(layout, seat) && (epoch[i].Term < seat.Term || !g.syncedSince(g.copying.handedOver)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *group) syncedSince(since time.Time) bool {
 	header, count := g.replica.Header(), 1
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if seat != header.Seat && g.copying.seats[seat].voting() && now.Sub(g.syncedWith(seat)) < syncLasts {
+		if seat != header.Seat && g.copying.seats[seat].voting() && g.syncedWith(seat).After(since) {
 			count++
 		}
 	}

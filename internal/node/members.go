@@ -41,6 +41,8 @@ type Progress struct {
 	Copied uint64 `json:"copied"` // records that the new holders have of those groups
 	// Silent names the new holders that do not answer.
 	Silent []string `json:"silent,omitempty"`
+	// Lagging names the members that have yet to copy the last decisions of a node that is leaving.
+	Lagging []string `json:"lagging,omitempty"`
 	// Warnings are about the placement that a finished change has left.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -99,7 +101,64 @@ func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
 			progress.Copied += rep.records
 		}
 	}
+	if progress.Seats > 0 && progress.Seated == progress.Seats {
+		progress.Lagging = n.lagging(ctx, layout)
+	}
 	return progress
+}
+
+// Once a node has left, no accepted loss asks it, so it must not be the one survivor of a decision. Its removal
+// therefore waits until the others have copied each other since the hand-over. It waits only for those that answer
+// and can copy, since a change has to end with a minority down.
+
+// handsOverForGood reports whether a node that is leaving hands the seat to one that stays.
+func handsOverForGood(layout *topology.Map, seat topology.Seat) bool {
+	from, _ := layout.Node(seat.From)
+	to, _ := layout.Node(seat.Node)
+	return from.Leaving && !to.Leaving
+}
+
+// lagging returns the names of the members that a removal waits for.
+func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []string) {
+	leavers, holders := map[uint32]bool{}, map[uint32]bool{}
+	for _, seats := range layout.Groups {
+		for _, seat := range seats {
+			if handsOverForGood(layout, seat) {
+				leavers[seat.From] = true
+				for _, other := range seats {
+					holders[other.Node] = true
+				}
+			}
+		}
+	}
+	if len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) == 0 {
+		return nil
+	}
+	asked := slices.Sorted(maps.Keys(holders))
+	n.announce(asked...)
+	for id, answer := range n.rpc.AskAll(ctx, asked, topicLagging) {
+		r := wire.NewReader(answer)
+		if version, lags := r.Uint32(), r.Bool(); r.Finish() == nil && (lags || version < layout.Version) {
+			names = append(names, n.nameOf(id))
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// answerLagging tells the version of the map, and whether a removal should wait for this node.
+func (n *Node) answerLagging([]byte) ([]byte, error) {
+	layout, h := n.Map(), n.replicas.host.Load()
+	if h == nil || h.full() || h.flusher.stalled() {
+		return nil, errors.New("it cannot store copies")
+	}
+	lags := n.replicas.eachGroup(func(g *group) bool {
+		return g.replica.Voting() && g.reachesMajority() && g.lacksLeaversDecisions(layout)
+	}) > 0
+	if lags {
+		h.repair.wake()
+	}
+	return wire.AppendBool(wire.AppendUint(nil, uint64(layout.Version)), lags), nil
 }
 
 // trySettle proposes the next version if all of this one's hand-overs have ended.
@@ -107,7 +166,7 @@ func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
 	if n.seatingReport().seated < len(layout.Arrivals()[n.id]) {
 		return
 	}
-	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats {
+	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats && len(progress.Lagging) == 0 {
 		if err := n.proposeMap(ctx, layout.Settle()); err != nil && ctx.Err() == nil {
 			n.log.Warn("cannot end the change of members yet", "error", err)
 		}
@@ -156,6 +215,7 @@ func (n *Node) askMap(ctx context.Context, req Request) (decided bool, err error
 const (
 	topicSeating = "seating"
 	topicCopies  = "copies"
+	topicLagging = "lagging"
 )
 
 // seatingReport is how far one node has come in taking seats over.

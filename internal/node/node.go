@@ -163,6 +163,7 @@ func newNode(cfg Config) (*Node, error) {
 	n.rpc = &RPC{node: n}
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)
+	n.rpc.Handle(topicLagging, n.answerLagging)
 	n.rpc.Handle(topicSpare, n.answerSpare)
 	n.rpc.Handle(topicMap, n.answerMap)
 	n.abstentions.last = map[uint32]abstention{}

@@ -3,7 +3,6 @@
 package store_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -12,16 +11,6 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/known"
 )
-
-func TestKnownIssueASalvageLosesALogWhoseLineageNothingNames(t *testing.T) {
-	var broken error
-	for word, at := range map[string]int{"lineage": 0, "length": 17} {
-		if !spoilFirstCommit(t, at, 0, "no counter").salvagesLaterCommits() {
-			broken = errors.Join(broken, fmt.Errorf("with the tables and the counters lost, a wrong bit in the %s of a log's first commit cost the later ones", word))
-		}
-	}
-	known.Issue(t, broken)
-}
 
 // Without its state directories, the store stands for one of 0.1.0, which keeps no lasting counter.
 func TestKnownIssueADiskThatWasEmptiedDuringADowngradeIsBehindAgain(t *testing.T) {

@@ -107,6 +107,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if err := s.makeSeal(sealNumber); err != nil {
 		return err
 	}
+	s.noteOwnLineage()
 	err := s.write(func(st *stager) {
 		set(st.batch, ancestryKey, s.ancestry.append(nil))
 		for _, g := range s.groups {
@@ -120,6 +121,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if err := s.removeOtherSeals(sealNumber); err != nil {
 		return err
 	}
+	s.removeOtherLineageNotes()
 	if err := s.recordSeal(sealNumber); err != nil { // again, without the seals that were removed
 		return err
 	}

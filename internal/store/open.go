@@ -289,7 +289,7 @@ func (d *directory) copyLogsAside(n int) {
 	names, err := d.fs.List(d.live())
 	err = errors.Join(err, makeDir(d.fs, d.damaged(n)))
 	for _, name := range names {
-		if isLog(name) {
+		if isLog(name) || strings.HasPrefix(name, lineagePrefix) {
 			err = errors.Join(err, vfs.Copy(d.fs, d.fs.PathJoin(d.live(), name), d.fs.PathJoin(d.damaged(n), name)))
 		}
 	}

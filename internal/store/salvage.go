@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/batchrepr"
@@ -203,8 +204,28 @@ func (sv *salvager) readFile(path string) (content []byte, err error) {
 	return content, nil
 }
 
-// lineageNote names the files that say what the counters named when their directory was set aside.
-const lineageNote = "LINEAGE-%016x"
+// lineageNote names an empty file beside the logs. Each lineage makes one before it writes to them, and when files
+// are set aside, so do the counters: release 0.1.0 makes none. No damage to the content of a file can change its name.
+const (
+	lineagePrefix = "LINEAGE-"
+	lineageNote   = lineagePrefix + "%016x"
+)
+
+// noteOwnLineage is made durable by the lineage's first commit. Like any failure, one here is left in the fuse.
+func (s *Store) noteOwnLineage() {
+	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(lineageNote, s.position.lineage)), vfs.WriteCategoryUnspecified)
+	_ = note.Close()
+}
+
+// removeOtherLineageNotes follows that commit. A note that stays does no harm.
+func (s *Store) removeOtherLineageNotes() {
+	names, _ := s.dir.fs.List(s.path)
+	for _, name := range names {
+		if strings.HasPrefix(name, lineagePrefix) && name != fmt.Sprintf(lineageNote, s.position.lineage) {
+			_ = s.fuse.Remove(s.fuse.PathJoin(s.path, name))
+		}
+	}
+}
 
 // unsoundNote names the file that keeps a group from being salvaged.
 const unsoundNote = "UNSOUND-GROUP-%d"

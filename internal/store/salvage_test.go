@@ -322,7 +322,7 @@ func TestAScrubMendsTheListsOfBlocksAndRemovesThoseOfNoTable(t *testing.T) {
 	}
 }
 
-// No table names the lineage then, so only the log's first word or a counter does.
+// No table names the lineage then, so only the log's first word, its note or a counter does.
 func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 	for name, c := range map[string]struct {
 		at, cut   int
@@ -331,7 +331,7 @@ func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 		"lineage": {0, 0, true}, "number": {8, 0, false}, "length": {17, 0, true}, "batch": {30, 0, false},
 		"lineage, in logs with no end markers,": {0, 1, true}, "batch, in logs with no end markers,": {30, 1, false},
 	} {
-		for _, left := range []string{"the rollback counter", "the lasting counter", "no counter"} {
+		for _, left := range []string{"the rollback counter", "the lasting counter", "its note", "no counter"} {
 			if n := spoilFirstCommit(t, c.at, c.cut, left); (left != "no counter" || !c.needsName) && !n.salvagesLaterCommits() {
 				t.Errorf("with %s left, a wrong bit in the first commit's %s cost the later commits", left, name)
 			}
@@ -342,7 +342,7 @@ func TestABadFirstCommitCostsASalvageNoOtherWhenTheTablesAreLost(t *testing.T) {
 // By then the counters name the lineage of the new store.
 func TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad(t *testing.T) {
 	for _, at := range []int{0, 17} {
-		for _, left := range []string{"the rollback counter", "the lasting counter"} {
+		for _, left := range []string{"the rollback counter", "the lasting counter", "its note"} {
 			if !spoilFirstCommit(t, at, 0, left).open().crash().salvagesLaterCommits() {
 				t.Errorf("with %s left, a wrong bit in byte %d cost the later commits", left, at)
 			}
@@ -350,7 +350,8 @@ func TestASalvageAfterARestartFindsALogWhoseFirstBytesAreBad(t *testing.T) {
 	}
 }
 
-// spoilFirstCommit returns a stopped node that has lost its tables, a bit and some last bytes of each log, and all counters but one.
+// spoilFirstCommit returns a stopped node that has lost its tables, a bit and some last bytes of each log, and all but one of the
+// counters and the note that name their lineage.
 func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
 	n := newNodeIn(t, t.TempDir())
 	n.opts.StateDirs = []string{t.TempDir()}
@@ -368,6 +369,11 @@ func spoilFirstCommit(t *testing.T, at, cut int, left string) *node {
 		if b := n.readFile(log); len(b) > at {
 			b[at] ^= 1
 			n.writeFile(log, b[:len(b)-cut])
+		}
+	}
+	for _, path := range n.files(dataDir) {
+		if strings.Contains(path, "LINEAGE-") && left != "its note" {
+			must(t, n.disk.Remove(path))
 		}
 	}
 	if left != "the rollback counter" {

@@ -23,6 +23,8 @@ func (r *Replica) serve(m *Message) {
 		}
 	case r.superseded(m.Ballot):
 		reply.Kind, reply.Ballot, reply.Other = Reject, m.Ballot, was.Promised
+	case m.Ballot.Less(r.floor()):
+		reply.Kind, reply.Ballot, reply.Other = Reject, m.Ballot, r.floor()
 	default:
 		r.write(m.Slot, was, vote(was, m, &reply))
 	}

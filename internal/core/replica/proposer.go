@@ -32,7 +32,7 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 	q.proposers = append(q.proposers, request)
 	switch {
 	case q.round.Phase != paxos.Idle:
-	case r.maySkipPrepare(slot, record):
+	case r.maySkipPrepare(slot, record) && r.generation() == 0:
 		r.begin(slot, q, record, paxos.Skip(r.homeBallot(), p))
 	default:
 		r.prepare(slot, q, record)
@@ -42,7 +42,7 @@ func (r *Replica) Propose(id RequestID, slot string, p paxos.Proposal) {
 // prepare starts a round above all that this replica has seen.
 func (r *Replica) prepare(slot string, q *question, record paxos.Record) {
 	r.begin(slot, q, record, paxos.Prepare(paxos.Ballot{
-		Round: max(record.Promised.Round, q.round.Rival) + 1,
+		Round: max(record.Promised.Round, q.round.Rival, r.floor().Round) + 1,
 		Seat:  r.header.Seat,
 		Boot:  r.boot,
 	}))

@@ -11,6 +11,7 @@
 //   - succession.go: whose disk counts while a seat changes hands
 //   - past.go: when empty disks may be taken for new ones
 //   - loss.go: how a group goes on when too many disks have forgotten
+//   - generation.go: why no ballot from before a loss outranks a later one
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:

@@ -66,6 +66,8 @@ type member struct {
 	backup *memoryDisk
 	boots  uint64
 	voting bool
+	// generation is the last that this member has begun.
+	generation uint32
 }
 
 func formGroup(t *testing.T) *group {
@@ -219,6 +221,10 @@ func (g *group) collect(i int) {
 	}
 	for _, answer := range effects.Answers {
 		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + heir)[i], answer.Outcome, answer.Decision.Value)))
+	}
+	if h := m.Header(); h.Term == h.Epoch[h.Seat].Term && h.Epoch[h.Seat].Count>>8 > m.generation {
+		m.generation = h.Epoch[h.Seat].Count >> 8
+		fmt.Fprintf(&g.transcript, "%c claims in a new generation\n", (names + heir)[i])
 	}
 	if m.voting != m.Voting() {
 		m.voting = m.Voting()

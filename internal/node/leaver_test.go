@@ -1,0 +1,68 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// A member has just come back, and votes. It needs some seconds to copy what the leaver has decided meanwhile.
+func TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions(t *testing.T) {
+	onWires(t, 4, 1, func(t *testing.T, w *wired) {
+		const slots = 500
+		seats, value := w.layout.Groups[0], strings.Repeat("v", 16<<10)
+		leaver, laggard, third := int(seats[0].Node)-1, int(seats[1].Node)-1, int(seats[2].Node)-1
+		heir := 0 + 1 + 2 + 3 - leaver - laggard - third
+		w.stop(laggard)
+		each("late", slots, func(slot string) { w.expect(leaver, propose(slot, "first", value), node.Won, value) })
+		w.cards[laggard].in.bitsPerSecond.Store(8_000_000)
+		w.start(laggard)
+		w.ready(laggard)
+		w.changeUntil(third, topology.Change{Remove: fmt.Sprint("n", leaver)}, done)
+
+		w.stop(third, heir)
+		w.wipe(third, heir)
+		w.start(third, heir)
+		w.stop(leaver)
+		w.limit(0)
+		w.hasMap(2, third, heir)
+		w.acceptLossUntilReady(third, heir)
+		each("late", slots, func(slot string) {
+			if got := w.insist(heir, propose(slot, "rival", "other")); got.Outcome != node.Lost {
+				t.Errorf("a rival for %s got %v", slot, got.Outcome)
+			}
+		})
+	})
+}
+
+// removeWhileAMemberIsDown replaces n0 by n5 while n1 is down, and loses the other four disks. It returns with every node stopped.
+func removeWhileAMemberIsDown(t *testing.T) *cluster {
+	c := startCluster(t, 5, 1)
+	c.stop(1)
+	c.decide(0, "late", 20)
+	change := topology.Change{Remove: "n0", Add: c.newcomer()}
+	c.changeUntil(0, change, begun)
+	c.join(5, 0)
+	c.follow(2, 0, 2, 3, 4, 5)
+	c.stop(c.all()...)
+	c.wipe(2, 3, 4, 5)
+	return c
+}
+
+// The operator copies the store as docs/members.md says.
+func TestALossKeepsWhatIsInTheStoreOfARemovedNodeThatIsGivenToIt(t *testing.T) {
+	c := removeWhileAMemberIsDown(t)
+	store := func(i int) string { return fmt.Sprintf("store-v4-%x-%d-n%d", [16]byte(c.layout.Cluster), i+1, i) }
+	if _, err := vfs.Clone(c.members[0].disk, c.members[2].disk, "/data/"+store(0), "/data/damaged-1."+store(2)); err != nil {
+		t.Fatal(err)
+	}
+	c.start(c.all()...)
+	c.hasMap(2, c.all()...)
+	c.acceptLossUntilReady(2, 3, 4, 5)
+	c.challenge(2, "late", 20)
+}
