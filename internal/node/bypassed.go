@@ -47,7 +47,8 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
 	g.word.unmapped = slices.Clone(unmapped)
-	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
+	heir := g.node.Map().Groups[g.id][g.replica.Header().Seat].Node // like any heir, it is waited for until it stays down
+	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) || id == heir })
 	g.replica.AcceptLoss(named, formers)
 	g.replica.DateLoss(uint32(time.Now().Unix()))
 	g.holdLoss(time.Now())
@@ -56,11 +57,11 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 // uncopied returns the nodes that may have records from another seat and have not been copied, in reach or not. One
 // that has connected again since its copy is among them, since it may have been given its real disk.
 func (g *group) uncopied() (nodes []uint32) {
-	layout, epoch := g.node.Map(), g.replica.Header().Epoch
+	layout, epoch, own := g.node.Map(), g.replica.Header().Epoch, g.replica.Header().Seat
 	unmapped := slices.DeleteFunc(slices.Clone(g.word.unmapped), func(id uint32) bool { return !g.node.isUnmapped(id) })
 	for _, id := range append(unmapped, g.node.otherMembers()...) {
-		if seat, seated := layout.SeatOf(g.id, id); seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node) {
-			continue // the replica waits for a holder or an heir itself
+		if seat, seated := layout.SeatOf(g.id, id); seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node && seat != own) {
+			continue // the replica itself waits for a holder, or for another seat's heir
 		}
 		if at, copied := g.word.copied[id]; !copied || g.node.up(id) && g.node.links.BrokeWithin(id, time.Since(at)) {
 			nodes = append(nodes, id)
@@ -93,6 +94,7 @@ func (n *Node) silentStrangers(unmapped []uint32) []uint32 {
 // be copied here. To the replica that one is an heir that never claims, which holds back a loss and nothing else.
 func (g *group) holdLoss(now time.Time) {
 	heirs := g.heirs(now)
+	heirs[g.replica.Header().Seat] = 0 // that one would never hear of the word, and is copied here
 	if g.replica.Voting() || g.replica.Retired() {
 		g.word = nil
 	}

@@ -66,3 +66,20 @@ func TestALossKeepsWhatIsInTheStoreOfARemovedNodeThatIsGivenToIt(t *testing.T) {
 	c.acceptLossUntilReady(2, 3, 4, 5)
 	c.challenge(2, "late", 20)
 }
+
+// A new holder does not copy the old one before its claim, and so never hears of a loss that is accepted there.
+func TestALossAcceptedAtAnOldHolderTakesEffectAndKeepsWhatItsHeirHas(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.changeUntil(2, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.hasMap(1, 0, 1)
+	c.stop(0, 1) // so that n3 cannot claim
+	c.join(3, 2)
+	c.holds(1, 3) // the map's own slot
+	c.stop(3)
+	c.plantLastCopy(3)
+	c.wipe(0, 1)
+	c.start(3, 0, 1)
+	c.acceptLossAt([]int{0}, 1, 3)
+	c.challenge(2, "late", 1)
+	c.follow(2, 1, 2, 3)
+}
