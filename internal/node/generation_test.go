@@ -80,6 +80,8 @@ func TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner(t *testing.T) {
 
 	c.wipe(1, 2)
 	c.start(0, 1, 2)
+	c.hasMap(2, 2)
+	c.awaitDown(3, 2)
 	c.acceptLossAt([]int{2}, 2, 0)
 	c.ready(0, 1, 2)
 	c.stop(1) // the old holder's vote is now needed

@@ -24,11 +24,11 @@ func TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions(t *testing.T
 		w.start(laggard)
 		w.ready(laggard)
 		w.changeUntil(third, topology.Change{Remove: fmt.Sprint("n", leaver)}, done)
+		w.hasMap(2, leaver)
 
 		w.stop(third, heir)
 		w.wipe(third, heir)
 		w.start(third, heir)
-		w.stop(leaver)
 		w.limit(0)
 		w.hasMap(2, third, heir)
 		w.acceptLossUntilReady(third, heir)
