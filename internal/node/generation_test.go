@@ -73,9 +73,13 @@ func TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner(t *testing.T) {
 	c.stop(3)
 	c.start(1)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
-	c.start(0, 3)
-	c.hasMap(2, 0, 3)
-	c.stop(0, 1, 2, 3)
+	c.stop(1) // nor now, before it has the new map
+	for _, i := range []int{3, 0} {
+		c.start(i)
+		c.hasMap(2, i)
+		c.stop(i)
+	}
+	c.stop(2)
 	c.plantLosers(3)
 
 	c.wipe(1, 2)

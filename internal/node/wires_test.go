@@ -112,6 +112,9 @@ func (w *wired) start(nodes ...int) {
 
 func (w *wired) dial(from int, address string) (net.Conn, error) {
 	to := slices.IndexFunc(w.layout.Nodes, func(n topology.Node) bool { return n.PeerAddress() == address })
+	if to < 0 {
+		return nil, net.ErrClosed // a removed node has no address
+	}
 	listener := w.cards[to].listener.Load()
 	if listener == nil {
 		return nil, net.ErrClosed
