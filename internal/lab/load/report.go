@@ -26,6 +26,8 @@ type Report struct {
 	// Late counts the proposals that broke promise 4, as their callers saw it.
 	// Those that were given up are Proposals.Missed.
 	Late int `json:"late"`
+	// Backlog is how long after an outage proposals still ended that had taken over 2 s. Promise 4 allows 7 s.
+	Backlog float64 `json:"backlog_s,omitempty"`
 
 	// These are for whoever can read the cluster's metrics to fill in.
 	CPUPerThousand float64 `json:"cpu_s_per_1000,omitempty"` // the nodes' processor seconds for 1,000 decisions
@@ -160,6 +162,9 @@ func (r *Report) String() string {
 	fmt.Fprintf(&out, ". It retried %d times.\n", r.Retries)
 	if r.Generator.Errors > 0 {
 		fmt.Fprintf(&out, "It failed %d attempts by itself, so the figures are not the cluster's alone.\n", r.Generator.Errors)
+	}
+	if r.Backlog > 0 {
+		fmt.Fprintf(&out, "Proposals took over 2 s until %.1f s after an outage, of the 7 s allowed.\n", r.Backlog)
 	}
 	fmt.Fprintf(&out, "Proposals late for promise 4: %d\n", r.Late)
 	if r.ReadBack != nil {

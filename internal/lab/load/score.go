@@ -34,6 +34,7 @@ type score struct {
 	phases        []*phase
 	majorities    majorities
 	late          int
+	backlog       time.Duration
 	lateness      *histogram
 	wrong, missed Problems
 }
@@ -94,6 +95,7 @@ func (s *score) add(o outcome) {
 	if o.request.Kind != workload.Read && s.majorities.late(o) {
 		s.late++
 	}
+	s.backlog = max(s.backlog, s.majorities.backlog(o))
 	for _, p := range s.phases {
 		p.add(o, s.whole.timeout)
 	}
@@ -134,7 +136,7 @@ func (s *score) progress(elapsed time.Duration) Progress {
 func (s *score) report(elapsed time.Duration) *Report {
 	r := &Report{Seconds: elapsed.Seconds(), Figures: s.whole.figures(elapsed), Timeline: s.whole.timeline()}
 	r.DecisionsPerSecond = float64(r.Decisions) / r.Seconds
-	r.Late, r.Generator.Lateness = s.late, s.lateness.waits()
+	r.Late, r.Backlog, r.Generator.Lateness = s.late, s.backlog.Seconds(), s.lateness.waits()
 	for _, p := range s.phases {
 		r.Phases = append(r.Phases, p.report())
 	}
@@ -336,4 +338,13 @@ func (m majorities) late(o outcome) bool {
 		}
 		return o.ended > due || o.request.At >= settled && o.answer.Outcome.missed()
 	})
+}
+
+// backlog returns how long after an outage a proposal ended, if it took so long that only the outage can excuse it.
+func (m majorities) backlog(o outcome) time.Duration {
+	up := m[len(m)-1]
+	if len(m) == 1 || up.To != forever || o.request.Kind == workload.Read || o.ended-o.request.At <= history.Patience {
+		return 0
+	}
+	return o.ended - up.From
 }
