@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
@@ -181,6 +182,10 @@ func (b *benchCommand) conclude(report *load.Report, err error) error {
 	return err
 }
 
+// pinnedGCPercent makes the load's collections rarer, for up to 3 GB of memory. With thousands of connections each
+// takes 0.2 s, in which full nodes get less than they could answer, and the cluster would be blamed for that.
+const pinnedGCPercent = 400
+
 // runLocal keeps the cluster's files if they may explain a wrong answer.
 func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err error) {
 	self, err := os.Executable()
@@ -193,6 +198,9 @@ func (b *benchCommand) runLocal(ctx context.Context) (report *load.Report, err e
 	if b.pin {
 		if b.local.Cores, err = local.SetAsideCores(b.config.Workload.Nodes); err != nil {
 			return nil, err
+		}
+		if os.Getenv("GOGC") == "" {
+			defer debug.SetGCPercent(debug.SetGCPercent(pinnedGCPercent))
 		}
 	}
 	if b.local.Dir, err = os.MkdirTemp(b.local.Dir, ".verdict-bench-"); err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -73,6 +74,10 @@ type caller struct {
 	shunned []atomic.Int64 // for each failing target, when to try it again, in ns from origin; 0 if it is healthy
 	turns   chan struct{}  // holds a token for each request in flight; nil without a limit
 
+	mu       sync.Mutex
+	underWay int      // of the requests given to inTurn
+	waiting  []func() // the others, oldest first
+
 	retries, ownErrors atomic.Int64
 }
 
@@ -88,6 +93,25 @@ func newCaller(cfg Config) *caller {
 		c.Patience = c.Timeout
 	}
 	return c
+}
+
+// inTurn has a request performed as soon as fewer than InFlight are under way: on this goroutine, or on that of one
+// which ends. A freeze leaves 100,000 waiting. With a stack for each, a collection held the callers up for half a second.
+func (c *caller) inTurn(perform func()) {
+	if c.InFlight == 0 {
+		perform()
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for c.waiting = append(c.waiting, perform); len(c.waiting) > 0 && c.underWay < c.InFlight; c.underWay-- {
+		next := c.waiting[0]
+		c.waiting[0], c.waiting = nil, c.waiting[1:]
+		c.underWay++
+		c.mu.Unlock()
+		next()
+		c.mu.Lock()
+	}
 }
 
 // call returns the request's last answer.

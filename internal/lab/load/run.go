@@ -201,7 +201,7 @@ func (r *run) openLoop(ctx context.Context) error {
 		admitted := inFlight.Add(1) <= maxInFlight || r.Policy.InFlight > 0
 		wg.Go(func() {
 			defer inFlight.Add(-1)
-			r.perform(&request, admitted)
+			r.callers[request.Region].inTurn(r.begin(&request, admitted))
 		})
 	}
 	if r.Workload.Slots > 0 {
@@ -227,26 +227,28 @@ func (r *run) closedLoop(ctx context.Context) {
 	defer cancel()
 	inParallel(ctx, r.Workload.Clients, r.Workload.Plan(r.Prefix).Next, func(request *workload.Request) {
 		request.At = time.Since(r.start)
-		r.perform(request, true)
+		r.begin(request, true)()
 	})
 }
 
-// perform makes one request, and judges and counts its answer.
-func (r *run) perform(request *workload.Request, admitted bool) {
+// begin notes that a request is due. The function that it returns makes the request, and judges and counts its answer.
+func (r *run) begin(request *workload.Request, admitted bool) (perform func()) {
 	ticket := r.ledger.begin(request)
 	o := outcome{request: request, begun: time.Since(r.start), deciding: request.Kind != workload.Read && !ticket.late}
 	if o.deciding {
 		r.score.awaitDecision(request)
 	}
-	o.answer = Answer{Outcome: Silent, Err: errTooManyInFlight}
-	if admitted {
-		o.answer = r.callers[request.Region].call(request, r.start.Add(request.At))
-	} else {
-		r.callers[request.Region].ownErrors.Add(1)
+	return func() {
+		o.answer = Answer{Outcome: Silent, Err: errTooManyInFlight}
+		if admitted {
+			o.answer = r.callers[request.Region].call(request, r.start.Add(request.At))
+		} else {
+			r.callers[request.Region].ownErrors.Add(1)
+		}
+		o.ended = time.Since(r.start)
+		o.first, o.wrong = r.ledger.end(request, ticket, o.answer)
+		r.score.add(o)
 	}
-	o.ended = time.Since(r.start)
-	o.first, o.wrong = r.ledger.end(request, ticket, o.answer)
-	r.score.add(o)
 }
 
 // readBack goes through the plan again to find the names of the decided slots,
