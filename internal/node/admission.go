@@ -43,6 +43,7 @@ type admission struct {
 	working int
 	queue   list.List // of *call
 	filling bool      // fill is running
+	eased   time.Time // when working last fell below busyCalls
 
 	held    list.List // of the calls that wait for room on the links
 	feeding bool      // feed is running
@@ -164,7 +165,9 @@ func (a *admission) leave() *call {
 	if a.queue.Len() > 0 && a.working <= baseCalls {
 		return a.dequeue()
 	}
-	a.working--
+	if a.working--; a.working == busyCalls-1 {
+		a.eased = time.Now()
+	}
 	a.startFilling()
 	return nil
 }
@@ -176,4 +179,11 @@ func (a *admission) busy() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.working >= busyCalls
+}
+
+// busyWithin reports whether the node has been busy at any time in the last while.
+func (a *admission) busyWithin(while time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.working >= busyCalls || time.Since(a.eased) < while
 }

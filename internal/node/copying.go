@@ -2,6 +2,7 @@ package node
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -173,6 +174,9 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 	if !s.asked.IsZero() && now.Sub(s.asked) > g.timeoutFor(s) && !g.awaitsPage(seat, now) {
 		g.giveUp(s)
 	}
+	if s.misses > 0 && s.voting() && c.fetching != s && g.makesWay() {
+		return idleTick
+	}
 	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !s.synced.reached.After(c.handedOver) || !g.node.Busy())
 	if s.asked.IsZero() && (c.fetching == s || due || g.needs(seat) && s.misses == 0) {
 		g.pull(seat, now)
@@ -231,10 +235,17 @@ func (g *group) timeoutFor(s *source) time.Duration {
 	return probeTimeout
 }
 
+// makesWay reports whether the replica should leave a difference alone for now. No answer waits for its copying, and
+// in a backlog most of what it lacks is on its way. But a hand-over does wait for it.
+func (g *group) makesWay() bool {
+	return g.host.repair.backlogged.Load() && g.replica.Voting() && !g.replica.CatchingUp() &&
+		!slices.ContainsFunc(g.node.Map().Groups[g.id], topology.Seat.Moving)
+}
+
 // beginFetch fetches from the best seat that differs, if there is room.
 func (g *group) beginFetch(now time.Time) {
 	c, repair := &g.copying, g.host.repair
-	if c.fetching != nil || now.Before(c.notUntil) {
+	if c.fetching != nil || now.Before(c.notUntil) || g.makesWay() {
 		return
 	}
 	seat, found := g.bestSource(now)
@@ -365,7 +376,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 		g.pull(m.Seat, now)
 	}
 	g.beginFetch(now)
-	if c.fetching == nil && s.misses == 1 {
+	if c.fetching == nil && s.misses == 1 && !g.makesWay() {
 		repair.wake() // the repair loop may be asleep for idleTick, and this seat has records to fetch
 	}
 }

@@ -54,7 +54,9 @@ type repair struct {
 	waste       atomic.Int64 // in records; drains at wastePerSecond
 	copied      atomic.Int64 // records fetched since the start
 	flooded     atomic.Bool
-	late        sync.Map // when a page was last overdue, by node
+	late        sync.Map    // when a page was last overdue, by node
+	backlogged  atomic.Bool // callers need the processor: see noteBacklog
+	heldSince   time.Time
 }
 
 // slow reports whether a node's pages have been late.
@@ -84,6 +86,7 @@ func (r *repair) run(ctx context.Context) {
 			gauged = now
 		}
 
+		r.noteBacklog(now, r.host.node.admission.busyWithin(idleTick) && r.host.node.mayHaveBacklog())
 		delay := r.tick(now)
 		report.update(now)
 		select {
@@ -93,6 +96,15 @@ func (r *repair) run(ctx context.Context) {
 		case <-time.After(delay):
 		}
 	}
+}
+
+// noteBacklog has background repair make way while the node clears the backlog of an outage. Like compactions it does
+// so for half of the time at most, so a link that keeps breaking cannot stop it.
+func (r *repair) noteBacklog(now time.Time, clearing bool) {
+	if clearing && now.Sub(r.heldSince) >= 2*backlogDue {
+		r.heldSince = now
+	}
+	r.backlogged.Store(clearing && now.Sub(r.heldSince) < backlogDue)
 }
 
 func (r *repair) tick(now time.Time) (next time.Duration) {
