@@ -101,3 +101,25 @@ func (n *Node) CutLinks() { n.peers.Close() }
 
 // Answers reports whether another node answers a question.
 func (n *Node) Answers(id uint32) bool { return len(n.answering(n.ctx, []uint32{id})) > 0 }
+
+// ActsOnADifference reports whether the replica of group 0 would now probe a seat that differs, and fetch from it.
+// It returns false for known while the replica is catching up, or is fetching already.
+func (n *Node) ActsOnADifference() (probes, fetches, known bool) {
+	g, out := n.replicas.group(0), n.outbox.Begin()
+	defer out.End()
+	if !g.enter() {
+		return false, false, false
+	}
+	defer g.leave(out)
+	defer g.host.repair.wake()
+	c, seat, now := &g.copying, (g.replica.Header().Seat+1)%3, time.Now()
+	s := &c.seats[seat]
+	if g.replica.CatchingUp() || c.fetching != nil || now.Before(c.notUntil) || !s.asked.IsZero() || !s.voting() {
+		return false, false, false
+	}
+	s.misses, s.due = 1, time.Time{}
+	g.tickSource(seat, now)
+	probes, s.asked = !s.asked.IsZero(), time.Time{}
+	g.beginFetch(now)
+	return probes, c.fetching != nil, true
+}

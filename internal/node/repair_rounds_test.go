@@ -36,3 +36,23 @@ func TestAFloodedNodeFetchesOnlyWhatItMustUntilTheFloodEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestRepairMakesWayForABacklogButNotForEver(t *testing.T) {
+	r, began := newRepair(nil), time.Now()
+	for _, step := range []struct {
+		after          time.Duration
+		clearing, held bool
+	}{
+		{0, false, false},
+		{0, true, true},
+		{time.Second, false, false},
+		{backlogDue - 1, true, true},
+		{backlogDue, true, false},
+		{2*backlogDue - 1, true, false},
+		{2 * backlogDue, true, true},
+	} {
+		if r.noteBacklog(began.Add(step.after), step.clearing); r.backlogged.Load() != step.held {
+			t.Errorf("%+v: got the opposite", step)
+		}
+	}
+}

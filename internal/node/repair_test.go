@@ -55,3 +55,24 @@ func TestRecordsThatWereHandedOverAreKeptUntilEverySeatHasACopy(t *testing.T) {
 	c.stop(3, 4, 5)
 	c.challenge(0, "s", 300)
 }
+
+func TestRepairWaitsWhileABusyNodeClearsTheBacklogOfAnOutage(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	repairs := func(want bool) {
+		c.eventually(func() error {
+			if !c.members[0].MayHaveBacklog() {
+				c.stop(2)
+				c.start(2)
+			}
+			if probes, fetches, known := c.members[0].ActsOnADifference(); !known || probes != want || fetches != want {
+				return fmt.Errorf("it probes: %v; it fetches: %v; known: %v", probes, fetches, known)
+			}
+			return nil
+		})
+	}
+	repairs(true)
+	release := c.members[0].Occupy(node.MaxCalls)
+	repairs(false)
+	release()
+	repairs(true)
+}

@@ -31,3 +31,17 @@ func TestAProposalIsLateOnlyIfAMajorityOwedItAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestABacklogLastsFromAnOutageToItsLastSlowProposal(t *testing.T) {
+	m := newMajorities()
+	backlog := func(planned, ended time.Duration) time.Duration {
+		return m.backlog(outcome{request: &workload.Request{Kind: workload.First, At: planned * time.Second}, ended: ended * time.Second})
+	}
+	before := backlog(1, 9)
+	m.set(true, 10*time.Second)
+	during := backlog(11, 19)
+	m.set(false, 20*time.Second)
+	if slow, prompt := backlog(22, 25), backlog(24, 26); before+during+prompt != 0 || slow != 5*time.Second {
+		t.Error(before, during, slow, prompt)
+	}
+}
