@@ -182,8 +182,8 @@ func (b *benchCommand) conclude(report *load.Report, err error) error {
 	return err
 }
 
-// pinnedGCPercent makes the load's collections rarer, for up to 3 GB of memory. With thousands of connections each
-// takes 0.2 s, in which full nodes get less than they could answer, and the cluster would be blamed for that.
+// pinnedGCPercent makes the load's collections rarer, for some 3 GB of memory in a freeze. With thousands of connections
+// each takes 0.2 s, in which full nodes get less than they could answer, and the cluster would be blamed for that.
 const pinnedGCPercent = 400
 
 // runLocal keeps the cluster's files if they may explain a wrong answer.
