@@ -23,7 +23,7 @@ Each figure is the seconds from the thaw to the last proposal that took over 2 s
 | a quiet machine, side by side | 6.1, 5.3, 6.4, 6.4, 6.7, 5.8 | 6.1, 5.6, 5.3, 6.3, 5.6, 5.5 |
 | a quiet machine, in turn, two at once | 6.2, 6.6, 6.0, 5.3, 5.8, 5.5 | 6.0, 6.5, 6.1, 5.5, 5.9, 6.2 |
 | twelve cores of an overloaded machine, in turn | **7.4 (915)**, 6.1, 5.5, 6.0 | **8.2 (4,918)**, 6.0, 5.8, 4.3 |
-| there, at other times | none late, 5.0, 5.1, 5.1 | **7.3 (494)** under two profilers, 3.7 |
+| there, at other times | none late, 5.0, 5.1, 5.1 | **7.3 (494)** under two profilers, 3.7, 4.2 |
 | there, in HTTP/2 | | 4.3 |
 | there, `surge` in HTTP/2: late proposals | **66,068** | 0, 0, 0 |
 
