@@ -31,7 +31,7 @@ The HTTP layer and the Go client were being rewritten, and are left out.
 | forwarding's ids, hedges | a late reply answers another request | Ids count up from a random 64-bit start in each process, and end with their call. Every attempt of a call has the one key. |
 | waiting reads | "undecided" from a poll that began earlier | A poll ends a wait only with a decision, a conflict or a refusal. "Undecided" is the waiter's own read. |
 | members: polls, surveys, gossip | a seat has two holders | Only decided maps spread. The timers choose when the next is proposed. |
-| reclaiming a seat's old records, after a 15 s test of "full copy" | the last copy goes | No replica runs on them, and the header says "behind" in the same commit. They are a last resort, and no quorum counts them. |
+| reclaiming a seat's old records, once every holder has made a full copy since it was asked | the last copy goes | No replica runs on them, and the header says "behind" in the same commit. They are a last resort, and no quorum counts them. |
 | export: asking spare replicas after 250 ms, page sizes, `--resume` | a gap | A page needs a majority whatever the timer does, and ends where its shortest excerpt does. |
 
 To see whether the tests guard these arguments, we broke nine of them, one at a time: in the cache, the filter, the pins

@@ -51,6 +51,7 @@ type copying struct {
 	brought  int       // the entries of this fetch so far
 	notUntil time.Time // the next fetch waits for the last to be flushed, and so to show in a summary
 	race     race
+	dropped  time.Time // when a vote or a decision was last dropped, because the disk was behind
 	// terms is the sum of the seats' terms, and handedOver when that last changed.
 	terms      uint64
 	handedOver time.Time
@@ -63,6 +64,9 @@ type source struct {
 	due    time.Time
 	misses int // probes that found a difference, since the last end
 	synced syncTimes
+	// unanswered is when the oldest pull was sent that may still be answered. A page shows the seat as of no earlier.
+	unanswered time.Time
+	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
 
 	heard    time.Time
 	joined   bool
@@ -296,6 +300,9 @@ func (g *group) pull(seat paxos.Seat, now time.Time) {
 		return
 	}
 	s.asked, s.after = now, g.replica.Header().Cursors[seat]
+	if s.unanswered.IsZero() || g.brokeSince(seat, s.unanswered) {
+		s.unanswered = now
+	}
 	g.replica.Pull(seat, c.fetching != s)
 }
 
@@ -329,6 +336,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	// The answer to an earlier pull must not lead to another, or two pulls would be out from then on.
 	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
+	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
 	g.replica.Receive(m)
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
@@ -361,9 +369,21 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if !voted && s.voting() {
 		g.solicitAgain() // it has dropped what it was asked until now
 	}
+	if !s.voting() || store.Lagging(m.Page.Next) {
+		s.behind = now
+	}
+	synced := m.Page.End && merges && s.voting() && !s.unanswered.IsZero() && !g.brokeSince(m.Seat, s.unanswered)
+	if synced {
+		s.synced.reached = s.unanswered
+	}
+	if !earlier {
+		s.unanswered = time.Time{}
+	}
 	switch {
 	case m.Page.End:
-		g.reachedEnd(s, now)
+		if g.reachedEnd(s, now); !synced || s.synced.reached.Before(c.handedOver) {
+			s.due = now.Add(2 * reprobeDelay)
+		}
 	case earlier:
 	case c.fetching != s:
 		s.due = now.Add(reprobeDelay << min(s.misses, maxReprobeDoublings))
@@ -384,7 +404,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 // reachedEnd notes that a seat holds nothing more to copy.
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.synced.reached, s.due = 0, now, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}
@@ -400,13 +420,13 @@ func (g *group) reachedEnd(s *source, now time.Time) {
 }
 
 // The rest of this file tracks whether a voting replica is a full copy: whether it has every decision of its
-// group. No answer to a client depends on that. The status shows it, and a seat's former holder waits for it
-// before it discards its records.
+// group. No answer to a client depends on that. The status shows an estimate (isFullCopy). A node that is about to
+// delete records asks for more: a copy that began after it first asked (copiedSince).
 
 // syncLasts is how long a replica counts as a full copy after it has copied another to its end.
 const syncLasts = 3 * probeInterval
 
-// syncTimes says when this replica last reached the end of a seat's records: in memory, and as far as is known to
+// syncTimes says as of when this replica holds all of a voter's records: in memory, and as far as is known to
 // be flushed. Both are zero if it has missed much since.
 type syncTimes struct{ reached, flushed time.Time }
 
@@ -420,9 +440,22 @@ func (g *group) syncedWith(seat paxos.Seat) time.Time {
 	return g.copying.seats[seat].synced.flushed
 }
 
-// isFullCopy reports whether the disk has recently been in sync with enough voters to make a majority with this
-// replica. Every decision has a vote on some member of a majority, so the disk then has them all.
-func (g *group) isFullCopy(now time.Time) bool { return g.syncedSince(now.Add(-syncLasts)) }
+// isFullCopy reports whether the disk has recently been in sync with a majority, and is not known to have missed
+// anything since.
+func (g *group) isFullCopy(now time.Time) bool {
+	return g.syncedWithMajority(func(seat paxos.Seat, at time.Time) bool {
+		return now.Sub(at) < syncLasts && !g.brokeSince(seat, at) && !g.missedSince(at)
+	})
+}
+
+// copiedSince reports whether the disk has every decision that was made before a moment.
+func (g *group) copiedSince(moment time.Time) bool {
+	if !g.enter() {
+		return false
+	}
+	defer g.mu.Unlock()
+	return g.syncedWithMajority(func(_ paxos.Seat, at time.Time) bool { return at.After(moment) })
+}
 
 // noteHandOver has every seat compared anew once one has changed hands.
 func (g *group) noteHandOver(epoch *replica.Epoch, now time.Time) {
@@ -450,12 +483,37 @@ func (g *group) lacksLeaversDecisions(layout *topology.Map) bool {
 	return false
 }
 
+// syncedSince counts a pull that was sent at that very moment too.
 func (g *group) syncedSince(since time.Time) bool {
+	return g.syncedWithMajority(func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(since) })
+}
+
+// syncedWithMajority reports whether the syncs that count are with enough voters to make a majority with this
+// replica. Every decision has a vote on some member of a majority, so the disk then has all that are older.
+func (g *group) syncedWithMajority(counts func(seat paxos.Seat, at time.Time) bool) bool {
 	header, count := g.replica.Header(), 1
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if seat != header.Seat && g.copying.seats[seat].voting() && g.syncedWith(seat).After(since) {
+		if seat != header.Seat && g.copying.seats[seat].voting() && counts(seat, g.syncedWith(seat)) {
 			count++
 		}
 	}
 	return count >= paxos.Majority(header.Epoch.Size())
+}
+
+// missedSince reports whether decisions that were sent to this replica after a moment may be missing from its disk:
+// it has dropped some, or a seat is back after a break and has yet to be compared. One such seat is enough, since a
+// node that wakes from a freeze finds its links broken one by one.
+func (g *group) missedSince(moment time.Time) bool {
+	header := g.replica.Header()
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		back := seat != header.Seat && g.brokeSince(seat, moment) && g.node.up(g.replica.Holder(seat))
+		if back && g.brokeSince(seat, g.syncedWith(seat)) && g.brokeSince(seat, g.copying.seats[seat].behind) {
+			return true
+		}
+	}
+	return g.copying.dropped.After(moment)
+}
+
+func (g *group) brokeSince(seat paxos.Seat, moment time.Time) bool {
+	return g.node.links.BrokeWithin(g.replica.Holder(seat), time.Since(moment))
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -116,4 +117,92 @@ func TestASeatIsUnreachableOnlyOnceItsLinkHasStayedDown(t *testing.T) {
 			t.Errorf("%s: the unreachable seats are %05b", c.name, got)
 		}
 	}
+}
+
+// syncStory is a replica on a simulated clock that has just been compared with both other seats.
+type syncStory struct {
+	*group
+	b, c  paxos.Seat
+	broke map[uint32]time.Time
+}
+
+func tellSyncStory(t *testing.T, story func(*syncStory)) {
+	synctest.Test(t, func(t *testing.T) {
+		g := loneReplica(t, vfs.NewMem())
+		own := g.replica.Header().Seat
+		s := &syncStory{g, (own + 1) % 3, (own + 2) % 3, map[uint32]time.Time{}}
+		g.fakeLinks().up = func(uint32) bool { return true }
+		g.fakeLinks().brokeWithin = func(id uint32, while time.Duration) bool { return time.Since(s.broke[id]) < while }
+		s.compare(s.b)
+		s.compare(s.c)
+		if !s.full() {
+			t.Fatal("it is no full copy to begin with")
+		}
+		story(s)
+	})
+}
+
+func (s *syncStory) full() bool { return s.isFullCopy(time.Now()) }
+
+func (s *syncStory) probe(seat paxos.Seat) {
+	s.pull(seat, time.Now())
+	s.replica.Effects() // nobody is there to send it to
+	time.Sleep(time.Millisecond)
+}
+
+func (s *syncStory) hearEnd(seat paxos.Seat, standing replica.Standing) {
+	end := &replica.PullReply{Changes: replica.Changes{End: true}, Joined: true, Standing: standing}
+	s.takePage(s.node.outbox.Begin(), &replica.Message{Kind: replica.Page, Seat: seat, Epoch: s.replica.Header().Epoch, Page: end})
+	time.Sleep(time.Millisecond)
+}
+
+func (s *syncStory) compare(seat paxos.Seat) {
+	s.probe(seat)
+	s.hearEnd(seat, replica.Current)
+}
+
+func (s *syncStory) reconnect(seat paxos.Seat) {
+	s.broke[s.replica.Holder(seat)] = time.Now()
+	time.Sleep(time.Millisecond)
+}
+
+func TestAReplicaThatWakesIsNoFullCopyFromItsFirstNewLinkOn(t *testing.T) {
+	tellSyncStory(t, func(s *syncStory) {
+		if s.reconnect(s.b); s.full() {
+			t.Error("it is a full copy, though a link has broken between two ticks")
+		}
+		if s.compare(s.b); !s.full() {
+			t.Error("it is no full copy after it has been compared again")
+		}
+	})
+}
+
+func TestAPageThatWaitedThroughAFreezeMakesNoFullCopy(t *testing.T) {
+	tellSyncStory(t, func(s *syncStory) {
+		s.probe(s.b)
+		time.Sleep(syncLasts)
+		if s.hearEnd(s.b, replica.Current); s.full() {
+			t.Error("an old page counts as new")
+		}
+	})
+}
+
+func TestACopyOfASeatThatWasBehindDoesNotCountOnceItVotes(t *testing.T) {
+	tellSyncStory(t, func(s *syncStory) {
+		time.Sleep(syncLasts)
+		s.probe(s.b)
+		s.hearEnd(s.b, replica.Behind)
+		if s.copying.seats[s.b].standing = replica.Current; s.full() {
+			t.Error("a copy of an empty disk counts")
+		}
+	})
+}
+
+func TestAReplicaThatDropsADecisionIsNoFullCopy(t *testing.T) {
+	tellSyncStory(t, func(s *syncStory) {
+		s.host.flusher.full.Store(true)
+		if s.admit(replica.Decided, 100) || s.full() {
+			t.Error("it is a full copy, though its disk had no room for a decision")
+		}
+	})
 }

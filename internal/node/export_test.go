@@ -123,3 +123,8 @@ func (n *Node) ActsOnADifference() (probes, fetches, known bool) {
 	g.beginFetch(now)
 	return probes, c.fetching != nil, true
 }
+
+// FullCopies returns the groups that each of some nodes has in full, as this one is told before it deletes records.
+func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
+	return n.fullCopies(n.ctx, n.Map(), nodes)
+}

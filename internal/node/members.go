@@ -261,23 +261,46 @@ func (n *Node) answering(ctx context.Context, nodes []uint32) []uint32 {
 	return slices.Collect(maps.Keys(n.survey(ctx, nodes...)))
 }
 
-// answerCopies tells the version of the map, and the groups of which this node has a full copy.
-func (n *Node) answerCopies([]byte) ([]byte, error) {
-	layout := n.Map()
+// inquiry is a node's question about copies. It repeats the same one for as long as it has the same records to delete.
+type inquiry struct {
+	question string
+	first    time.Time // when it first came
+}
+
+// firstAsked returns when a question about copies first came. Version 0.1.0 sends an empty one, which is always old.
+func (n *Node) firstAsked(question []byte) time.Time {
+	if len(question) == 0 {
+		return time.Time{}
+	}
+	r := wire.NewReader(question)
+	asker := r.Uint32()
+	if known, ok := n.inquiries.Load(asker); ok && known.(inquiry).question == string(question) {
+		return known.(inquiry).first
+	}
+	now := time.Now()
+	n.inquiries.Store(asker, inquiry{string(question), now})
+	return now
+}
+
+// answerCopies tells the version of the map, and the groups of which this node has made a full copy since it was first asked.
+func (n *Node) answerCopies(question []byte) ([]byte, error) {
+	layout, asked := n.Map(), n.firstAsked(question)
 	b := wire.AppendUint(nil, uint64(layout.Version))
 	for _, s := range n.replicas.Status().Replicas {
-		if s.State == Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term {
+		if s.State == Voting && !s.Repairing && s.Term == layout.Groups[s.Group][s.Seat].Term && n.replicas.group(s.Group).copiedSince(asked) {
 			b = wire.AppendUint(b, uint64(s.Group))
 		}
 	}
 	return b, nil
 }
 
-// fullCopies returns those groups for each of the nodes that answers by the same map.
+// fullCopies returns those groups for each of the nodes that answers by the same map. The question changes with
+// the map, which makes records spare, and with the damaged files.
 func (n *Node) fullCopies(ctx context.Context, layout *topology.Map, nodes []uint32) map[uint32][]uint32 {
+	question := wire.AppendWord(wire.AppendUint(wire.AppendUint(nil, uint64(n.id)), uint64(layout.Version)), n.damage.id.Load())
 	n.announce(nodes...)
 	full := map[uint32][]uint32{}
-	for id, answer := range n.rpc.AskAll(ctx, nodes, topicCopies) {
+	for id, answer := range n.rpc.askAll(ctx, nodes, topicCopies, question) {
 		r := wire.NewReader(answer)
 		version, groups := r.Uint32(), []uint32(nil)
 		for r.Len() > 0 {

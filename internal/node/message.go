@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -135,6 +136,9 @@ func (g *group) admit(kind replica.Kind, size int) bool {
 	switch kind {
 	case replica.Prepare, replica.Accept, replica.Decided, replica.Page:
 		if g.host.flusher.stalled() {
+			if kind == replica.Accept || kind == replica.Decided {
+				g.copying.dropped = time.Now()
+			}
 			return false
 		}
 		g.host.flusher.charge(size)

@@ -84,6 +84,8 @@ type Node struct {
 	outbox        *Outbox
 	replicas      *Replicas
 	abstentions   abstentions
+	inquiries     sync.Map // the latest inquiry, by node
+	damage        damage
 
 	keeping          sync.Mutex // held by keepLinks
 	watchesStrangers atomic.Bool

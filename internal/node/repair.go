@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -338,11 +339,21 @@ func (h *host) makeRoomIfFull(ctx context.Context) {
 	}
 }
 
+// damage is the damaged files that removeDamagedFiles last found, and a random name for that set.
+type damage struct {
+	paths []string
+	id    atomic.Uint64
+}
+
 // removeDamagedFiles removes the files that were set aside, if they hold the last copy of nothing: in every group,
 // the other nodes that vote and have a full copy are a majority. That includes the groups in which this node has no
 // seat, since it may have had one.
 func (n *Node) removeDamagedFiles(ctx context.Context) {
 	paths, err := store.DamagedFiles(n.storeOptions())
+	if found := slices.Sorted(slices.Values(paths)); err == nil && !slices.Equal(found, n.damage.paths) {
+		n.damage.paths = found
+		n.damage.id.Store(rand.Uint64())
+	}
 	if err != nil || len(paths) == 0 {
 		return
 	}
@@ -359,6 +370,7 @@ func (n *Node) removeDamagedFiles(ctx context.Context) {
 			return
 		}
 	}
+	n.damage.paths = nil // later files may get the same names
 	for _, path := range paths {
 		err = errors.Join(err, cmp.Or(n.cfg.FS, vfs.Default).Remove(path))
 	}

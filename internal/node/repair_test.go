@@ -3,6 +3,7 @@ package node_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
@@ -75,4 +76,22 @@ func TestRepairWaitsWhileABusyNodeClearsTheBacklogOfAnOutage(t *testing.T) {
 	repairs(false)
 	release()
 	repairs(true)
+}
+
+func TestNoCopyFromBeforeANodeAskedLetsItDeleteRecords(t *testing.T) {
+	onWires(t, 3, 1, func(t *testing.T, w *wired) {
+		w.decide(0, "s", 10)
+		time.Sleep(10 * time.Second)
+		if s, _ := w.members[1].Replicas().StatusOf(0); s.Repairing {
+			t.Fatalf("%+v", s)
+		}
+		other := w.layout.Nodes[1].ID
+		if len(w.members[0].FullCopies(other)[other]) > 0 {
+			t.Error("a copy counts that was made before the question")
+		}
+		time.Sleep(10 * time.Second)
+		if len(w.members[0].FullCopies(other)[other]) == 0 {
+			t.Error("no copy counts that was made after it")
+		}
+	})
 }

@@ -87,13 +87,17 @@ func rpcRequest(out *OutputBatch, id uint64, topic string, question []byte) []by
 
 // AskAll asks many nodes about a topic, and returns the answers that came.
 func (rpc *RPC) AskAll(ctx context.Context, nodes []uint32, topic string) map[uint32][]byte {
+	return rpc.askAll(ctx, nodes, topic, nil)
+}
+
+func (rpc *RPC) askAll(ctx context.Context, nodes []uint32, topic string, question []byte) map[uint32][]byte {
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	answers, places := map[uint32][]byte{}, make(chan struct{}, maxAsked)
 	for _, id := range nodes {
 		places <- struct{}{}
 		asking.Go(func() {
-			answer, err := rpc.ask(ctx, id, topic, nil)
+			answer, err := rpc.ask(ctx, id, topic, question)
 			<-places
 			if err == nil {
 				mu.Lock()
