@@ -209,6 +209,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A left-over cluster's map chose it for a client](bug-left-over-map-chose-the-cluster.md)
 - [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
 - [An import exited 0, and the cluster had none of it](bug-import-went-nowhere.md)
+- [A batch ignored its `Idempotency-Key`](bug-batch-ignored-its-key.md)
 - [An imported time that looked like a mark broke every export](bug-imported-mark-broke-exports.md)
 - [An import doubled an identity, and a winner's retry lost](bug-import-doubled-an-identity.md)
 - [A web server's page passed for a decision](bug-foreign-200.md)

@@ -37,8 +37,9 @@ var (
 	// The decoder's own error would quote the body, and so perhaps a value.
 	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
-	errNoValue   = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
-	errNotBase64 = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
+	errKeyOfBatch = BadKey.Because(`Idempotency-Key is no key for a batch's proposals, whose retries would lose; give each its own "key". Nothing was proposed`)
+	errNoValue    = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errNotBase64  = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
 		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
 )
 
@@ -119,6 +120,9 @@ func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCa
 	for i, call := range batch.Calls {
 		if calls[i] = call.decode(inBase64); calls[i].Problem == errNotBase64 {
 			return nil, errNotBase64 // refuse the whole batch: its other calls may hold plain text that happens to be valid base64
+		}
+		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && req.Proposal.Key == "" && r.Header["Idempotency-Key"] != nil {
+			return nil, errKeyOfBatch
 		}
 	}
 	return calls, nil

@@ -110,6 +110,17 @@ func TestABatchTakesTextAsText(t *testing.T) {
 	})
 }
 
+func TestABatchIsRefusedIfItsOnlyKeyIsAHeader(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, ask asker) {
+		for _, path := range []string{"/v1/batch", "/v2/batch"} {
+			ask("POST", path, `{"calls": [{"propose": {"slot": "free", "value_base64": "/w=="}}]}`, "Idempotency-Key: k").isProblem(400, "bad-key")
+			ask("POST", path, `{"calls": [{"propose": {"slot": "keyed", "value_base64": "/w==", "key_base64": "/w=="}}, {"read": {"slot": "free"}}]}`,
+				"Idempotency-Key: k").has(`"won":true`)
+		}
+		ask("GET", "/v1/slots/free", "").isProblem(404, "undecided")
+	})
+}
+
 func TestTheBatchInBase64RefusesText(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
