@@ -17,6 +17,7 @@ import (
 type layout struct {
 	*topology.Map
 	holders [][]*link
+	formers [][]*link // see [topology.Map.Formers]
 }
 
 // replicas appends the links to the slot's replicas, the best first. All clients in a
@@ -35,7 +36,15 @@ func (call *call) replicas(links []*link) []*link {
 	return links
 }
 
-// choose returns the first of the slot's replicas, and then of the endpoints, that is healthy and
+// formers returns the links to the nodes that may still vote in the slot's group, though their seats are others'.
+func (call *call) formers() []*link {
+	if m := call.client.layout; m != nil && m.formers != nil {
+		return m.formers[m.Locate(call.request.Slot).Group]
+	}
+	return nil
+}
+
+// choose returns the first of the slot's replicas, then of the endpoints, and then of its former holders, that is healthy and
 // has not had the call. Failing that it returns a suspect, then a link that is being opened for
 // the first time, and then nil. It also starts the dials and probes that are due on the way.
 //
@@ -47,10 +56,10 @@ func (call *call) choose(avoid func(*link) bool) (_ *link, direct bool) {
 	}
 	var suspect, opening *link
 	var detour, sick, dialled bool
-	for part, links := range [...][]*link{replicas, call.client.endpoints} {
+	for part, links := range [...][]*link{replicas, call.client.endpoints, call.formers()} {
 		isEndpoint := part > 0
 		for _, l := range links {
-			if isEndpoint && !dialled {
+			if isEndpoint && !dialled || part == 2 {
 				dialled = l.want(slot, true)
 			}
 			tried, spent := call.history(l)
@@ -168,6 +177,13 @@ func (c *Client) adopt(m *topology.Map) {
 		for _, seat := range seats {
 			node, _ := m.Node(seat.Node)
 			c.layout.holders[group] = append(c.layout.holders[group], c.linkTo(node.Address))
+		}
+		for _, id := range m.Formers(uint32(group)) {
+			if c.layout.formers == nil {
+				c.layout.formers = make([][]*link, len(m.Groups))
+			}
+			node, _ := m.Node(id)
+			c.layout.formers[group] = append(c.layout.formers[group], c.linkTo(node.Address))
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/client"
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 )
 
 func TestOneEndpointLeadsToEveryHome(t *testing.T) {
@@ -33,6 +35,43 @@ func TestTheClientFindsANodeThatJoinsLater(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.settle(t, cl, c.nodes[3])
+}
+
+func TestOldHoldersServeAClientThatListsNoneOfThem(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3)
+	for i, old := range c.nodes[1:] {
+		old.stop() // a change may overlap another only to replace a node that is down
+		err := eventually(func() error {
+			change := fmt.Sprintf(`{"add": "new%d=127.0.0.1:%d", "remove": %q}`, i, 1+2*i, old.config.Node.Name)
+			if _, err := c.nodes[0].call("POST", "/v1/members", change); err != nil {
+				return err
+			}
+			file, _ := c.nodes[0].call("GET", "/v1/cluster", "")
+			if m, err := topology.Parse(file); err != nil || int(m.Version) <= i {
+				return fmt.Errorf("the map has not changed: %v", err)
+			}
+			return nil
+		})
+		old.start()
+		if err := errors.Join(err, eventually(c.ready)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	cl := connect(t, c.endpoints()[:1])
+	mustWin(t, cl, freshSlot())
+	if err := eventually(func() error {
+		if !cl.HasMap() {
+			return errors.New("the client has no map")
+		}
+		return nil
+	}); err != nil {
+		t.Fatal(err)
+	}
+	c.nodes[0].close()
+	for range 20 {
+		mustWin(t, cl, freshSlot())
+	}
 }
 
 func TestEndpointsServeWhenTheMapsAddressesAreOutOfReach(t *testing.T) {

@@ -7,7 +7,8 @@
 **Cause.** A node that had not answered counted as having no vote to lose.
 
 **Fix.** Only a node's own answer shows that. For a silent one the command waits until a majority is seen without it.
+A tester of that fix found that a silent removed newcomer was in no group at all, for `--can-stop` too. It now counts wherever a seat is changing hands.
 
-**Tests.** `TestWaitToStopWaitsForANodeThatIsOutOfTheAskedNodesReach`.
+**Tests.** `TestWaitToStopWaitsForANodeThatIsOutOfTheAskedNodesReach`, `TestASilentRemovedNewcomerMayStopOnlyIfAMajorityIsSeenWithoutIt`.
 
 **Cost.** It also waits for a node that really is down, while one of that node's groups is stopped.

@@ -292,6 +292,12 @@ func (a assessment) group(layout *topology.Map, id uint32) Group {
 		left := min(g.Voters, slices.Max(slices.Delete(slices.Clone(inReach), i, i+1)))
 		a.credit(a.nodes[holder], &g, g.Replicas[i], left)
 	}
+	// Only its own report shows whether a removed newcomer has a replica. One that is silent may be voting.
+	for _, former := range layout.Formers(id) {
+		if _, answered := a.reports[former]; !answered && !slices.Contains(holders, former) {
+			a.nodes[former].weigh(a.health(g.Voters - g.aboutToPause(-1)))
+		}
+	}
 	return g
 }
 
@@ -368,7 +374,12 @@ func (a assessment) credit(n *Node, g *Group, r Replica, voters int) {
 		fullest := slices.MaxFunc(g.Replicas, func(a, b Replica) int { return cmp.Compare(a.Records, b.Records) })
 		n.State, n.Missing = CatchingUp, n.Missing+fullest.Records-r.Records
 	}
-	switch a.health(without) {
+	n.weigh(a.health(without))
+}
+
+// weigh adds the health that one of its groups would have without the node.
+func (n *Node) weigh(without Health) {
+	switch without {
 	case Stopped:
 		n.CanStop = false
 		n.WouldStop++

@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 
@@ -166,4 +167,22 @@ func TestAnOldHolderCannotStopWhileItsGroupWaitsForItsDisk(t *testing.T) {
 	expect(t, c, admin.Fragile, "n1 n2")
 	c.Edit(2, func(s *node.ReplicaStatus) { s.State = node.Unknown })
 	expect(t, c, admin.Stopped, "n1 n2 n3 n4")
+}
+
+func TestASilentRemovedNewcomerMayStopOnlyIfAMajorityIsSeenWithoutIt(t *testing.T) {
+	c := admintest.New(t, 3, 2)
+	layout := *c.Map
+	layout.Nodes = append(slices.Clone(layout.Nodes), topology.Node{ID: 4, Name: "removed", Leaving: true}, topology.Node{ID: 5, Name: "next"})
+	for _, seats := range layout.Groups {
+		i := slices.IndexFunc(seats, func(s topology.Seat) bool { return s.Node == 3 })
+		seats[i] = topology.Seat{Node: 5, Term: 2, From: 3}
+	}
+	c.Map = &layout
+	for _, silent := range []uint32{3, 2} {
+		delete(c.Reports, silent)
+		view := c.Overview()
+		if n, _ := view.Node("removed"); n.CanStop != (silent == 3) {
+			t.Errorf("with %d nodes in reach: %s", len(c.Reports), n.Advice())
+		}
+	}
 }

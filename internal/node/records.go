@@ -30,15 +30,16 @@ func newRecordReader(node *Node) *RecordReader {
 	return rd
 }
 
-// holders returns the nodes that hold a group's seats or are handing one over.
+// holders returns the nodes that hold a group's seats, are handing one over, or may have claimed one before they were removed.
 func (rd *RecordReader) holders(group uint32) (ids []uint32) {
-	for _, seat := range rd.node.Map().Groups[group] {
+	layout := rd.node.Map()
+	for _, seat := range layout.Groups[group] {
 		ids = append(ids, seat.Node)
 		if seat.Moving() {
 			ids = append(ids, seat.From)
 		}
 	}
-	return ids
+	return append(ids, slices.DeleteFunc(layout.Formers(group), func(id uint32) bool { return slices.Contains(ids, id) })...)
 }
 
 func (rd *RecordReader) nameOf(id uint32) string {
@@ -73,16 +74,17 @@ type Holding struct {
 	Err    error // why State and Record are not known
 }
 
-// Inspect asks each of a slot's replicas what it holds. It changes nothing, so
+// Inspect asks each node that the map seats in a slot's group what it holds. It changes nothing, so
 // unlike a read it does not finish a round whose proposer has gone.
 func (rd *RecordReader) Inspect(ctx context.Context, slot string) []Holding {
 	group := rd.node.Map().Locate(slot).Group
 	var holdings []Holding
 	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
-		h := Holding{Node: rd.nameOf(got.from)}
-		h.Seat, _ = rd.node.Map().SeatOf(group, got.from)
-		h.State, h.Record, h.Err = decodeHolding(got.body, got.err)
-		holdings = append(holdings, h)
+		if seat, seated := rd.node.Map().SeatOf(group, got.from); seated {
+			h := Holding{Node: rd.nameOf(got.from), Seat: seat}
+			h.State, h.Record, h.Err = decodeHolding(got.body, got.err)
+			holdings = append(holdings, h)
+		}
 	}
 	return holdings
 }
@@ -139,9 +141,9 @@ func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after strin
 // conflict: one that then misses the settlement refuses the slot, and does not give a withdrawn decision.
 func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos.Proposal) bool) (unconfirmed []string, err error) {
 	var record paxos.Record
-	for _, h := range rd.Inspect(ctx, slot) {
-		if h.Err == nil {
-			record = record.Merge(h.Record)
+	for _, got := range rd.askHolders(ctx, rd.node.Map().Locate(slot).Group, topicRecord, []byte(slot)) {
+		if _, held, err := decodeHolding(got.body, got.err); err == nil {
+			record = record.Merge(held)
 		}
 	}
 	decisions := record.Decisions()
@@ -152,7 +154,7 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 	if record.Conflicted() {
 		if _, unaware := rd.tellHolders(ctx, slot, record); len(unaware) > 0 {
 			return unaware, fmt.Errorf("%s did not confirm the conflict, and could go on giving a withdrawn decision; "+
-				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it", strings.Join(unaware, ", "))
+				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it; for one that is being removed, let the change end", strings.Join(unaware, ", "))
 		}
 	}
 	// A settlement that is made already is sent again, so the call is safe to repeat.
@@ -175,10 +177,10 @@ func (rd *RecordReader) tellHolders(ctx context.Context, slot string, record pax
 	layout := rd.node.Map()
 	group := layout.Locate(slot).Group
 	for _, got := range rd.askHolders(ctx, group, topicSettle, record.Append(wire.AppendString(nil, slot))) {
-		if seat, seated := layout.SeatOf(group, got.from); got.err == nil && seated {
-			confirmed = confirmed.With(seat)
-		} else {
+		if seat, seated := layout.SeatOf(group, got.from); got.err != nil {
 			unconfirmed = append(unconfirmed, rd.nameOf(got.from))
+		} else if seated {
+			confirmed = confirmed.With(seat)
 		}
 	}
 	return confirmed, unconfirmed

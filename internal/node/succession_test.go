@@ -55,6 +55,31 @@ func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
 	}
 }
 
+func TestARemovedNewcomerThatVotesIsListedFromAndToldOfAConflict(t *testing.T) {
+	c := stopAfterTheClaim(t)
+	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
+	c.stop(1)
+	c.plant(1, map[string]paxos.Record{"twice": paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "a", Value: "a"}}.
+		Merge(paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "b", Value: "b"}})})
+	c.start(1)
+	c.ready(1)
+	if unaware, err := c.members[1].Records().Settle(t.Context(), "twice", func(p paxos.Proposal) bool { return p.Value == "a" }); err == nil || !slices.Contains(unaware, "n3") {
+		t.Errorf("a settlement does not wait for the removed newcomer: %v, %v", unaware, err)
+	}
+	c.start(3)
+	c.hasMap(2, 3)
+	c.eventually(func() error {
+		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != node.Voting {
+			return errors.New("the removed newcomer does not vote")
+		}
+		return nil
+	})
+	c.stop(1)
+	if got := c.list(2, "s"); len(got) != 20 {
+		t.Errorf("%d of 20 decisions are listed", len(got))
+	}
+}
+
 func TestARebootNeedsNoOperatorThoughANewcomerWasRemovedAfterItsClaim(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
