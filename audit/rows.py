@@ -55,7 +55,7 @@ ROWS = {
     30: "peak-kill.all, peak-two-down.all, freeze-one-8s.all",
     31: "peak-cut-off.all, minority, (cuts that are long or partial)",
     32: "frozen-majority:majority up, frozen-majority.http2:majority up, frozen-majority.go:majority up, three-return:majority up, far-outage:majority up, "
-        "freeze-three-8s.all:majority up, freeze-three-20s.all:majority up, Known:ACrowdWaits, Known:CallersInHTTP2",
+        "freeze-three-8s.all:majority up, freeze-three-20s.all:majority up, Known:ACrowdWaits, Known:CallersInHTTP2, Known:TheBacklogOfALongFreeze",
     33: "hung-reads.all, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHang, TestANodeWhoseLogIsBlocked, Known:ADiscardNeedsRoom",
     34: "far-slow-disks.all:majority up",
     35: "TestANodeWhoseFlushFails, TestNoFailedReadCostsASoundStore, TestNoSingleFailedWrite",

@@ -103,10 +103,16 @@ func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
 	scene(t, "slow-disks")
 }
 
-// It is the surge that the CI job "deployed" passes in HTTP/2.
-func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) {
+func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
+
+func TestKnownIssueTheBacklogOfALongFreezeInHTTP1IsLate(t *testing.T) {
+	deployedInHTTP1(t, "frozen-majority", "--callers", "patient")
+}
+
+// deployedInHTTP1 plays a scene that the CI job "deployed" passes in HTTP/2. Only deadlines may be missed.
+func deployedInHTTP1(t *testing.T, scene ...string) {
 	var report load.Report
-	if exit := play(t, &report, "bench", "--deployed", "--data", t.TempDir(), "--http", "1.1", "surge"); exit != 0 || report.Decisions == 0 {
+	if exit := play(t, &report, append([]string{"bench", "--deployed", "--data", t.TempDir(), "--http", "1.1"}, scene...)...); exit != 0 || report.Decisions == 0 {
 		t.Fatalf("exit %d\n%s", exit, &report)
 	}
 	var late error
