@@ -148,6 +148,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Closing a Python client in a signal handler hung](bug-python-close-in-signal-handler.md)
 - [A group that waited after reboots did not say why](bug-waiting-after-reboots.md)
 - [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
+- [A node with slow flushes never caught up under load](bug-slow-flushes-starved-a-catch-up.md)
 - [A node that woke from a freeze passed for a full copy](bug-frozen-node-passed-for-a-full-copy.md)
 - [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
 - [Calls were given up early, or ended late](bug-one-deadline.md)

@@ -266,8 +266,10 @@ func (g *group) beginFetch(now time.Time) {
 // to one that may have to be scanned. Last comes a seat that has lost its data and is itself catching up: it
 // differs in much, and has little to give. A voting replica does not fetch from such a seat at all, nor from one
 // that lags far behind. It waits for those to copy first. Among equals, it prefers one whose pages have not been late.
+//
+// Above all, a catch-up prefers a seat that it has yet to copy to its end. Under load the others soon differ again.
 func (g *group) bestSource(now time.Time) (best paxos.Seat, found bool) {
-	const follow, scan, filling, none = 0, 2, 4, 6
+	const follow, scan, filling, copied, none = 0, 2, 4, 6, 12
 	least := none
 	for seat, cursor := range g.replica.Header().Cursors {
 		s, cost := &g.copying.seats[seat], follow
@@ -281,6 +283,9 @@ func (g *group) bestSource(now time.Time) (best paxos.Seat, found bool) {
 		}
 		if cost < none && g.host.repair.slow(g.replica.Holder(paxos.Seat(seat)), now) {
 			cost++
+		}
+		if g.replica.CatchingUp() && !g.needs(paxos.Seat(seat)) {
+			cost += copied
 		}
 		if cost < least {
 			best, least = paxos.Seat(seat), cost

@@ -206,3 +206,20 @@ func TestAReplicaThatDropsADecisionIsNoFullCopy(t *testing.T) {
 		}
 	})
 }
+
+// Under load every seat always differs, so one that was preferred each time would keep the others from their end.
+func TestACatchUpFetchesFromTheSeatsThatItHasYetToCopy(t *testing.T) {
+	g := loneReplica(t, vfs.Default)
+	own := g.replica.Header().Seat
+	first, second := min((own+1)%3, (own+2)%3), max((own+1)%3, (own+2)%3)
+	voter := replica.PullReply{Joined: true, Standing: replica.Current}
+	if g.pageFrom(first, voter); g.needs(first) || !g.needs(second) {
+		t.Fatal("the catch-up has not copied just the first seat")
+	}
+	for _, seat := range []paxos.Seat{first, second} {
+		g.copying.seats[seat] = source{joined: true, standing: replica.Current, misses: 1}
+	}
+	if best, _ := g.bestSource(time.Now()); best != second {
+		t.Error("it fetches again from the seat that it has copied")
+	}
+}
