@@ -6,8 +6,9 @@
 
 **Cause.** Only `PUT` read the header.
 
-**Fix.** Such a batch is refused whole with `400`. The header is harmless if every proposal has its own key, and is then still allowed.
+**Fix.** The header is the key of each proposal that has none. A second such proposal for one slot gets `#1` after it, and so on. A first fix refused the batch.
+A tester found that nginx adds the header to every request, so that no batch without keys passed it.
 
-**Tests.** `TestABatchIsRefusedIfItsOnlyKeyIsAHeader`.
+**Tests.** `TestABatchLendsItsKeyToTheProposalsThatHaveNone`.
 
-**Cost.** A program that sent the header by habit, and no keys, must drop it or give keys.
+**Cost.** Two callers that send the same header and value are now both told that they won, as with `PUT`.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"strconv"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -37,9 +38,8 @@ var (
 	// The decoder's own error would quote the body, and so perhaps a value.
 	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
-	errKeyOfBatch = BadKey.Because(`Idempotency-Key is no key for a batch's proposals, whose retries would lose; give each its own "key". Nothing was proposed`)
-	errNoValue    = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
-	errNotBase64  = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
+	errNoValue   = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errNotBase64 = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
 		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
 )
 
@@ -121,11 +121,26 @@ func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCa
 		if calls[i] = call.decode(inBase64); calls[i].Problem == errNotBase64 {
 			return nil, errNotBase64 // refuse the whole batch: its other calls may hold plain text that happens to be valid base64
 		}
-		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && req.Proposal.Key == "" && r.Header["Idempotency-Key"] != nil {
-			return nil, errKeyOfBatch
+	}
+	key, p := keyOf(r)
+	if key != "" {
+		lendKey(calls, key)
+	}
+	return calls, p
+}
+
+// lendKey gives the batch's key to each proposal that has none. Further ones for the same slot get a number after it,
+// so that only one is told that it won, and the same one in a retry.
+func lendKey(calls []batchCall, key string) {
+	earlier := map[string]int{}
+	for i := range calls {
+		if req := &calls[i].Request; req.Propose && req.Proposal.Key == "" {
+			if req.Proposal.Key = key; earlier[req.Slot] > 0 {
+				req.Proposal.Key += "#" + strconv.Itoa(earlier[req.Slot])
+			}
+			earlier[req.Slot]++
 		}
 	}
-	return calls, nil
 }
 
 type jsonCall struct {

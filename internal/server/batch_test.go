@@ -110,14 +110,26 @@ func TestABatchTakesTextAsText(t *testing.T) {
 	})
 }
 
-func TestABatchIsRefusedIfItsOnlyKeyIsAHeader(t *testing.T) {
+func TestABatchLendsItsKeyToTheProposalsThatHaveNone(t *testing.T) {
 	inBothProtocols(t, func(t *testing.T, ask asker) {
-		for _, path := range []string{"/v1/batch", "/v2/batch"} {
-			ask("POST", path, `{"calls": [{"propose": {"slot": "free", "value_base64": "/w=="}}]}`, "Idempotency-Key: k").isProblem(400, "bad-key")
-			ask("POST", path, `{"calls": [{"propose": {"slot": "keyed", "value_base64": "/w==", "key_base64": "/w=="}}, {"read": {"slot": "free"}}]}`,
-				"Idempotency-Key: k").has(`"won":true`)
+		const one = `{"propose": {"slot": "one", "value": "v"}}, {"propose": {"slot": "keyed", "value": "v", "key": "own"}}`
+		const twice = `{"propose": {"slot": "twice", "value": "v"}}`
+		batch := func(calls string, headers ...string) answer {
+			return ask("POST", "/v2/batch", `{"calls": [`+calls+`]}`, headers...)
 		}
-		ask("GET", "/v1/slots/free", "").isProblem(404, "undecided")
+		both := func(won string) string {
+			return `{"results":[{"propose":{"value":"v","won":` + won + `}},{"propose":{"value":"v","won":true}}]}` + "\n"
+		}
+		batch(one, "Idempotency-Key: k").is(200, both("true"))
+		batch(one, "Idempotency-Key: k").is(200, both("true"))
+		batch(one, "Idempotency-Key: rival").is(200, both("false"))
+		ask("PUT", "/v1/slots/one", "v", "Idempotency-Key: k").is(201, "v")
+
+		first := batch(twice+","+twice, "Idempotency-Key: k")
+		if strings.Count(first.body, `"won":true`) != 1 {
+			t.Errorf("two proposals for one slot got %s", first.body)
+		}
+		batch(twice+","+twice, "Idempotency-Key: k").is(200, first.body)
 	})
 }
 

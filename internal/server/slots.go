@@ -201,16 +201,25 @@ func decodeTarget(req *node.Request, name, query string) *Problem {
 	return nil
 }
 
-func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *Problem {
-	keys, unless := r.Header["Idempotency-Key"], r.Header["If-None-Match"]
+func keyOf(r *http.Request) (string, *Problem) {
+	keys := r.Header["Idempotency-Key"]
 	if len(keys) > 1 {
-		return BadKey.Because("the request has several Idempotency-Key headers; send one")
+		return "", BadKey.Because("the request has several Idempotency-Key headers; send one")
 	}
+	return strings.Join(keys, ""), nil
+}
+
+func readProposal(req *node.Request, w http.ResponseWriter, r *http.Request) *Problem {
+	key, p := keyOf(r)
+	if p != nil {
+		return p
+	}
+	unless := r.Header["If-None-Match"]
 	if unless != nil && strings.Join(unless, ",") != "*" || r.Header["If-Match"] != nil {
 		return BadRequest.Because("a slot is written once, so the only condition is If-None-Match: *. Nothing was proposed")
 	}
 	value, p := readBody(w, r, topology.MaxValue, errValueTooLarge)
-	req.Proposal.Key, req.Proposal.Value = strings.Join(keys, ""), string(value)
+	req.Proposal.Key, req.Proposal.Value = key, string(value)
 	if isJSONString(r, value) {
 		return errQuoted
 	}
