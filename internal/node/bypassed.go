@@ -141,6 +141,7 @@ func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 	if m.From != w.source || m.Pull.After != w.after || w.asked.IsZero() {
 		return
 	}
+	g.replica.Receive(m) // for its epoch alone, which may show that a seat has passed on, even this replica's
 	g.replica.Salvage(m.Page.Entries)
 	g.host.flusher.backlog.Add(int64(len(m.Page.Entries)) * writeOverhead)
 	switch w.after = m.Page.Next; {
