@@ -9,6 +9,6 @@ The client answered no call.
 
 **Not fixed.** For a while, half of the list would do if it was a whole cluster and some other endpoint refused. That let a slow link lead a client to a wrong cluster, and was undone.
 [No safe rule serves this list](bug-left-over-map-chose-the-cluster.md), so it is a known issue. The call ends as unavailable, and says to pin the cluster or correct the list.
-The simulator's client lists machines that are not yet nodes, or no longer, so it is now pinned, as the documents advise.
+The simulator's client lists machines that are not yet nodes, or no longer, so it now makes its first call before the first fault.
 
 **Test.** `TestAPinnedClientIsServedThoughHalfOfItsListIsGone`, `TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone`.

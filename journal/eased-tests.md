@@ -52,6 +52,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 |---|---|---|
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bug-backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
+| | The simulator's Go client chooses its cluster before the first fault, where it could do so during one. | A new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. The client is still not pinned. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |

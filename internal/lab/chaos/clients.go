@@ -84,19 +84,19 @@ func (w winner) request() workload.Request {
 func (c *clients) setNodes(nodes []int) { c.inUse.Store(&nodes) }
 func (c *clients) asked() []int         { return *c.inUse.Load() }
 
-func newClients(endpoints []string, as access.Client, origin time.Time, options ...client.Option) (c *clients, err error) {
+func newClients(endpoints []string, as access.Client, origin time.Time) (c *clients, err error) {
 	c = &clients{history: history.New(origin), patience: httpPatience}
 	for _, addr := range endpoints {
 		node, http2 := load.NewHTTP(addr), load.NewStock(addr, as, true)
 		node.Client, node.Strict, http2.Strict = as, true, true
 		c.nodes, c.http2 = append(c.nodes, node), append(c.http2, http2)
 	}
-	c.goClient, err = newGoClient(endpoints, as, options...)
+	c.goClient, err = newGoClient(endpoints, as)
 	return c, err
 }
 
-func newGoClient(endpoints []string, as access.Client, options ...client.Option) (*client.Client, error) {
-	return client.New(endpoints, append(options, client.WithTLS(as.TLS), client.WithToken(as.Token))...)
+func newGoClient(endpoints []string, as access.Client) (*client.Client, error) {
+	return client.New(endpoints, client.WithTLS(as.TLS), client.WithToken(as.Token))
 }
 
 // startProxy runs the code of "verdict proxy" in this process, until ctx ends.

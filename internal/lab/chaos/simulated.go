@@ -21,11 +21,10 @@ type Record struct {
 	findings history.Findings
 }
 
-// NewRecord begins the record of a cluster in plain text that is up and well. The Go client is pinned to it,
-// since the endpoints include machines that are not yet its nodes, or no longer.
-func NewRecord(cluster topology.ClusterID, endpoints []string, healthy local.State) (*Record, error) {
+// NewRecord begins the record of a cluster in plain text that is up and well.
+func NewRecord(endpoints []string, healthy local.State) (*Record, error) {
 	origin := time.Now()
-	clients, err := newClients(endpoints, access.Client{}, origin, client.WithCluster(cluster.String()))
+	clients, err := newClients(endpoints, access.Client{}, origin)
 	now := func() time.Duration { return time.Since(origin) }
 	log := newStateLog(healthy, now)
 	log.soundOnly = true // the simulator's seeds are a gate, and impaired majorities are a known issue

@@ -15,6 +15,7 @@ import (
 	"context"
 	crypto "crypto/rand"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -25,6 +26,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/verdict-project/verdict/client"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
@@ -203,13 +205,17 @@ func (w *world) run() {
 	formed := w.awaitReady()
 	joining := []workload.Fault{{Do: "add", Nodes: workload.Nodes{Numbers: make([]int, spares)}}}
 	var err error
-	w.record, err = chaos.NewRecord(w.founding.Cluster, endpoints, local.Healthy(w.setup.Nodes, joining))
+	w.record, err = chaos.NewRecord(endpoints, local.Healthy(w.setup.Nodes, joining))
 	check(err)
 	if w.setup.Counter == syncedCounter {
 		w.record.ExpectSyncedCounters()
 	}
 	if !formed {
 		return
+	}
+	// The Go client is not pinned, and lists machines that are no nodes. To choose its cluster under faults is a known issue.
+	if _, err := w.record.GoClient().Read(context.Background(), "first call"); !errors.Is(err, client.ErrUndecided) {
+		check(fmt.Errorf("the Go client's first call, before any fault: %v", err))
 	}
 	w.origin = time.Now()
 	w.noteLinks(nil)
