@@ -32,6 +32,8 @@ const (
 	pullTimeout = time.Second
 	// slowLasts is how long a node is the last choice to fetch from, after a page of its was late.
 	slowLasts = time.Minute
+	// maxReturns is how often in a row a fetch goes back to a copy that was cut short, without getting a page there.
+	maxReturns = 2
 	// probeTimeout replaces pullTimeout for the probes of a replica that cannot vote. A node whose store is still
 	// opening drops them, and the group's majority may depend on this replica's catching up.
 	probeTimeout = pullTimeout / 5
@@ -64,6 +66,8 @@ type source struct {
 	due    time.Time
 	misses int // probes that found a difference, since the last end
 	synced syncTimes
+	// returns is above zero while a copy of it is under way, and worth going back to.
+	returns int
 	// unanswered is when the oldest pull was sent that may still be answered. A page shows the seat as of no earlier.
 	unanswered time.Time
 	behind     time.Time // when a page last showed that it does not vote, or lags far behind this replica
@@ -256,10 +260,36 @@ func (g *group) beginFetch(now time.Time) {
 	if found && g.replica.Voting() && g.node.majorityNeeds(g.id, queues) {
 		return // most of what it lacks is in those queues
 	}
+	for other := range paxos.Seat(len(c.seats)) {
+		if found && g.sparesScan(other, &c.seats[seat]) {
+			seat = other
+		}
+	}
 	if found && c.seats[seat].asked.IsZero() && repair.mayFetch(g.replica.CatchingUp()) && repair.beginFetch(g.replica.Voting()) {
 		c.fetching, c.brought = &c.seats[seat], 0
+		c.fetching.returns = max(0, c.fetching.returns-1)
 		g.pull(seat, now)
 	}
+}
+
+// sparesScan reports whether a seat differs whose copy was cut short, and is further on than a scan of the other would
+// be. Each seat has its own cursor, so a copy that stayed with whichever answered first after a break might never end.
+func (g *group) sparesScan(seat paxos.Seat, other *source) bool {
+	c := &g.copying
+	s := &c.seats[seat]
+	if s.returns == 0 || s.misses == 0 || s.lost() || g.replica.CatchingUp() && !g.needs(seat) {
+		return false
+	}
+	header := g.replica.Header()
+	if seat == header.Seat || store.Lagging(header.Cursors[seat]) {
+		return false
+	}
+	for i := range c.seats {
+		if &c.seats[i] == other {
+			return store.AheadOfScan(header.Cursors[seat], header.Cursors[i])
+		}
+	}
+	return false
 }
 
 // bestSource chooses which of the seats that differ to fetch from. It prefers one whose change log can be followed
@@ -384,6 +414,9 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if !earlier {
 		s.unanswered = time.Time{}
 	}
+	if c.fetching == s && len(m.Page.Entries) > 0 {
+		s.returns = maxReturns
+	}
 	switch {
 	case m.Page.End:
 		if g.reachedEnd(s, now); !synced || s.synced.reached.Before(c.handedOver) {
@@ -392,7 +425,9 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	case earlier:
 	case c.fetching != s:
 		s.due = now.Add(reprobeDelay << min(s.misses, maxReprobeDoublings))
-		s.misses++
+		if s.misses++; g.sparesScan(m.Seat, c.fetching) {
+			g.stopFetching()
+		}
 	case store.Scanning(m.Page.Next) && !store.Scanning(m.Pull.After):
 		g.stopFetching() // another seat may spare it the scan
 	case m.Seat == g.replica.Header().Seat:
@@ -409,7 +444,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 // reachedEnd notes that a seat holds nothing more to copy.
 func (g *group) reachedEnd(s *source, now time.Time) {
 	c, flusher := &g.copying, g.host.flusher
-	s.misses, s.due = 0, now.Add(probeInterval/2+rand.N(probeInterval))
+	s.misses, s.returns, s.due = 0, 0, now.Add(probeInterval/2+rand.N(probeInterval))
 	if g.replica.CatchingUp() || !s.voting() {
 		s.due = now.Add(2 * reprobeDelay) // a change of standing is worth knowing soon
 	}

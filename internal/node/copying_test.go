@@ -10,6 +10,9 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/iblt"
 	"github.com/verdict-project/verdict/internal/transport/peer"
 )
 
@@ -221,5 +224,59 @@ func TestACatchUpFetchesFromTheSeatsThatItHasYetToCopy(t *testing.T) {
 	}
 	if best, _ := g.bestSource(time.Now()); best != second {
 		t.Error("it fetches again from the seat that it has copied")
+	}
+}
+
+// scanStory is a catch-up whose fetch has scanned far into one seat when all its links break.
+func scanStory(t *testing.T) (g *group, far, other paxos.Seat, answer func(seat paxos.Seat, scannedTo string)) {
+	g = loneReplica(t, vfs.NewMem())
+	own := g.replica.Header().Seat
+	other, far = min((own+1)%3, (own+2)%3), max((own+1)%3, (own+2)%3)
+	answer = func(seat paxos.Seat, scannedTo string) {
+		header := g.replica.Header()
+		pull := replica.PullRequest{Boot: header.Epoch[own].Boot, After: header.Cursors[seat], Probe: scannedTo == ""}
+		page := &replica.PullReply{Changes: replica.Changes{Next: pull.After}, Joined: true, Standing: replica.Current}
+		if !pull.Probe {
+			page.Next, page.Entries = scanningFrom(scannedTo), []replica.Entry{{Slot: "a", Record: paxos.Decision(paxos.Proposal{Value: "v"})}}
+		}
+		g.takePage(g.node.outbox.Begin(), &replica.Message{
+			Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch, Pull: pull, Page: page,
+		})
+	}
+	answer(far, "")
+	answer(far, "x")
+	if g.copying.fetching != &g.copying.seats[far] || !store.AheadOfScan(g.replica.Header().Cursors[far], scanningFrom("w")) {
+		t.Fatal("no scan is under way")
+	}
+	g.giveUp(&g.copying.seats[far])
+	return g, far, other, answer
+}
+
+// scanningFrom writes a cursor as a store does.
+func scanningFrom(slot string) replica.Cursor {
+	b := iblt.Digest{}.Append(wire.AppendUint(nil, 1))
+	return replica.Cursor(wire.AppendBool(wire.AppendUint(wire.AppendString(wire.AppendBool(b, true), slot), uint64(iblt.Narrow)), false))
+}
+
+func TestACopyThatWasCutShortGoesOnThoughAnotherSeatAnswersFirst(t *testing.T) {
+	g, far, other, answer := scanStory(t)
+	g.host.repair.late.Store(g.replica.Holder(far), time.Now()) // the break made its page late
+	answer(other, "")
+	answer(other, "b")
+	if answer(far, ""); g.copying.fetching != &g.copying.seats[far] {
+		t.Error("the scan begins again at another seat")
+	}
+}
+
+// Such is a seat whose reads hang, since a probe reads nothing.
+func TestACopyDoesNotGoBackForEverToASeatThatAnswersOnlyProbes(t *testing.T) {
+	g, far, other, answer := scanStory(t)
+	for range maxReturns {
+		answer(far, "")
+		g.giveUp(&g.copying.seats[far])
+	}
+	answer(other, "")
+	if answer(far, ""); g.copying.fetching != &g.copying.seats[other] {
+		t.Error("it leaves a seat that sends pages")
 	}
 }

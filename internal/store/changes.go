@@ -270,6 +270,11 @@ func Scanning(encoded replica.Cursor) bool {
 	return c.scanning || c.seq == 0
 }
 
+// AheadOfScan reports whether scan is a cursor that is Scanning, and the other has come further. They may be of any stores.
+func AheadOfScan(other, scan replica.Cursor) bool {
+	return Scanning(scan) && (!Scanning(other) || decodeCursor(other).from > decodeCursor(scan).from)
+}
+
 // Lagging reports whether the replica that returned the cursor then held far fewer records than the caller: more
 // than a sketch can decode. Copying from that replica is mostly wasted until it has caught up.
 func Lagging(encoded replica.Cursor) bool { return decodeCursor(encoded).lagging }
