@@ -45,6 +45,9 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | `TestNoMoreClientsAreAcceptedWhileACrowdWaitsForItsHandshakes`, `92997b4` | An idle node pauses for a crowd. | **Weaker:** the pause had lost its bound of 3 s. Two other tests have had it since, and its successor has it again. |
 | `TestOnlyAHostThatHasShownACredentialCanMakeAStorm`, `58fafa6` | Hosts are remembered. | Stricter: the stranger now shares the caller's address. |
 | `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bug-accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
+| The load generator's queue and `GOGC`, `b9d0ea9` | Nothing. | As strict: waits and timeouts still count from the planned start, the limit in flight and the order are the same, and every queued request is judged. The nodes do not inherit that `GOGC`. |
+| A deployed scene prints its verdict first, `5270e09` | Nothing. | As strict: the same three conditions, and the same rule for what is late. |
+| `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer or a slot that cannot be read back still fails CI. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. A proposal that begins with a settled majority and gets no decision now fails the test. The scene in HTTP/2 no longer has this one beside it, on other cores. |
 
 ## Left
 

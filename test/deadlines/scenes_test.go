@@ -106,11 +106,13 @@ func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
 func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
 
 func TestKnownIssueTheBacklogOfALongFreezeInHTTP1IsLate(t *testing.T) {
-	deployedInHTTP1(t, "frozen-majority", "--callers", "patient")
+	if report := deployedInHTTP1(t, "frozen-majority", "--callers", "patient"); report.Failed > 0 {
+		t.Errorf("%d proposals that began after a freeze had passed got no decision at all\n%s", report.Failed, report)
+	}
 }
 
 // deployedInHTTP1 plays a scene that the CI job "deployed" passes in HTTP/2. Only deadlines may be missed.
-func deployedInHTTP1(t *testing.T, scene ...string) {
+func deployedInHTTP1(t *testing.T, scene ...string) *load.Report {
 	var report load.Report
 	if exit := play(t, &report, append([]string{"bench", "--deployed", "--data", t.TempDir(), "--http", "1.1"}, scene...)...); exit != 0 || report.Decisions == 0 {
 		t.Fatalf("exit %d\n%s", exit, &report)
@@ -120,4 +122,5 @@ func deployedInHTTP1(t *testing.T, scene ...string) {
 		late = fmt.Errorf("%d proposals were late for promise 4", report.Late)
 	}
 	known.Race(t, late)
+	return &report
 }

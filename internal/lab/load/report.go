@@ -26,6 +26,8 @@ type Report struct {
 	// Late counts the proposals that broke promise 4, as their callers saw it.
 	// Those that were given up are Proposals.Missed.
 	Late int `json:"late"`
+	// Failed counts those of them that were refused or given up, with no outage to account for that.
+	Failed int `json:"failed,omitempty"`
 	// Backlog is how long after an outage proposals still ended that had taken over 2 s. Promise 4 allows 7 s.
 	Backlog float64 `json:"backlog_s,omitempty"`
 

@@ -33,7 +33,7 @@ type score struct {
 	regions       []*tally
 	phases        []*phase
 	majorities    majorities
-	late          int
+	late, failed  int
 	backlog       time.Duration
 	lateness      *histogram
 	wrong, missed Problems
@@ -94,6 +94,9 @@ func (s *score) add(o outcome) {
 	}
 	if o.request.Kind != workload.Read && s.majorities.late(o) {
 		s.late++
+		if s.majorities.failed(o) {
+			s.failed++
+		}
 	}
 	s.backlog = max(s.backlog, s.majorities.backlog(o))
 	for _, p := range s.phases {
@@ -136,6 +139,7 @@ func (s *score) progress(elapsed time.Duration) Progress {
 func (s *score) report(elapsed time.Duration) *Report {
 	r := &Report{Seconds: elapsed.Seconds(), Figures: s.whole.figures(elapsed), Timeline: s.whole.timeline()}
 	r.DecisionsPerSecond = float64(r.Decisions) / r.Seconds
+	r.Failed = s.failed
 	r.Late, r.Backlog, r.Generator.Lateness = s.late, s.backlog.Seconds(), s.lateness.waits()
 	for _, p := range s.phases {
 		r.Phases = append(r.Phases, p.report())
@@ -337,6 +341,13 @@ func (m majorities) late(o outcome) bool {
 			return false
 		}
 		return o.ended > due || o.request.At >= settled && o.answer.Outcome.missed()
+	})
+}
+
+// failed reports whether a request was refused or given up, though a settled majority was up from its start to its end.
+func (m majorities) failed(o outcome) bool {
+	return o.answer.Outcome.missed() && slices.ContainsFunc(m, func(up history.Span) bool {
+		return o.request.At >= up.From+history.Settling && o.ended <= up.To
 	})
 }
 

@@ -32,6 +32,28 @@ func TestAProposalIsLateOnlyIfAMajorityOwedItAnAnswer(t *testing.T) {
 	}
 }
 
+func TestAProposalHasFailedOnlyIfNoOutageAccountsForItsRefusal(t *testing.T) {
+	m := newMajorities()
+	m.set(true, 10*time.Second)
+	m.set(false, 20*time.Second)
+	for _, c := range []struct {
+		planned, ended time.Duration // in seconds
+		outcome        Outcome
+		failed         bool
+	}{
+		{1, 1, Refused, true},
+		{7, 22, Silent, false},
+		{22, 37, Silent, false},
+		{26, 41, Silent, true},
+		{26, 40, Won, false},
+	} {
+		o := outcome{request: &workload.Request{At: c.planned * time.Second}, ended: c.ended * time.Second, answer: Answer{Outcome: c.outcome}}
+		if m.failed(o) != c.failed {
+			t.Errorf("%+v: got the opposite", c)
+		}
+	}
+}
+
 func TestABacklogLastsFromAnOutageToItsLastSlowProposal(t *testing.T) {
 	m := newMajorities()
 	backlog := func(planned, ended time.Duration) time.Duration {
