@@ -232,12 +232,14 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)
 - [Clients believed a node whose certificate was revoked](bug-clients-believed-a-revoked-node.md)
 - [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
+- [A machine that was stood in for gives a withdrawn decision](bug-stood-in-machine-gives-a-withdrawn-decision.md)
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)
 - [`wait-to-stop` let a node go that it could not see](bug-wait-to-stop-believed-silence.md)
 - [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
+- [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
 - [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
 - [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)

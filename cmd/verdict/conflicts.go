@@ -66,6 +66,7 @@ This cannot be undone. Whoever was told a withdrawn decision may have acted on i
 put that right in your own records first.
 
 Every node of the slot must be up, so that none goes on giving a withdrawn decision.
+If an empty disk or another node has taken one's place, never run its old disk again.
 
 Exit codes:
   0  every slot is settled, durably on a majority of its replicas

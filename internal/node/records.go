@@ -154,7 +154,7 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 	if record.Conflicted() {
 		if _, unaware := rd.tellHolders(ctx, slot, record); len(unaware) > 0 {
 			return unaware, fmt.Errorf("%s did not confirm the conflict, and could go on giving a withdrawn decision; "+
-				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it; for one that is being removed, let the change end", strings.Join(unaware, ", "))
+				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it, and in either case never run its old disk again; for one that is being removed, let the change end", strings.Join(unaware, ", "))
 		}
 	}
 	// A settlement that is made already is sent again, so the call is safe to repeat.
