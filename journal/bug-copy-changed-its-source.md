@@ -11,7 +11,7 @@ A seat that has sent no page is not preferred, so a fetch that has only begun st
 
 **Tests.** `TestACopyThatWasCutShortGoesOnThoughAnotherSeatAnswersFirst`, `TestACopyDoesNotGoBackForEverToASeatThatAnswersOnlyProbes`.
 
-On real nodes that case now keeps its source through every stall, and was ready after 212 s under the load, of which the machine stood still for some 30.
+On real nodes that case now keeps its source through every stall, and was ready after 212 s under the load, of which the machine stood still for some 30. With 200,000 slots, 150 ms and a stall each minute it took 185 s, and had not ended in 498.
 
 **Cost.** A page from the other seat is wasted at each return. A source that fails during a copy and still answers probes costs two more timeouts, of a second each, and one that has become slow keeps the copy.
 A stall of over 30 s can still lose a scan's place.
