@@ -97,7 +97,7 @@ func (c *Client) admit(address, cluster string, asked time.Time, err error) erro
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	b := &c.binding
-	if c.noteCluster(address, cluster, time.Since(asked) >= access.SlowFailure); err == nil && cluster == "" {
+	if c.noteCluster(address, cluster, access.IsSilence(err, time.Since(asked))); err == nil && cluster == "" {
 		return errUnnamed
 	}
 	for err == nil && b.Cluster() == "" && b.err == nil {

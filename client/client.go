@@ -98,7 +98,18 @@ func WithToken(token func() string) Option {
 
 // WithDialer makes the client open its connections with dial, as [net/http.Transport.DialContext] does.
 func WithDialer(dial func(ctx context.Context, network, address string) (net.Conn, error)) Option {
-	return func(o *options) { o.dialer.Connect = dial }
+	if dial == nil {
+		return func(o *options) { o.dialer.Connect = nil }
+	}
+	return func(o *options) {
+		o.dialer.Connect = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := dial(ctx, network, address)
+			if op, ok := err.(*net.OpError); err != nil && (!ok || op.Op != "dial") { // so that it is not taken for the endpoint's reply
+				err = &net.OpError{Op: "dial", Net: network, Err: err}
+			}
+			return conn, err
+		}
+	}
 }
 
 // WithMaxConnections sets how many nodes the client stays connected to, besides

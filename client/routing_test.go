@@ -283,6 +283,19 @@ func TestAListingAsksASilentNodeOnlyOnceAtATime(t *testing.T) {
 	}
 }
 
+func TestADialersOwnErrorIsNoRefusalByTheEndpoint(t *testing.T) {
+	t.Parallel()
+	c := connect(t, endpoints[:3], client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+		if address != endpoints[0] {
+			return nil, errors.New("the tunnel is down")
+		}
+		return new(net.Dialer).DialContext(ctx, network, address)
+	}))
+	if _, err := c.Read(within(t, time.Second), freshSlot()); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("the error is %v", err)
+	}
+}
+
 // The node that answers may be left over from an earlier cluster at the same addresses.
 func TestANodeDoesNotAnswerForSilentEndpoints(t *testing.T) {
 	t.Parallel()

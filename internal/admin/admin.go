@@ -274,14 +274,14 @@ func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 	type reply struct {
 		address, cluster string
 		layout           *topology.Map
-		slow             bool
+		silent           bool
 	}
 	began := time.Now()
 	replies := make(chan reply, len(addresses))
 	for _, address := range addresses {
 		go func() {
-			cluster, layout := c.clusterAt(ctx, address)
-			replies <- reply{address, cluster, layout, ctx.Err() != nil || time.Since(began) >= access.SlowFailure}
+			cluster, layout, err := c.clusterAt(ctx, address)
+			replies <- reply{address, cluster, layout, ctx.Err() != nil || access.IsSilence(err, time.Since(began))}
 		}()
 	}
 	binding := access.NewBinding(addresses, "")
@@ -289,15 +289,15 @@ func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 	var nodes []topology.Node
 	for range addresses {
 		r := <-replies
-		if someAreUp && r.slow && r.cluster == "" {
+		if someAreUp && r.silent && r.cluster == "" {
 			doubt = fmt.Errorf("%s is silent, and no other endpoint has named its cluster", r.address)
 		}
 		if r.layout != nil {
 			nodes = r.layout.Nodes
-		} else if r.slow {
+		} else if r.silent {
 			silent = append(silent, r.address)
 		}
-		if binding.Note(r.address, r.cluster, r.slow); binding.Quorate() {
+		if binding.Note(r.address, r.cluster, r.silent); binding.Quorate() {
 			defer time.AfterFunc(access.BindingGrace, cancel).Stop()
 		}
 	}
@@ -313,19 +313,19 @@ func (c *Client) bind(ctx context.Context, someAreUp bool) (doubt, _ error) {
 }
 
 // clusterAt returns the id of the cluster at an address, or "", and its map, or nil. A node of 0.1.0 gives the id only in its map.
-func (c *Client) clusterAt(ctx context.Context, address string) (string, *topology.Map) {
+func (c *Client) clusterAt(ctx context.Context, address string) (string, *topology.Map, error) {
 	resp, err := c.Access.Do(ctx, http.MethodGet, address, mapPath, nil)
 	if err != nil {
-		return "", nil
+		return "", nil, err
 	}
 	defer resp.Body.Close()
 	named := resp.Header.Get(access.ClusterHeader)
 	file, _ := io.ReadAll(resp.Body) // a part does not parse, or has the same id
 	m, err := topology.Parse(file)
 	if err != nil {
-		return named, nil
+		return named, nil, nil
 	}
-	return cmp.Or(named, m.Cluster.String()), m
+	return cmp.Or(named, m.Cluster.String()), m, nil
 }
 
 // bindPatience is how long bind waits for an endpoint that is silent.

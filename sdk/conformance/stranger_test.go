@@ -225,6 +225,32 @@ func TestSilenceDoesNotLeaveTheChoiceToAStranger(t *testing.T) {
 	stranger.expectEmpty(t)
 }
 
+// These fail at once, though nothing has come from the endpoint, which may be up and the right one.
+func TestAnEndpointThatWasNotReachedHasNotRefused(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	stranger := startPlain(t, 3)
+	lists := map[string]string{ // neither sends a packet
+		"no route":     endpoints("224.0.0.1:7400", "224.0.0.2:7400", stranger.Nodes[0].Addr),
+		"no such name": endpoints(strings.Repeat("x", 64)+".invalid:7400", stranger.Nodes[0].Addr),
+	}
+	const longerThanAnyTimer = 5 * time.Second
+	commands := map[string][]string{"propose": {"slot", "v"}, "status": {"--can-stop", "n0"}}
+	forEach(t, slices.Collect(maps.Keys(lists)), func(t *testing.T, list string) {
+		forEach(t, slices.AppendSeq(slices.Clone(clients), maps.Keys(commands)), func(t *testing.T, name string) {
+			if args, ok := commands[name]; ok {
+				if code, said := command(t, append([]string{name, "--timeout", longerThanAnyTimer.String()}, args...), lists[list]); code != 4 {
+					t.Errorf("it exits %d, and says %q", code, said)
+				}
+				return
+			}
+			startDriver(t, name, lists[list]).begin("propose", longerThanAnyTimer, name, "v", "").result().is(t, "Unavailable")
+			startDriver(t, name, lists[list], stranger.pin(t)).read(name).is(t, "Undecided")
+		})
+	})
+	stranger.expectEmpty(t)
+}
+
 // silentAt takes connections at an address, and says nothing.
 func silentAt(t *testing.T, address string) string {
 	listener, err := net.Listen("tcp", address)

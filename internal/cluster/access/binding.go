@@ -1,11 +1,14 @@
 package access
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"net"
 	"regexp"
 	"slices"
+	"syscall"
 	"time"
 )
 
@@ -17,9 +20,21 @@ const ClusterHeader = "Verdict-Cluster"
 // be reported, and does not affect which cluster is chosen.
 const BindingGrace = 250 * time.Millisecond
 
-// SlowFailure is how long an endpoint must take to fail for that to count as silence. Such a failure is most likely
+// slowFailure is how long an endpoint must take to fail for that to count as silence. Such a failure is most likely
 // the work of a timer: the client's, a resolver's or a proxy's.
-const SlowFailure = time.Second
+const slowFailure = time.Second
+
+// IsSilence reports whether a failure to name a cluster, with any error, may not be the endpoint's own doing.
+//
+// Of the failures to connect, only a refusal is. The others come from this machine, a router or a resolver, and say
+// only that the endpoint was not reached.
+func IsSilence(err error, took time.Duration) bool {
+	const refusedOnWindows = syscall.Errno(10061)
+	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" && !errors.Is(op, syscall.ECONNREFUSED) && !errors.Is(op, refusedOnWindows) {
+		return true
+	}
+	return took >= slowFailure || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled)
+}
 
 // ErrWrongCluster says that some endpoint leads to another cluster than the rest, or than the one that was pinned.
 var ErrWrongCluster = errors.New("an endpoint leads to the wrong cluster")

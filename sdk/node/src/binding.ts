@@ -5,6 +5,12 @@ import {InvalidError} from './errors.js';
 const GRACE = 250; // for the other endpoints, once most agree
 const SLOW_FAILURE = 1000; // one that takes this long is most likely some timer's, and counts as silence
 
+/** Of the failures to connect, only a refusal is the endpoint's own. The others come from this machine, a router or a resolver. */
+function wasNotReached(error: Error): boolean {
+  const cause = (error.cause ?? error) as NodeJS.ErrnoException;
+  return cause.code !== 'ECONNREFUSED' && (cause.syscall === 'connect' || cause.syscall === 'getaddrinfo' || cause instanceof AggregateError);
+}
+
 export class Binding {
   /** Empty until it is chosen. */
   cluster: string;
@@ -12,7 +18,7 @@ export class Binding {
   trouble = '';
   /** By endpoint: the cluster that it named last, or '' if it has only failed. */
   readonly #named = new Map<string, string>();
-  /** Those whose last failure came at once. */
+  /** Those whose last failure was their own, and came at once. */
   readonly #refusing = new Set<string>();
   #due = Infinity;
 
@@ -27,8 +33,8 @@ export class Binding {
     return this.cluster !== '' && this.#named.get(endpoint) === this.cluster;
   }
 
-  noteFailure(endpoint: string, took: number): void {
-    if (took < SLOW_FAILURE) this.#refusing.add(endpoint);
+  noteFailure(endpoint: string, error: Error, took: number): void {
+    if (!wasNotReached(error) && took < SLOW_FAILURE) this.#refusing.add(endpoint);
     else this.#refusing.delete(endpoint);
     this.note(endpoint, '');
   }

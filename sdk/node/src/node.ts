@@ -94,7 +94,7 @@ export class Node {
     this.#nextProbe = now + PROBE_INTERVAL;
     if (!response) return this.close();
     if (!named) {
-      this.#fail(`status ${response.status}, and ${UNNAMED}`);
+      this.#fail(new Error(`status ${response.status}, and ${UNNAMED}`));
       return this.close();
     }
     if (response.status === 200) {
@@ -102,7 +102,7 @@ export class Node {
       this.#redialAfter = FIRST_REDIAL;
     } else if (now >= this.#redialAt) { // behind a load balancer, another connection may reach another node
       this.#redialAfter = Math.min(2 * this.#redialAfter, LONGEST_REDIAL);
-      this.#fail('the node goes on refusing calls');
+      this.#fail(new Error('the node goes on refusing calls'));
       return this.close();
     }
     this.up = true;
@@ -111,10 +111,10 @@ export class Node {
     this.#probes++;
   }
 
-  #fail(why: string): void {
+  #fail(error: Error): void {
     this.up = false;
-    this.trouble = `${this.address}: ${why}`;
-    this.binding.noteFailure(this.address, performance.now() - this.#probedAt);
+    this.trouble = `${this.address}: ${error.message}`;
+    this.binding.noteFailure(this.address, error, performance.now() - this.#probedAt);
   }
 
   #connect(): void {
@@ -149,7 +149,7 @@ export class Node {
       if (!open) return;
       cancel();
       if (result instanceof Error) {
-        this.#fail(result.message);
+        this.#fail(result);
         return ended();
       }
       if (result.cluster) {

@@ -1,6 +1,7 @@
 """Chooses the one cluster whose answers a client takes. docs/clients.md gives the rule and its reasons."""
 import math
 import re
+import ssl
 from time import monotonic
 
 from ._types import Invalid
@@ -18,14 +19,16 @@ class Binding:
         self.trouble = ""  # why no call may be made, if that is so
         self._endpoints, self._pinned = endpoints, bool(pin)
         self._named: dict[str, str] = {}  # by endpoint: the cluster that it named last, or "" if it has only failed
-        self._refusing: set[str] = set()  # those whose last failure came at once
+        self._refusing: set[str] = set()  # those whose last failure was their own, and came at once
         self._due = math.inf
 
     def leads_home(self, endpoint: str) -> bool:
         return bool(self.cluster) and self._named.get(endpoint) == self.cluster
 
-    def note_failure(self, endpoint: str, took: float) -> None:
-        (self._refusing.add if took < _SLOW_FAILURE else self._refusing.discard)(endpoint)
+    def note_failure(self, endpoint: str, error: BaseException, took: float) -> None:
+        # Any other error comes from this machine, a router or a resolver, and says only that the endpoint was not reached.
+        its_own = isinstance(error, (ConnectionError, ssl.SSLError))
+        (self._refusing.add if its_own and took < _SLOW_FAILURE else self._refusing.discard)(endpoint)
         self.note(endpoint, "")
 
     def doubt(self) -> str:

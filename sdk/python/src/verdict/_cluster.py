@@ -193,7 +193,7 @@ class _Node:
 
     def _fail(self, error: BaseException) -> None:
         self.up, self.trouble = False, f"{self.address}: {str(error) or 'no connection in time'}"
-        self._binding.note_failure(self.address, monotonic() - self._probed_at)
+        self._binding.note_failure(self.address, error, monotonic() - self._probed_at)
 
     async def close(self) -> None:
         if self._probing:

@@ -179,7 +179,7 @@ class Connection(asyncio.Protocol):
 
 async def connect(host: str, port: int, tls: Trust | None) -> Connection:
     """Connect to the first of the host's addresses that will have it."""
-    failure = OSError("the host has no address")
+    failure: OSError | None = None
     for address in await _resolve(host):
         try:
             dial = asyncio.get_running_loop().create_connection(Connection, address, port, ssl=tls.context if tls else None, server_hostname=host if tls else None)
@@ -189,8 +189,8 @@ async def connect(host: str, port: int, tls: Trust | None) -> Connection:
                 raise ConnectionError("its certificate is revoked")
             return connection
         except OSError as error:
-            failure = error
-    raise failure
+            failure = failure or error  # the resolver puts last those that this machine cannot reach
+    raise failure or OSError("the host has no address")
 
 
 async def _resolve(host: str) -> list[str]:

@@ -1,6 +1,9 @@
 package io.github.verdictproject.client;
 
 import io.github.verdictproject.client.VerdictException.Invalid;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.nio.channels.ClosedChannelException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,7 +25,7 @@ final class Binding {
   private final List<String> endpoints;
   private final boolean pinned;
   private final Map<String, String> named = new HashMap<>(); // by endpoint: the cluster that it named last, or "" if it has only failed
-  private final Set<String> refusing = new HashSet<>(); // those whose last failure came at once
+  private final Set<String> refusing = new HashSet<>(); // those whose last failure was their own, and came at once
   private double due = Double.POSITIVE_INFINITY;
 
   Binding(List<String> endpoints, String pin) {
@@ -38,8 +41,19 @@ final class Binding {
     return !cluster.isEmpty() && cluster.equals(named.get(endpoint));
   }
 
-  void noteFailure(String endpoint, double took) {
-    if (took < SLOW_FAILURE) {
+  /** Of the failures to connect, only a refusal is the endpoint's own. The others come from this machine, a router or a resolver. */
+  private static boolean isItsOwn(Throwable error) {
+    if (!(error instanceof ConnectException)) {
+      return error instanceof IOException;
+    }
+    // The HttpClient wraps them all in a ConnectException. After a refusal, it may try again on the channel that it has closed.
+    return error.getCause() == null || error.getCause() instanceof ClosedChannelException
+        || error.getCause() instanceof ConnectException && isItsOwn(error.getCause());
+  }
+
+  /** The error is null if the fault was in a reply. */
+  void noteFailure(String endpoint, Throwable error, double took) {
+    if ((error == null || isItsOwn(error)) && took < SLOW_FAILURE) {
       refusing.add(endpoint);
     } else {
       refusing.remove(endpoint);

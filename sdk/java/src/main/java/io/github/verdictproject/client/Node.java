@@ -106,7 +106,7 @@ final class Node {
   private void probed(double began, HttpResponse<byte[]> response, boolean named) {
     nextProbe = now() + PROBE_INTERVAL;
     if (response != null && !named) {
-      fail("status " + response.statusCode() + ", and " + UNNAMED);
+      fail("status " + response.statusCode() + ", and " + UNNAMED, null);
     } else if (response != null) {
       up = true;
       suspect = response.statusCode() != 200;
@@ -126,10 +126,10 @@ final class Node {
     }
   }
 
-  private void fail(String why) {
+  private void fail(String why, Throwable error) {
     up = false;
     trouble = address + ": " + why;
-    cluster.binding.noteFailure(address, now() - probedAt);
+    cluster.binding.noteFailure(address, error, now() - probedAt);
   }
 
   /** Returns the cluster that a response names, or "". */
@@ -190,7 +190,7 @@ final class Node {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     unreachable = cause instanceof ConnectException;
     if (cause != null || !isWhole(response)) {
-      fail(cause == null ? "the reply was cut short" : cause.toString());
+      fail(cause == null ? "the reply was cut short" : cause.toString(), cause);
       return null;
     }
     String named = clusterOf(response);
