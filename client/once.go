@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
 	"strconv"
 	"strings"
@@ -208,7 +209,7 @@ func hasEnded(ctx context.Context) bool {
 // looked for in the text, because gRPC wraps no cause, and neither does a %v.
 var doubtful = []string{
 	ErrAbandoned.Error(), context.DeadlineExceeded.Error(), context.Canceled.Error(), os.ErrDeadlineExceeded.Error(),
-	"code = DeadlineExceeded", "code = Canceled",
+	"code = DeadlineExceeded", "code = Canceled", "signal: killed", "signal: terminated", "signal: interrupt", exec.ErrWaitDelay.Error(),
 }
 
 // leavesDoubt reports whether an action's error, or any that it wraps, says only that the action was
@@ -219,6 +220,9 @@ func leavesDoubt(err error) bool {
 		return false
 	case *UnknownOutcomeError, *InProgressError, *NotRecordedError:
 		return true
+	}
+	if exit, ok := err.(*exec.ExitError); ok && (exit.ExitCode() < 0 || exit.ExitCode() > 128 && exit.ExitCode() < 160) {
+		return true // a signal ended a program; a shell says so with 128 and its number
 	}
 	if timeout, ok := err.(interface{ Timeout() bool }); ok && timeout.Timeout() {
 		return true

@@ -142,6 +142,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)
 - [`once` recorded a success as a failure](bug-once-records-success-as-failure.md)
 - [`once` recorded a wrapped interrupt as a failure](bug-once-records-interruption-as-failure.md)
+- [`once` recorded a killed program as a failure](bug-once-recorded-a-killed-program-as-a-failure.md)
 - [Python's `take_over=True` ran a finished action again](bug-python-take-over-true.md)
 - [Node took anything for a key](bug-key-that-is-no-string.md)
 - [A closing Python client said that nothing had run](bug-python-close-during-once.md)

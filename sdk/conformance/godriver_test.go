@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"sync"
@@ -131,6 +132,8 @@ func (g *goCall) once(ctx context.Context, name string, request []byte, takeOver
 			limited, cancel := context.WithTimeout(ctx, time.Second)
 			defer cancel()
 			return g.client.Wait(limited, "never")
+		case how == "run":
+			return exec.Command("sh", "-c", value).Output()
 		case how == "nothing":
 			return nil, nil
 		case value == "wrapped":

@@ -128,6 +128,24 @@ func TestOnceRecordsAFailureOnlyIfTheActionFailed(t *testing.T) {
 	})
 }
 
+// A program that a signal ended, as at a timeout, has not said that it failed. Java has no error for how a program ends.
+func TestOnceRecordsNoFailureOfAProgramThatASignalEnded(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	ways := map[string][]string{"go": {"run"}, "python": {"run"}, "asyncio": {"run"}, "node": {"run", "run and block"}}
+	forEach(t, []string{"go", "python", "asyncio", "node"}, func(t *testing.T, name string) {
+		d := c.driver(t, name)
+		for _, how := range ways[name] {
+			for script, want := range map[string]string{"kill -KILL $$": "Abandoned", "kill -TERM $$": "Abandoned", "exit 137": "Abandoned", "exit 1": "Failed"} {
+				job := name + " " + how + " " + script
+				got := d.once(job, 0, patience).running(t, 1).end(how, script).result()
+				if recorded := c.holds(job + "/once/1"); got.kind() != want || (recorded.kind() == "Undecided") != (want == "Abandoned") {
+					t.Errorf("%s: the owner was told %q, and the record is %q", job, []string(got), []string(recorded))
+				}
+			}
+		}
+	})
+}
+
 // Callers in every language take each name over from each other, while nodes fail and connections break.
 func TestTakeoversUnderFaultsKeepThePromisesOfOnce(t *testing.T) {
 	c := startCluster(t, local.Config{})

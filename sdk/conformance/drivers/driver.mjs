@@ -1,5 +1,7 @@
 // Makes the calls that the conformance suite asks for: see driver_test.go.
+import {execFile, execFileSync} from 'node:child_process';
 import {createInterface} from 'node:readline';
+import {promisify} from 'node:util';
 import * as verdict from 'verdict-client';
 
 const client = new verdict.Client();
@@ -28,6 +30,8 @@ async function act(number, fence) {
   const results = {return: value, nothing: undefined, object: {receipt: 7}, surrogate: '\ud800'};
   if (`${how}` in results) return results[how];
   if (`${how}` === 'wait in vain') return client.wait('never', {timeout: 1000});
+  if (`${how}` === 'run') return (await promisify(execFile)('sh', ['-c', `${value}`])).stdout;
+  if (`${how}` === 'run and block') return execFileSync('sh', ['-c', `${value}`]);
   const error = {
     'abandon': new verdict.AbandonError(),
     'time out': new DOMException('', 'TimeoutError'),

@@ -118,9 +118,16 @@ function leavesDoubt(error: unknown, seen = new Set<unknown>()): boolean {
   return [AbandonError, UnavailableError, OutcomeUnknownError, InProgressError, NotRecordedError].some(kind => error instanceof kind)
     // Libraries name their timeouts and cancellations as they like. The message is that of gRPC.
     || [name, error.constructor?.name].some(text => typeof text === 'string' && /^(Abandon|Abort|Cancell?ed)Error$|Timeout/.test(text))
-    || typeof code === 'string' && /TIMED?OUT|ABORT|^ERR_CANCELED$/.test(code)
+    || typeof code === 'string' && /TIMED?OUT|ABORT|^ERR_(CANCELED|CHILD_PROCESS_STDIO_MAXBUFFER)$/.test(code)
     || typeof message === 'string' && /^(4 DEADLINE_EXCEEDED|1 CANCELLED)\b/.test(message)
+    || isFromASignal(error as Record<string, unknown>)
     || [cause, last, suppressed, ...(Array.isArray(errors) ? errors : [])].some(behind => leavesDoubt(behind, seen));
+}
+
+/** Says whether a signal ended a program. A shell says so with 128 and its number. */
+function isFromASignal({killed, signal, code, status}: Record<string, unknown>): boolean {
+  return killed === true || typeof signal === 'string' && signal.startsWith('SIG')
+    || signal === null && [code, status].some(exit => typeof exit === 'number' && exit > 128 && exit < 160);
 }
 
 function split(value: Buffer): {line: string; body: Buffer} {

@@ -4,6 +4,7 @@ import concurrent.futures
 import hashlib
 import os
 import socket
+import subprocess
 import sys
 import time
 from typing import TYPE_CHECKING
@@ -140,6 +141,8 @@ def _leaves_doubt(error: BaseException, seen: set[int]) -> bool:
         return True
     if "RpcError" in names and any(code in str(error) for code in ("DEADLINE_EXCEEDED", "CANCELLED")):
         return True
+    if isinstance(error, subprocess.CalledProcessError) and isinstance(error.returncode, int) and (error.returncode < 0 or 128 < error.returncode < 160):
+        return True  # a signal ended a program; a shell says so with 128 and its number
     behind = [error.__cause__, None if error.__suppress_context__ else error.__context__, *error.args]
     if "ExceptionGroup" in names:
         behind += getattr(error, "exceptions", ())
