@@ -210,6 +210,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A new client waited for ever for a node that had been replaced](bug-client-waited-for-a-replaced-node.md)
 - [A left-over cluster's map chose it for a client](bug-left-over-map-chose-the-cluster.md)
 - ["No route to host" left the choice to a stranger](bug-no-route-counted-as-a-refusal.md)
+- [A frozen pod's hook never ended](bug-chart-was-unpinned.md)
 - [One listing from a stranger stopped a Go client](bug-foreign-listing-stopped-a-client.md)
 - [An import exited 0, and the cluster had none of it](bug-import-went-nowhere.md)
 - [A batch ignored its `Idempotency-Key`](bug-batch-ignored-its-key.md)

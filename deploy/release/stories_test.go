@@ -88,6 +88,21 @@ func TestAnUpdateWaitsWhileItsPodIsNeededForAMajority(t *testing.T) {
 	load.readBack(0, 1, 2, 3, 4)
 }
 
+func TestAPodWhoseNodeIsFrozenCanBeDeleted(t *testing.T) {
+	c := newCluster(t)
+	c.helm(valuesOf(found(t, 0, 1, 2, 3, 4), ""))
+	c.allWell()
+	frozen := c.pods[4]
+	check(frozen.process.Process.Signal(syscall.SIGSTOP))
+	frozen.admin().verdict("node", "map")
+	select {
+	case err := <-frozen.preStop():
+		check(err)
+	case <-time.After(time.Minute):
+		t.Fatal("its hook still waits, though the other four are well")
+	}
+}
+
 type restore bool
 
 const asFiles, blockForBlock restore = false, true

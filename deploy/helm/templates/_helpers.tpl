@@ -51,11 +51,14 @@ capabilities: {drop: [ALL]}
 seccompProfile: {type: RuntimeDefault}
 {{- end }}
 
+{{/* Without the pin, no command would run while either endpoint is silent. */}}
 {{- define "verdict.podEnv" -}}
 - name: VERDICT_NODE
   valueFrom: {fieldRef: {fieldPath: metadata.name}}
 - name: VERDICT_ENDPOINTS
   value: $(VERDICT_NODE).{{ .Release.Name }}.{{ .Release.Namespace }}.svc:7400,{{ .Release.Name }}-clients.{{ .Release.Namespace }}.svc:7400
+- name: VERDICT_CLUSTER
+  value: {{ (include "verdict.cluster" . | fromYaml).id | quote }}
 {{- end }}
 
 {{/* A container that sees every node's key, and the administrator's. */}}
