@@ -6,7 +6,7 @@
 
 **Cause.** A removal ended as soon as the new holders voted. The decisions were then on a majority, like any, but not on every member.
 
-**Fix.** While the leaving node answers, its removal also waits until each member of its groups that answers and votes has copied a majority since the hand-over (`lagging` in `node/members.go`).
+**Fix.** While the leaving node answers, its removal also waits until each member of its groups that answers, [voting or not](bug-a-removal-overlooked-a-rebooted-member.md), has copied a majority since the hand-over (`lagging` in `node/members.go`).
 
 **Test.** `TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions`.
 

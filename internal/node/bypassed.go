@@ -47,8 +47,7 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
 	g.word.unmapped = slices.Clone(unmapped)
-	heir := g.node.Map().Groups[g.id][g.replica.Header().Seat].Node // like any heir, it is waited for until it stays down
-	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) || id == heir })
+	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
 	g.replica.DateLoss(uint32(time.Now().Unix()))
 	g.holdLoss(time.Now())
@@ -90,16 +89,17 @@ func (n *Node) silentStrangers(unmapped []uint32) []uint32 {
 	return slices.DeleteFunc(strangers, func(id uint32) bool { return slices.Contains(answering, id) })
 }
 
-// holdLoss tells the replica whom an accepted loss must wait for: the heirs in reach, and any node that is still to
+// holdLoss tells the replica whom an accepted loss must wait for: the heirs, and any node that is still to
 // be copied here. To the replica that one is an heir that never claims, which holds back a loss and nothing else.
 func (g *group) holdLoss(now time.Time) {
-	heirs := g.heirs(now)
-	heirs[g.replica.Header().Seat] = 0 // that one would never hear of the word, and is copied here
+	heirs, own := g.heirs(), g.replica.Header().Seat
+	heirs[own] = 0 // that one would never hear of the word. It is copied here, and its pages show any claim
 	if g.replica.Voting() || g.replica.Retired() {
 		g.word = nil
 	}
 	if w := g.word; w != nil {
-		gone := func(id uint32) bool { return !slices.Contains(w.owed, id) && g.stayedDown(id, now) }
+		heir := g.node.Map().Groups[g.id][own].Node
+		gone := func(id uint32) bool { return id != heir && !slices.Contains(w.owed, id) && g.stayedDown(id, now) }
 		w.unmapped = append(slices.DeleteFunc(w.unmapped, gone), g.node.unmapped()...)
 		slices.Sort(w.unmapped)
 		w.unmapped = slices.Compact(w.unmapped)
@@ -107,11 +107,53 @@ func (g *group) holdLoss(now time.Time) {
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}
-		if w.source != 0 {
-			heirs[g.replica.Header().Seat] = math.MaxUint32
+		if w.source != 0 || len(g.otherMajority()) > 0 {
+			heirs[own] = math.MaxUint32
 		}
 	}
 	g.replica.SetHeirs(heirs)
+}
+
+// heirsAway names the heirs that are out of reach, and not known to have claimed their seats.
+func (g *group) heirsAway() (names []string) {
+	epoch, terms := g.replica.Header().Epoch, g.heirs()
+	for i, seat := range g.node.Map().Groups[g.id] {
+		if terms[i] > epoch[i].Term && !g.node.reaches(seat.Node) {
+			names = append(names, g.node.nameOf(seat.Node))
+		}
+	}
+	return names
+}
+
+// otherMajority names the members out of reach, if they could be a majority by themselves. A loss that did without them all
+// would tell none of them of the claims, and they could go on deciding with the seats' earlier holders.
+func (g *group) otherMajority() (names []string) {
+	layout, epoch := g.node.Map(), g.replica.Header().Epoch
+	removed := slices.DeleteFunc(layout.Formers(g.id), func(id uint32) bool {
+		_, seated := layout.SeatOf(g.id, id)
+		return seated || g.node.reaches(id)
+	})
+	seats := 0
+	for i, seat := range layout.Groups[g.id] {
+		// A majority has flushed the claim of an heir that has voted, so some member of any other knows of it.
+		s := &g.copying.seats[i]
+		open := seat.Moving() && !(epoch[i].Term == seat.Term && s.joined && g.heardFrom(paxos.Seat(i)))
+		switch {
+		case !g.node.reaches(seat.Node):
+			names = append(names, g.node.nameOf(seat.Node))
+		case open && !g.node.reaches(seat.From):
+			names = append(names, g.node.nameOf(seat.From))
+		case open && len(removed) > 0:
+			removed = removed[1:] // not named, since it runs no replica on an empty disk
+		default:
+			continue
+		}
+		seats++
+	}
+	if seats < paxos.Majority(epoch.Size()) {
+		return nil
+	}
+	return names
 }
 
 // pullBypassed asks an old holder for its next page, if that is due.

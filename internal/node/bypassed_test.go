@@ -140,6 +140,7 @@ func TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed(t *testing.T) {
 	c.wipe(1, 2)
 	c.start(3, 0, 1, 2)
 	c.acceptLossAt([]int{1, 2}, 2, 3)
+	c.join(4, 2) // the loss waits for the seat's heir
 	c.ready(1, 2)
 	c.challenge(2, "late", more)
 }

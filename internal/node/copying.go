@@ -159,10 +159,12 @@ func (g *group) stayedDown(node uint32, now time.Time) bool {
 	return now.Sub(g.host.began) >= unreachableAfter && g.node.links.Down(node) && now.Sub(g.node.links.LastUp(node)) >= unreachableAfter
 }
 
-// heirs returns, for each seat that is being handed over, its new term, unless the new holder's link has stayed down.
-func (g *group) heirs(now time.Time) (terms [paxos.MaxSeats]uint32) {
+// heirs returns the new term of each seat that is passing to another node. That one counts even if it is down: it may
+// have voted, and every disk in reach have forgotten its claim. To go on with the old holder would give the seat two votes.
+func (g *group) heirs() (terms [paxos.MaxSeats]uint32) {
+	epoch := g.replica.Header().Epoch
 	for i, seat := range g.node.Map().Groups[g.id] {
-		if seat.Moving() && !g.stayedDown(seat.Node, now) {
+		if seat.Moving() && (seat.Node != epoch[i].Holder || g.node.reaches(seat.Node)) {
 			terms[i] = seat.Term
 		}
 	}
@@ -511,7 +513,16 @@ func (g *group) noteHandOver(epoch *replica.Epoch, now time.Time) {
 	}
 }
 
-// lacksLeaversDecisions reports whether a voter may lack a decision in which a leaving node took part.
+// canCopyMajority reports whether a majority votes and is in reach. A replica that is catching up is not one of it.
+func (g *group) canCopyMajority() bool {
+	if g.replica.Voting() {
+		return g.reachesMajority()
+	}
+	epoch := g.replica.Header().Epoch
+	return !g.replica.Retired() && len(g.census()[Voting]) >= paxos.Majority(epoch.Size())
+}
+
+// lacksLeaversDecisions reports whether the replica may lack a decision in which a leaving node took part.
 func (g *group) lacksLeaversDecisions(layout *topology.Map) bool {
 	epoch := g.replica.Header().Epoch
 	g.noteHandOver(&epoch, time.Now())

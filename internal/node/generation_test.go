@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
 
@@ -62,37 +61,20 @@ func TestAVoteOnALostDiskThatTurnsUpDoesNotOutrankALaterWinner(t *testing.T) {
 	c.challenge(2, "contested", contested)
 }
 
-// The first loss does without a removed newcomer. The second copies that one, and the old holder's votes for the winners.
+// The first loss does without n4. The second copies that one, and n0's votes for the winners.
 func TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner(t *testing.T) {
-	c := startCluster(t, 3, 1)
-	c.stop(0)
-	c.changeUntil(2, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-	c.stop(1) // so that n3 cannot claim
-	c.join(3, 2)
-	c.holds(1, 3) // the map's own slot
-	c.stop(3)
-	c.start(1)
-	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
-	c.stop(1) // nor now, before it has the new map
-	for _, i := range []int{3, 0} {
-		c.start(i)
-		c.hasMap(2, i)
-		c.stop(i)
-	}
-	c.stop(2)
-	c.plantLosers(3)
+	c := startCluster(t, 5, 1)
+	c.stop(c.all()...)
+	c.plantLosers(4)
+	c.wipe(1, 2, 3)
+	c.start(0, 1, 2, 3)
+	c.acceptLossAt([]int{1, 2}, 0, 0, "n4")
+	c.ready(0, 1, 2, 3)
+	c.stop(3) // n0's vote is now needed
+	c.winAndLosePower(1, 0, 2)
 
-	c.wipe(1, 2)
-	c.start(0, 1, 2)
-	c.hasMap(2, 2)
-	c.awaitDown(3, 2)
-	c.acceptLossAt([]int{2}, 2, 0)
-	c.ready(0, 1, 2)
-	c.stop(1) // the old holder's vote is now needed
-	c.winAndLosePower(2, 0)
-
-	c.wipe(1, 2)
-	c.start(3, 0, 1, 2)
-	c.acceptLossAt([]int{2}, 2, 3)
+	c.wipe(1, 2, 3)
+	c.start(c.all()...)
+	c.acceptLossUntilReady(1, 2, 3)
 	c.challenge(2, "contested", contested)
 }

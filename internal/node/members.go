@@ -153,7 +153,7 @@ func (n *Node) answerLagging([]byte) ([]byte, error) {
 		return nil, errors.New("it cannot store copies")
 	}
 	lags := n.replicas.eachGroup(func(g *group) bool {
-		return g.replica.Voting() && g.reachesMajority() && g.lacksLeaversDecisions(layout)
+		return g.canCopyMajority() && g.lacksLeaversDecisions(layout)
 	}) > 0
 	if lags {
 		h.repair.wake()

@@ -329,6 +329,12 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
+	case len(c[accepting]) > 0 && len(g.heirsAway()) > 0:
+		return text + "; a loss has been accepted, and waits for " + commas(g.heirsAway()) + ", which is taking a seat over and may have voted in it. " +
+			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
+	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0:
+		return text + "; a loss has been accepted, but the nodes out of reach could form a majority of their own, with the earlier holders of the seats that are moving. " +
+			"Start or reconnect one of " + commas(g.otherMajority()) + ". If its disk is lost for good, start it on an empty disk"
 	case g.word != nil && g.word.source != 0 && g.node.isUnmapped(g.word.source):
 		return text + "; a loss has been accepted here, and waits for node " + g.node.describe(g.word.source) + ". This node's map lacks it, " +
 			"and so may be out of date: see /readyz there. If that node is gone or is no member, stop it and accept the loss again"

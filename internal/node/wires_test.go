@@ -30,6 +30,7 @@ type wired struct {
 	distance atomic.Int64 // one way
 	dropouts atomic.Int64 // how often a node has found another down, since all were ready
 	pumps    sync.WaitGroup
+	cuts     sync.Map // pairs of nodes, as [2]int, between which no connection can be made
 }
 
 type card struct {
@@ -116,7 +117,8 @@ func (w *wired) dial(from int, address string) (net.Conn, error) {
 		return nil, net.ErrClosed // a removed node has no address
 	}
 	listener := w.cards[to].listener.Load()
-	if listener == nil {
+	_, cut := w.cuts.Load([2]int{min(from, to), max(from, to)})
+	if listener == nil || cut {
 		return nil, net.ErrClosed
 	}
 	dialler, near := net.Pipe()

@@ -12,7 +12,7 @@ import (
 //
 //   - no copy counts that ended before the word, since its source may have been given its real disk since;
 //   - no copy counts until its source has read its own damaged files;
-//   - an heir in reach must claim its seat first, since nobody copies from it before that;
+//   - an heir must claim its seat first, since nobody copies from it before that, and it may have voted under a forgotten claim;
 //   - an heir's copy does not count until it has copied the former holder, unless that is out of its reach and was named;
 //   - nor does it count while the heir has not heard of a former holder that this replica knows of;
 //   - a seat is left out only if the operator named its holder, and it is gone (catchup.go).
@@ -78,7 +78,7 @@ func (r *Replica) mayGoOnAfterLoss() bool {
 	return r.Accepting() && missing == gone && r.Unclaimed() == 0 && !r.unsalvaged && r.tally().copied >= paxos.Majority(r.size())
 }
 
-// SetHeirs tells the replica, for each seat whose new holder is in its node's reach, the term that the map gives that holder.
+// SetHeirs tells the replica, for each seat that has a new holder, in reach or not, the term that the map gives that holder.
 func (r *Replica) SetHeirs(terms [paxos.MaxSeats]uint32) { r.heirs = terms }
 
 // Unclaimed returns the seats whose heirs an accepted loss waits for. Those that have yet to claim do not wait for each other.

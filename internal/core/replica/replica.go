@@ -66,7 +66,7 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
-	// heirs holds the terms of the new holders in reach: see SetHeirs.
+	// heirs holds the terms of the new holders: see SetHeirs.
 	heirs [paxos.MaxSeats]uint32
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
 	// header.Homes last changed. Only then may the replica use its home ballot.
