@@ -122,6 +122,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`accept-loss` at an old holder waited for ever for its successor](bug-accepted-loss-waited-for-its-own-heir.md)
 - [`accept-loss` left a seat with two holders that voted](bug-accepted-loss-left-a-seat-two-holders.md)
 - [A ballot from before `accept-loss` outranked a later winner's](bug-a-ballot-outlived-an-accepted-loss.md)
+- [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
 - [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)

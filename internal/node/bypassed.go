@@ -49,7 +49,6 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 	g.word.unmapped = slices.Clone(unmapped)
 	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
-	g.replica.DateLoss(uint32(time.Now().Unix()))
 	g.holdLoss(time.Now())
 }
 
@@ -98,6 +97,7 @@ func (g *group) holdLoss(now time.Time) {
 		g.word = nil
 	}
 	if w := g.word; w != nil {
+		g.replica.DateLoss(uint32(now.Unix()))
 		heir := g.node.Map().Groups[g.id][own].Node
 		gone := func(id uint32) bool { return id != heir && !slices.Contains(w.owed, id) && g.stayedDown(id, now) }
 		w.unmapped = append(slices.DeleteFunc(w.unmapped, gone), g.node.unmapped()...)

@@ -1,8 +1,10 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 )
@@ -10,8 +12,10 @@ import (
 const contested = 32
 
 // plantLosers gives a stopped node the votes of rounds that reached no other acceptor with their second phase.
-func (c *cluster) plantLosers(i int) {
-	ballot, votes := paxos.Ballot{Round: 2, Boot: 1}, map[string]paxos.Record{}
+func (c *cluster) plantLosers(i int) { c.plantLosersIn(i, paxos.Ballot{Round: 2, Boot: 1}) }
+
+func (c *cluster) plantLosersIn(i int, ballot paxos.Ballot) {
+	votes := map[string]paxos.Record{}
 	for slot := range contested {
 		votes[fmt.Sprint("contested", slot)] = paxos.Record{Promised: ballot, Voted: ballot, Proposal: paxos.Proposal{Key: "loser", Value: "loser"}}
 	}
@@ -77,4 +81,59 @@ func TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner(t *testing.T) {
 	c.start(c.all()...)
 	c.acceptLossUntilReady(1, 2, 3)
 	c.challenge(2, "contested", contested)
+}
+
+// forgetALoss has n1 and n2 accept a loss, and ten seconds later n0 and an emptied n1, which know nothing of the first.
+// n2 has votes from between the two, with rounds that are ahead by so much. It returns a winner that they then outrank.
+func forgetALoss(t *testing.T, ahead uint64) error {
+	c := startCluster(t, 3, 1)
+	c.stop(c.all()...)
+	c.wipe(1, 2)
+	stall := c.stallable(1)
+	c.start(1, 2)
+	c.acceptLossAt([]int{1}, 0, 2, "n0")
+	c.acceptLossAt([]int{2}, 0, 1, "n0")
+	c.ready(1, 2)
+	later := time.After(10 * time.Second)
+	mend := stall()
+	t.Cleanup(mend)
+	var ballot paxos.Ballot
+	c.eventually(func() error {
+		c.do(2, propose("unfinished", "key", "v"))
+		for _, h := range c.members[2].Records().Inspect(t.Context(), "unfinished") {
+			if h.Err == nil && h.Record.Promised.Round > 0 {
+				ballot = paxos.Ballot{Round: h.Record.Promised.Round + 1 + ahead, Boot: 1}
+				return nil
+			}
+		}
+		return errors.New("no ballot was promised")
+	})
+	c.stop(2)
+	mend()
+	c.stop(1)
+	c.plantLosersIn(2, ballot)
+
+	c.wipe(1)
+	c.start(0, 1)
+	<-later
+	c.acceptLossAt([]int{1}, 0, 0, "n2")
+	c.winAndLosePower(0, 1)
+	c.start(1, 2)
+	for slot := range contested {
+		name := fmt.Sprint("contested", slot)
+		switch got := c.insist(2, read(name)); got.Value {
+		case name:
+		case "loser":
+			return fmt.Errorf("%s was won after the second loss, and reads as a proposal from before it", name)
+		default:
+			t.Fatalf("%s: %+v", name, got)
+		}
+	}
+	return nil
+}
+
+func TestAVoteFromBeforeALossThatHasForgottenAnotherDoesNotOutrankALaterWinner(t *testing.T) {
+	if err := forgetALoss(t, 0); err != nil {
+		t.Error(err)
+	}
 }

@@ -18,17 +18,22 @@ import "github.com/verdict-project/verdict/internal/core/paxos"
 
 const (
 	// firstGeneration is above what any number of ordinary claims can count up to.
-	firstGeneration = 1 << 22
-	// lastDated leaves room for further generations, whatever a clock says.
-	lastDated = 1<<24 - 1<<16
+	firstGeneration = 1 << 21
+	// lastDated, in 2059, leaves room for further generations, whatever a clock says.
+	lastDated = 1<<29 - 1<<20
+	// firstDated is the Unix time of firstGeneration, the start of 2026.
+	firstDated = 1_767_225_600
 
-	countsPerGeneration = 1 << 8
-	roundsPerGeneration = 1 << 24
+	secondsPerGeneration = 2
+	countsPerGeneration  = 1 << 3
+	roundsPerGeneration  = 1 << 24
 )
 
-// DateLoss gives the time of an accepted loss, in Unix seconds. That puts its generation after an earlier one which
-// every disk in reach has forgotten. Nothing else depends on the clock.
-func (r *Replica) DateLoss(time uint32) { r.loss.time = time }
+// DateLoss gives the present time, in Unix seconds, while an accepted loss waits. That puts its generation after an
+// earlier one which every disk in reach has forgotten. Nothing else depends on the clock.
+func (r *Replica) DateLoss(time uint32) {
+	r.loss.dated = min(firstGeneration+(max(time, firstDated)-firstDated)/secondsPerGeneration, lastDated)
+}
 
 // generation returns the greatest that this replica knows of, or 0. A claim in a new term may not have heard of it.
 func (r *Replica) generation() uint32 {
@@ -50,5 +55,5 @@ func (r *Replica) floor() paxos.Ballot {
 // beginGeneration claims an incarnation of a new generation. The copy then has to be made once more.
 func (r *Replica) beginGeneration() {
 	r.loss.raised = true
-	r.claimFrom(max(r.generation()+1, firstGeneration, min(r.loss.time/countsPerGeneration, lastDated)) * countsPerGeneration)
+	r.claimFrom(max(r.generation()+1, firstGeneration, r.loss.dated) * countsPerGeneration)
 }

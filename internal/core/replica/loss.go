@@ -22,16 +22,16 @@ type acceptedLoss struct {
 	given bool
 	// without has the holder of each seat that the operator named, and formers its former holder.
 	without, formers [paxos.MaxSeats]NodeID
-	// raised is set once the word has begun a generation, and time dates that: see generation.go.
+	// raised is set once the word has begun a generation, which is no earlier than dated: see generation.go.
 	raised bool
-	time   uint32
+	dated  uint32
 }
 
 // AcceptLoss takes an operator's word that what a majority of seats hold, of whatever standing, is all that is
 // left. The present holders of the named seats may be left out, and the former holders of those in formers.
 // The word takes effect in Settle.
 func (r *Replica) AcceptLoss(named, formers paxos.Seats) {
-	loss := acceptedLoss{given: true, raised: r.loss.raised, time: r.loss.time}
+	loss := acceptedLoss{given: true, raised: r.loss.raised, dated: r.loss.dated}
 	for seat := range paxos.Seat(r.size()) {
 		if named.Has(seat) {
 			loss.without[seat] = r.Holder(seat)

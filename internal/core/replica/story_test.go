@@ -222,8 +222,8 @@ func (g *group) collect(i int) {
 	for _, answer := range effects.Answers {
 		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + heir)[i], answer.Outcome, answer.Decision.Value)))
 	}
-	if h := m.Header(); h.Term == h.Epoch[h.Seat].Term && h.Epoch[h.Seat].Count>>8 > m.generation {
-		m.generation = h.Epoch[h.Seat].Count >> 8
+	if h := m.Header(); h.Term == h.Epoch[h.Seat].Term && h.Epoch[h.Seat].Count>>3 > max(m.generation, 1<<20) {
+		m.generation = h.Epoch[h.Seat].Count >> 3
 		fmt.Fprintf(&g.transcript, "%c claims in a new generation\n", (names + heir)[i])
 	}
 	if m.voting != m.Voting() {
