@@ -302,19 +302,54 @@ func TestANodeDoesNotAnswerForSilentEndpoints(t *testing.T) {
 	slot := freshSlot()
 	direct := connect(t, endpoints)
 	mustWin(t, direct, slot)
-	onlyTheFirst := client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
-		if address != endpoints[0] {
-			<-ctx.Done()
-			return nil, ctx.Err()
+	for name, first := range map[string]string{
+		"this release":             endpoints[0],
+		"0.1.0":                    asFirstRelease(t, endpoints[0], true),
+		"0.1.0 without a majority": asFirstRelease(t, endpoints[0], false),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			thawed := make(chan struct{})
+			onlyTheFirst := client.WithDialer(func(ctx context.Context, network, address string) (net.Conn, error) {
+				if address == endpoints[0] {
+					return new(net.Dialer).DialContext(ctx, network, first)
+				}
+				select {
+				case <-thawed:
+					return new(net.Dialer).DialContext(ctx, network, address)
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			})
+			unpinned := connect(t, endpoints[:3], onlyTheFirst)
+			if _, err := unpinned.Read(within(t, 5*time.Second), slot); !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("without a pin, the error is %v", err)
+			}
+			if _, err := connect(t, endpoints[:3], onlyTheFirst, client.WithCluster(direct.Cluster())).Read(within(t, patience), slot); err != nil {
+				t.Errorf("with a pin: %v", err)
+			}
+			close(thawed)
+			if _, err := unpinned.Read(within(t, patience), slot); err != nil {
+				t.Errorf("once the others answer: %v", err)
+			}
+		})
+	}
+}
+
+// asFirstRelease returns the address of a relay that gives a node's map as 0.1.0 does: unnamed, and even if it is not ready.
+func asFirstRelease(t *testing.T, node string, ready bool) string {
+	relay := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node})
+	relay.ModifyResponse = func(r *http.Response) error {
+		if r.Request.URL.Path == "/v1/cluster" {
+			r.Header.Del("Verdict-Cluster")
+		} else if r.Request.URL.Path == "/readyz" && !ready {
+			r.StatusCode = http.StatusServiceUnavailable
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
-	})
-	if _, err := connect(t, endpoints[:3], onlyTheFirst).Read(within(t, 5*time.Second), slot); !errors.Is(err, client.ErrUnavailable) {
-		t.Errorf("without a pin, the error is %v", err)
+		return nil
 	}
-	if _, err := connect(t, endpoints[:3], onlyTheFirst, client.WithCluster(direct.Cluster())).Read(within(t, patience), slot); err != nil {
-		t.Error(err)
-	}
+	old := httptest.NewServer(relay)
+	t.Cleanup(old.Close)
+	return old.Listener.Addr().String()
 }
 
 func TestAServerThatIsNoNodeIsNamedAsTheCause(t *testing.T) {

@@ -14,7 +14,7 @@ The old holder and two others were one majority of five, and the heir with the r
 **Fix.** A loss waits for the claim of every heir in the map, in reach or not (`heirs` in `node/copying.go`). An old holder waits until it has copied its heir, and retires if a page shows a claim.
 And a loss is held back while the nodes out of reach could fill a majority of the seats, counting old holders and removed newcomers (`otherMajority` in `node/bypassed.go`). The `503` names a node to start.
 
-**Tests.** `TestALossWaitsForAnHeirThatIsDownAndMayHaveVoted`, `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed`, `TestALossDoesNotDoWithoutAMajorityThatIncludesAnOldHolder`.
+**Tests.** `TestALossWaitsForAnHeirThatIsDownAndMayHaveVoted`, `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed`, `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown`, `TestALossDoesNotDoWithoutAMajorityThatIncludesAnOldHolder`.
 The wait for a claim is the core's rule, with the planted bug `loss-passes-over-an-heir`. The other two rest on the map, and the checker does not drive them. The simulator draws no loss during a change.
 
 Two older tests accepted a loss while an heir had never been started, which nobody in reach can tell from case 1. `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed` now starts it.

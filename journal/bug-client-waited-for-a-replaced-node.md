@@ -8,7 +8,7 @@ The client answered no call.
 **Cause.** While an endpoint is silent, [a cluster needs most of the list](bug-silence-chose-the-stranger.md). This one had exactly half.
 
 **Not fixed.** For a while, half of the list would do if it was a whole cluster and some other endpoint refused. That let a slow link lead a client to a wrong cluster, and was undone.
-[No safe rule serves this list](bug-left-over-map-chose-the-cluster.md), so it is a known issue. The call ends as unavailable, and says to pin the cluster or correct the list.
+[No safe rule serves every such list](bug-left-over-map-chose-the-cluster.md), and those that would serve this one were not tried. So it is a known issue. The call ends as unavailable, and says to pin the cluster or correct the list.
 The simulator's client lists machines that are not yet nodes, or no longer, so it now makes its first call before the first fault.
 
 **Test.** `TestAPinnedClientIsServedThoughHalfOfItsListIsGone`, `TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone`.

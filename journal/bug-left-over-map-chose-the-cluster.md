@@ -10,9 +10,13 @@ While the two new ones were silent, it won a slot at the old cluster. A client t
 **Fix.** Both rules are gone, in all four clients and the operators' commands. A cluster is chosen once most endpoints have named it, or all others have refused.
 Neither can hold for two clusters, whichever endpoints are silent. Commands that only show what is wrong still take the map's word.
 
-**Why no rule does better.** Take a list of a, b and c. One client hears only a, whose cluster is well and lists all three. Another hears only b and c, whose cluster is well too.
+**Why some client must wait.** Take a list of a, b and c. One client hears only a, whose cluster is well and lists all three. Another hears only b and c, whose cluster is well too.
 Each sees just what a sound cluster with frozen nodes shows, so promise 4 would serve both. If the clusters differ, that breaks promise 1, so one of them must wait.
 The cluster cannot help by vouching for its present or former nodes: cut off from an address, it cannot tell its own frozen node there from another's.
+
+That does not show that this rule is the best. It shows that two clients which hear no endpoint in common cannot both be served, and with an even list this rule serves neither half.
+To let the half with the least address choose would be as safe, and serve one half in two. A client could also count its majority among the endpoints that have not refused, which rests on refusals
+more than this rule does, or remember its cluster on disk. None of these was tried, and each would leave some new client waiting.
 
 **Test.** `TestALeftOverClusterIsNotChosenWhileTheRightEndpointsAreSilent`, `TestANodeDoesNotAnswerForSilentEndpoints`, `TestNoSilenceChangesWhichClusterIsChosen`.
 

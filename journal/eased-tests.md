@@ -47,7 +47,14 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bug-accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
 | The load generator's queue and `GOGC`, `b9d0ea9` | Nothing. | As strict: waits and timeouts still count from the planned start, the limit in flight and the order are the same, and every queued request is judged. The nodes do not inherit that `GOGC`. |
 | A deployed scene prints its verdict first, `5270e09` | Nothing. | As strict: the same three conditions, and the same rule for what is late. |
-| `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer or a slot that cannot be read back still fails CI. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. A proposal that begins with a settled majority and gets no decision now fails the test. The scene in HTTP/2 no longer has this one beside it, on other cores. |
+| `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer still fails CI. Neither reads the slots back. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. A proposal that begins with a settled majority and gets no decision now fails the test. Its callers retry for 15 s, so that covers only the last 11 s of the scene: nodes that refused from the first thaw to the second freeze would still pass. The scene in HTTP/2 no longer has this one beside it, on other cores. |
+| `TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints`, `22647e8` | A ready node's map answers for silent endpoints, [which is unsafe](bug-left-over-map-chose-the-cluster.md). | **Weaker:** it had lost its node of 0.1.0, and that the client is served later. `TestANodeDoesNotAnswerForSilentEndpoints` has both again. As before, that node is a relay which answers as 0.1.0 does. |
+| `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed`, `1b6b1bd` | A loss does without an heir that has never run, [which is unsafe](bug-accepted-loss-left-a-seat-two-holders.md). | As strict: it fails if the removed node's records are not copied, or only their first page. |
+| `TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner`, `1b6b1bd` | The same. | It still fails without generations. **Narrower:** the old votes lie on a member of five, and not on a removed newcomer of three. Neither form needs the clock that orders two losses, which has [a test of its own](bug-two-losses-shared-a-generation.md). |
+| The planted bug `loss-counts-an-earlier-copy`, `1e1163b` | Its one line is a bug by itself: a new generation makes the copy anew too. | **Weaker:** see below. |
+
+The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
+the earlier `1a9fcf9`, and fails without that. None of them showed that an old holder waits for its own heir that is down, and `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown` now does.
 
 ## Left
 
@@ -56,6 +63,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bug-backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
 | | The simulator's Go client chooses its cluster before the first fault, where it could do so during one. | A new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. The client is still not pinned. |
+| | The planted bug `loss-counts-an-earlier-copy` now contains `loss-begins-no-generation`. A plain check may catch it for that part alone. | In the scenario that [the table](../docs/planted-bugs.md) names, the checker proves each part safe by itself, and finds a stale read with both. CI does not require that scenario. The original line alone fails three stories, but only since their transcripts lack a claim or a pull: no test shows a wrong answer from it. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |
 | 9, 10 | The simulator draws no double rollback while a node may exit, and CI runs seeds 1 to 3,000. | The checker covers the first. [More seeds](../docs/simulation.md#when-a-seed-fails) are run by hand. |

@@ -29,6 +29,7 @@ type Client struct {
 	Cluster string
 	// Diagnosing lets a cluster be chosen though most endpoints are silent, if its map lists those. That may be a
 	// cluster that is left over at the same addresses, so it is only for commands that show what is wrong.
+	// It gains them an answer in an outage, which was not measured (journal/bug-left-over-map-chose-the-cluster.md).
 	Diagnosing bool
 	// Timeout bounds one try, and the time in which further tries may begin.
 	Timeout time.Duration

@@ -88,6 +88,7 @@ type Scenario struct {
 	// See bug-accepted-loss-depended-on-order.md.
 	LastCopy bool
 	// Unvoted narrows Wipes to the last disk, while it holds a promise and no vote. To accept its loss must be harmless, whoever is left out.
+	// With it the checker finds a ballot that outlives a loss, in 14 steps (bug-a-ballot-outlived-an-accepted-loss.md).
 	Unvoted bool
 	// InReach keeps every seat in reach of some replica, so that none is ever gone.
 	// An accepted loss of a minority must then be harmless.

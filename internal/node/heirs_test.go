@@ -102,6 +102,28 @@ func TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed(t *testing.T) {
 	})
 }
 
+// Only the heir knows of its claim, and it is down. Alone it is no majority, so nothing else holds the loss back.
+func TestALossAtAnOldHolderWaitsForItsHeirThatIsDown(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		holders, heir := w.beginHandOver()
+		old, unaware, lost := holders[0], holders[1], holders[2:]
+		w.stop(unaware)
+		w.start(heir)
+		w.awaitState(heir, node.Voting)
+		w.stop(w.all()...)
+		w.wipe(old)
+		w.wipe(lost...)
+		w.start(holders...)
+		w.giveWord(holders...)
+		if s, _ := w.members[old].Replicas().StatusOf(0); s.State == node.Voting {
+			t.Error("the old holder votes, though its heir has claimed the seat")
+		}
+		w.start(heir)
+		w.ready(lost...)
+		w.decide(unaware, "late", 20)
+	})
+}
+
 // The old holder and those that are away with it have whole disks, and would never hear of the claim.
 func TestALossDoesNotDoWithoutAMajorityThatIncludesAnOldHolder(t *testing.T) {
 	for _, size := range []int{3, 5} {
