@@ -180,6 +180,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [The stateless search overran its budget](bug-stateless-overruns-budget.md)
 - [A handler that never returned hung every search](bug-endless-handler.md)
 - [An export lacked decisions, and exited 0](bug-two-exports-one-file.md)
+- [`--resume` took up an older export](bug-resume-took-up-an-older-export.md)
 - [A store without its logs passed for sound](bug-a-lost-log-passed-for-sound.md)
 - [Ten seconds of failed reads condemned five sound stores](bug-failed-reads-condemned-stores.md)
 - [A salvage passed over seats that its node had yet to learn of](bug-salvage-passed-over-seats.md)

@@ -50,6 +50,11 @@ func (o *exportOptions) run(cmd *cobra.Command) error {
 	if o.resume && o.output == "" {
 		return usagef("--resume needs the --output of the interrupted export")
 	}
+	if o.output != "" && !o.resume {
+		if err := admin.DiscardPartial(o.output); err != nil {
+			return err
+		}
+	}
 	cluster, err := o.admin()
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { localtest.Main(m) }
 //	cluster N [tls]      start N nodes in place of any others, and set VERDICT_ENDPOINTS and ADDR0, ADDR1...
 //	fault VERB NODE...   do to numbered nodes what local.Cluster.Apply does
 //	ready NODE...        wait until those nodes are ready
+//	partial OUTPUT FILE  make it seem that the interrupted export to OUTPUT had written FILE
 func TestScripts(t *testing.T) {
 	binary := localtest.Binary(t)
 	testscript.Run(t, testscript.Params{
@@ -42,6 +43,7 @@ func TestScripts(t *testing.T) {
 			"cluster": command((*story).startCluster),
 			"fault":   command((*story).fault),
 			"ready":   command((*story).ready),
+			"partial": command((*story).partial),
 		},
 	})
 }
@@ -130,4 +132,12 @@ func patiently(wait func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	return wait(ctx)
+}
+
+func (*story) partial(ts *testscript.TestScript, args []string) {
+	found, err := filepath.Glob(ts.MkAbs(args[0] + ".*.partial"))
+	if err != nil || len(found) != 1 {
+		ts.Fatalf("want one partial file, got %v, %v", found, err)
+	}
+	ts.Check(os.WriteFile(found[0], []byte(ts.ReadFile(args[1])), 0o600))
 }

@@ -13,6 +13,8 @@ import (
 	"hash/crc32"
 	"io"
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -272,9 +274,9 @@ func (e Exporter) Recover(from io.Reader) (at Position, size int64, err error) {
 // everyone's way and compared with what was written.
 func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Position, err error) {
 	partial := fmt.Sprintf("%s.%08x.partial", path, crc32.ChecksumIEEE([]byte(e.Map.Cluster.String()+e.Prefix)))
-	unlock, err := Lock(partial + ".lock")
+	unlock, err := lockPartial(partial, path)
 	if err != nil {
-		return at, fmt.Errorf("%w: if another export is writing %s, wait for it or stop it", err, path)
+		return at, err
 	}
 	defer unlock()
 	written := sha256.New()
@@ -290,6 +292,45 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 		return at, err
 	}
 	return at, access.RenameDurably(private, path)
+}
+
+func lockPartial(partial, path string) (unlock func(), err error) {
+	if unlock, err = Lock(partial + ".lock"); err != nil {
+		return nil, fmt.Errorf("%w: if another export is writing %s, wait for it or stop it", err, path)
+	}
+	return unlock, nil
+}
+
+// DiscardPartial removes what interrupted exports to a file have left. A new export does so before anything that may
+// fail. Otherwise its resumption would go on from an older one's place, and lack what was decided between the two.
+func DiscardPartial(path string) error {
+	dir, name := filepath.Split(path)
+	entries, err := os.ReadDir(cmp.Or(dir, "."))
+	if err != nil {
+		return err
+	}
+	isPartial := regexp.MustCompile(`^\.[0-9a-f]{8}\.partial$`).MatchString
+	for _, entry := range entries {
+		if suffix, ok := strings.CutPrefix(entry.Name(), name); ok && isPartial(suffix) {
+			if err := discard(path+suffix, path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func discard(partial, path string) error {
+	unlock, err := lockPartial(partial, path)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), os.Remove(partial))
 }
 
 // toPartial exports to a file and syncs it. It gives sum all that the file should then hold.
