@@ -22,4 +22,4 @@ Two older tests accepted a loss while an heir had never been started, which nobo
 
 **Cost.** Such a group stays stopped until the named node runs. If that is gone for good, or never came, the operator starts a machine under its name on an empty disk.
 
-**What remains.** A loss cannot wait for an heir that [no map in reach has](bug-accepted-loss-on-an-old-map.md).
+**What remains.** This fix [miscounted removed newcomers](bug-accepted-loss-left-a-removed-newcomer-its-vote.md), which is mended. A loss cannot wait for an heir that [no map in reach has](bug-accepted-loss-on-an-old-map.md).

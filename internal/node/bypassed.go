@@ -53,7 +53,8 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 }
 
 // uncopied returns the nodes that may have records from another seat and have not been copied, in reach or not. One
-// that has connected again since its copy is among them, since it may have been given its real disk.
+// that has connected again since its copy is among them, since it may have been given its real disk. So is one that
+// was copied before the last claim of a seat, and is still up.
 func (g *group) uncopied() (nodes []uint32) {
 	layout, epoch, own := g.node.Map(), g.replica.Header().Epoch, g.replica.Header().Seat
 	unmapped := slices.DeleteFunc(slices.Clone(g.word.unmapped), func(id uint32) bool { return !g.node.isUnmapped(id) })
@@ -61,7 +62,7 @@ func (g *group) uncopied() (nodes []uint32) {
 		if seat, seated := layout.SeatOf(g.id, id); seated && (id == epoch[seat].Holder || id != layout.Groups[g.id][seat].Incumbent().Node && seat != own) {
 			continue // the replica itself waits for a holder, or for another seat's heir
 		}
-		if at, copied := g.word.copied[id]; !copied || g.node.up(id) && g.node.links.BrokeWithin(id, time.Since(at)) {
+		if at, copied := g.word.copied[id]; !copied || g.node.up(id) && (g.node.links.BrokeWithin(id, time.Since(at)) || !g.copiedSinceClaims(id)) {
 			nodes = append(nodes, id)
 		}
 	}
@@ -91,7 +92,9 @@ func (n *Node) silentStrangers(unmapped []uint32) []uint32 {
 // holdLoss tells the replica whom an accepted loss must wait for: the heirs, and any node that is still to
 // be copied here. To the replica that one is an heir that never claims, which holds back a loss and nothing else.
 func (g *group) holdLoss(now time.Time) {
-	heirs, own := g.heirs(), g.replica.Header().Seat
+	header := g.replica.Header()
+	g.noteHandOver(&header.Epoch, now)
+	heirs, own := g.heirs(), header.Seat
 	heirs[own] = 0 // that one would never hear of the word. It is copied here, and its pages show any claim
 	if g.replica.Voting() || g.replica.Retired() {
 		g.word = nil
@@ -107,7 +110,7 @@ func (g *group) holdLoss(now time.Time) {
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}
-		if w.source != 0 || len(g.otherMajority()) > 0 {
+		if w.source != 0 || len(g.otherMajority()) > 0 || len(g.successorsAway()) > 0 {
 			heirs[own] = math.MaxUint32
 		}
 	}
@@ -125,33 +128,59 @@ func (g *group) heirsAway() (names []string) {
 	return names
 }
 
-// otherMajority names the members out of reach, if they could be a majority by themselves. A loss that did without them all
-// would tell none of them of the claims, and they could go on deciding with the seats' earlier holders.
+// Why a loss leaves no seat with two holders that vote. It does without the majority that would have flushed each claim
+// (fence.go), and the disks in reach may have forgotten any claim. So it takes every node to have voted that the map allows
+// to have: a seat's holder, its old holder, and in any moving seat a removed newcomer. It waits until
+//
+//   - the newest holder of each other seat has claimed it (heirs), so that the epoch fences all the earlier ones;
+//   - it has copied each node in reach since those claims (uncopied), which has thereby flushed them or runs no replica;
+//   - the rest cannot fill a majority of the seats (otherMajority), so that every quorum hears of the claims.
+//
+// An old holder does not wait for a claim in its own seat, so nothing fences a later holder there. It
+// must copy every node that may be one, the heir and each removed newcomer, and retires if one has claimed.
+
+// copiedSinceClaims reports whether an accepted loss has copied a node since a seat last changed hands.
+func (g *group) copiedSinceClaims(id uint32) bool {
+	return g.word != nil && g.word.copied[id].After(g.copying.handedOver)
+}
+
+// removedAway names the removed newcomers that may hold a seat without knowing of a later claim.
+func (g *group) removedAway() (names []string) {
+	layout := g.node.Map()
+	for _, id := range layout.Formers(g.id) {
+		if _, seated := layout.SeatOf(g.id, id); !seated && !g.node.reaches(id) && !g.copiedSinceClaims(id) {
+			names = append(names, g.node.nameOf(id))
+		}
+	}
+	return names
+}
+
+// successorsAway is removedAway for a replica that is handing its seat over, and otherwise empty.
+func (g *group) successorsAway() []string {
+	if header := g.replica.Header(); header.Term >= g.node.Map().Groups[g.id][header.Seat].Term {
+		return nil
+	}
+	return g.removedAway()
+}
+
+// otherMajority names the nodes out of reach, if they could fill a majority of the seats.
 func (g *group) otherMajority() (names []string) {
-	layout, epoch := g.node.Map(), g.replica.Header().Epoch
-	removed := slices.DeleteFunc(layout.Formers(g.id), func(id uint32) bool {
-		_, seated := layout.SeatOf(g.id, id)
-		return seated || g.node.reaches(id)
-	})
-	seats := 0
-	for i, seat := range layout.Groups[g.id] {
-		// A majority has flushed the claim of an heir that has voted, so some member of any other knows of it.
-		s := &g.copying.seats[i]
-		open := seat.Moving() && !(epoch[i].Term == seat.Term && s.joined && g.heardFrom(paxos.Seat(i)))
+	seats, removed, open := g.node.Map().Groups[g.id], g.removedAway(), 0
+	for _, seat := range seats {
 		switch {
 		case !g.node.reaches(seat.Node):
 			names = append(names, g.node.nameOf(seat.Node))
-		case open && !g.node.reaches(seat.From):
+		case seat.Moving() && !g.node.reaches(seat.From):
 			names = append(names, g.node.nameOf(seat.From))
-		case open && len(removed) > 0:
-			removed = removed[1:] // not named, since it runs no replica on an empty disk
-		default:
-			continue
+		case seat.Moving():
+			open++
 		}
-		seats++
 	}
-	if seats < paxos.Majority(epoch.Size()) {
+	if len(names)+min(open, len(removed)) < paxos.Majority(len(seats)) {
 		return nil
+	}
+	if open > 0 {
+		names = append(names, removed...)
 	}
 	return names
 }

@@ -159,12 +159,11 @@ func (g *group) stayedDown(node uint32, now time.Time) bool {
 	return now.Sub(g.host.began) >= unreachableAfter && g.node.links.Down(node) && now.Sub(g.node.links.LastUp(node)) >= unreachableAfter
 }
 
-// heirs returns the new term of each seat that is passing to another node. That one counts even if it is down: it may
-// have voted, and every disk in reach have forgotten its claim. To go on with the old holder would give the seat two votes.
+// heirs returns the new term of each seat that is moving, even if its heir is down or is its old holder. Some heir may
+// have voted, and every disk in reach have forgotten its claim. To go on in the old term would give the seat two votes.
 func (g *group) heirs() (terms [paxos.MaxSeats]uint32) {
-	epoch := g.replica.Header().Epoch
 	for i, seat := range g.node.Map().Groups[g.id] {
-		if seat.Moving() && (seat.Node != epoch[i].Holder || g.node.reaches(seat.Node)) {
+		if seat.Moving() {
 			terms[i] = seat.Term
 		}
 	}

@@ -183,7 +183,8 @@ func (h *host) rehome(g *group, homes paxos.Homes) {
 	}
 }
 
-// dispensable reports whether the other voters, of the given nodes, are a majority.
+// dispensable reports whether the other voters, of the given nodes, are a majority. It is also true
+// if a loss has been accepted at one of those nodes: the loss waits for this node's claim in the new term.
 func (g *group) dispensable(nodes []uint32) bool {
 	if !g.enter() {
 		return false
@@ -191,7 +192,11 @@ func (g *group) dispensable(nodes []uint32) bool {
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		if slices.Contains(nodes, incarnation.Holder) && incarnation.Holder != g.node.id && g.copying.seats[seat].voting() {
+		switch s := &g.copying.seats[seat]; {
+		case !slices.Contains(nodes, incarnation.Holder) || incarnation.Holder == g.node.id:
+		case s.accepting && g.heardFrom(paxos.Seat(seat)):
+			return true
+		case s.voting():
 			voters++
 		}
 	}

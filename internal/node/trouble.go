@@ -335,6 +335,9 @@ func (g *group) explain(c census, m missing) string {
 	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0:
 		return text + "; a loss has been accepted, but the nodes out of reach could form a majority of their own, with the earlier holders of the seats that are moving. " +
 			"Start or reconnect one of " + commas(g.otherMajority()) + ". If its disk is lost for good, start it on an empty disk"
+	case g.replica.Accepting() && len(g.successorsAway()) > 0:
+		return text + "; a loss has been accepted here, and waits for " + commas(g.successorsAway()) + ", which is being removed and may have voted in this replica's seat. " +
+			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
 	case g.word != nil && g.word.source != 0 && g.node.isUnmapped(g.word.source):
 		return text + "; a loss has been accepted here, and waits for node " + g.node.describe(g.word.source) + ". This node's map lacks it, " +
 			"and so may be out of date: see /readyz there. If that node is gone or is no member, stop it and accept the loss again"
