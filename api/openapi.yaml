@@ -489,6 +489,7 @@ paths:
                   seated: {type: integer, description: In how many of those the new holder votes.}
                   copied: {type: integer, description: Records that the new holders have of those groups.}
                   silent: {type: array, items: {type: string}, description: New holders that do not answer.}
+                  faulty: {type: array, items: {type: string}, description: "New holders whose disks are full, hang or are not open."}
                   lagging: {type: array, items: {type: string}, description: Members that have yet to copy the last decisions of a leaving node.}
                   warnings: {type: array, items: {type: string}, description: About the placement when done.}
         "400":

@@ -127,6 +127,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
+- [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
+- [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
 - [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)

@@ -6,7 +6,7 @@
 
 **Cause.** [The wait](bug-a-removal-took-the-last-copy.md) counted only replicas that vote. One that has rebooted or been emptied does not until it has caught up.
 
-**Fix.** A removal waits for such a replica too, while that has a majority of voters in reach to copy from (`canCopyMajority` in `node/copying.go`).
+**Fix.** A removal waits for such a replica too. At first it did so only while that counted a majority of voters, which [was not enough](bug-a-removal-believed-an-old-page.md).
 
 **Test.** `TestARemovalWaitsForAMemberThatIsCatchingUpAfterAReboot`.
 

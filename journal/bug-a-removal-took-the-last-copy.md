@@ -6,11 +6,11 @@
 
 **Cause.** A removal ended as soon as the new holders voted. The decisions were then on a majority, like any, but not on every member.
 
-**Fix.** While the leaving node answers, its removal also waits until each member of its groups that answers, [voting or not](bug-a-removal-overlooked-a-rebooted-member.md), has copied a majority since the hand-over (`lagging` in `node/members.go`).
+**Fix.** While the leaving node answers, its removal also waits until each member of its groups that answers, [voting or not](bug-a-removal-overlooked-a-rebooted-member.md), has copied [the heir](bug-a-removal-believed-an-old-page.md) or a majority since the hand-over (`node/removal.go`).
 
 **Test.** `TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions`.
 
-**Cost.** A removal ends later by one round of repair, or by as long as a member needs to catch up. To stop the leaving node ends that wait. A member of 0.1.0 is not waited for.
+**Cost.** A removal ends later by one round of repair, or by as long as a member needs to catch up. To stop the leaving node ends that wait. A member of 0.1.0 counts as down.
 
 **What remains.** If a member is down, or cannot copy, the removal ends without it. Should every other disk of the group be lost before it has caught up, only the removed node has the decision:
 `TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster`. Every member in reach holds it by then, so there is nowhere else to put it. A removal could wait for the dead member, but must end with a minority down.

@@ -138,8 +138,12 @@ func waitingFor(p node.Progress) (hint string) {
 		hint += fmt.Sprintf("Waiting for node %s, which does not answer. If it is new, start it:\n%s\n"+
 			"If it will not come, remove or replace it.\n", name, startingANode)
 	}
+	for _, name := range p.Faulty {
+		hint += fmt.Sprintf("Waiting for node %s, whose disk is full, hangs or is not open. If that lasts, remove or replace it.\n", name)
+	}
 	if len(p.Lagging) > 0 {
-		hint += "Waiting for the others to copy the leaving node's last decisions.\n"
+		hint += fmt.Sprintf("Waiting for %s to copy the leaving node's last decisions. A node that is stopped is soon done without.\n",
+			strings.Join(p.Lagging, ", "))
 	}
 	return hint
 }

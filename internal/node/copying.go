@@ -512,32 +512,6 @@ func (g *group) noteHandOver(epoch *replica.Epoch, now time.Time) {
 	}
 }
 
-// canCopyMajority reports whether a majority votes and is in reach. A replica that is catching up is not one of it.
-func (g *group) canCopyMajority() bool {
-	if g.replica.Voting() {
-		return g.reachesMajority()
-	}
-	epoch := g.replica.Header().Epoch
-	return !g.replica.Retired() && len(g.census()[Voting]) >= paxos.Majority(epoch.Size())
-}
-
-// lacksLeaversDecisions reports whether the replica may lack a decision in which a leaving node took part.
-func (g *group) lacksLeaversDecisions(layout *topology.Map) bool {
-	epoch := g.replica.Header().Epoch
-	g.noteHandOver(&epoch, time.Now())
-	for i, seat := range layout.Groups[g.id] {
-		if handsOverForGood(layout, seat) && (epoch[i].Term < seat.Term || !g.syncedSince(g.copying.handedOver)) {
-			return true
-		}
-	}
-	return false
-}
-
-// syncedSince counts a pull that was sent at that very moment too.
-func (g *group) syncedSince(since time.Time) bool {
-	return g.syncedWithMajority(func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(since) })
-}
-
 // syncedWithMajority reports whether the syncs that count are with enough voters to make a majority with this
 // replica. Every decision has a vote on some member of a majority, so the disk then has all that are older.
 func (g *group) syncedWithMajority(counts func(seat paxos.Seat, at time.Time) bool) bool {

@@ -111,10 +111,11 @@ func (n *Node) adopt(layout *topology.Map) {
 func (n *Node) keepMap(ctx context.Context) {
 	ticker := time.NewTicker(gossipInterval)
 	defer ticker.Stop()
+	var absent absence
 	for asked := 1; ; {
 		var poll <-chan time.Time
 		if layout := n.Map(); n.version() > 0 && len(layout.Arrivals()[n.id]) > 0 {
-			n.trySettle(ctx, layout)
+			absent = n.trySettle(ctx, layout, absent)
 			poll = time.After(settlePoll)
 		} else if n.Unconfirmed() != nil {
 			n.announce(append(n.strangers(asked), n.neighbours()...)...)

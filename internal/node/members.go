@@ -41,6 +41,8 @@ type Progress struct {
 	Copied uint64 `json:"copied"` // records that the new holders have of those groups
 	// Silent names the new holders that do not answer.
 	Silent []string `json:"silent,omitempty"`
+	// Faulty names the new holders whose disks are full or have hung, or whose stores are closed.
+	Faulty []string `json:"faulty,omitempty"`
 	// Lagging names the members that have yet to copy the last decisions of a node that is leaving.
 	Lagging []string `json:"lagging,omitempty"`
 	// Warnings are about the placement that a finished change has left.
@@ -64,7 +66,7 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 		// A home rule need not wait for seats that are moving, as they may be for long.
 		onlyRules := change.Add.Name == "" && change.Remove == ""
 		if next == layout || layout.Moving() && !onlyRules && !n.isDown(ctx, layout, change.Remove) {
-			progress := n.progress(ctx, layout)
+			progress, _ := n.progress(ctx, layout)
 			progress.Begun = next == layout
 			if progress.Done = progress.Begun && !layout.Moving(); progress.Done {
 				progress.Warnings = layout.Warnings()
@@ -79,18 +81,23 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 	}
 }
 
-// isDown reports whether there is such a node, and it does not answer.
+// isDown reports whether there is such a node, and it does not answer or has no disk to vote with.
 func (n *Node) isDown(ctx context.Context, layout *topology.Map, name string) bool {
 	other, ok := layout.NodeNamed(name)
-	return ok && len(n.survey(ctx, other.ID)) == 0 && ctx.Err() == nil
+	return ok && (len(n.survey(ctx, other.ID)) == 0 || n.lagReports(ctx, other.ID)[other.ID].faulty) && ctx.Err() == nil
 }
 
-func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
+// progress also reports whether a member that lags is able to copy: see removal.go.
+func (n *Node) progress(ctx context.Context, layout *topology.Map) (progress Progress, able bool) {
 	arrivals := layout.Awaited()
 	nodes := slices.Sorted(maps.Keys(arrivals))
 	reports := n.survey(ctx, nodes...)
-	progress := Progress{Version: layout.Version}
+	disks := n.lagReports(ctx, slices.Sorted(maps.Keys(reports))...)
+	progress.Version = layout.Version
 	for _, id := range nodes {
+		if disks[id].faulty {
+			progress.Faulty = append(progress.Faulty, n.nameOf(id))
+		}
 		progress.Seats += len(arrivals[id])
 		switch rep, answered := reports[id]; {
 		case !answered:
@@ -102,75 +109,9 @@ func (n *Node) progress(ctx context.Context, layout *topology.Map) Progress {
 		}
 	}
 	if progress.Seats > 0 && progress.Seated == progress.Seats {
-		progress.Lagging = n.lagging(ctx, layout)
+		progress.Lagging, able = n.lagging(ctx, layout)
 	}
-	return progress
-}
-
-// Once a node has left, no accepted loss asks it, so it must not be the one survivor of a decision. Its removal
-// therefore waits until the others have copied each other since the hand-over. It waits only for those that answer
-// and can copy, since a change has to end with a minority down.
-
-// handsOverForGood reports whether a node that is leaving hands the seat to one that stays.
-func handsOverForGood(layout *topology.Map, seat topology.Seat) bool {
-	from, _ := layout.Node(seat.From)
-	to, _ := layout.Node(seat.Node)
-	return from.Leaving && !to.Leaving
-}
-
-// lagging returns the names of the members that a removal waits for.
-func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []string) {
-	leavers, holders := map[uint32]bool{}, map[uint32]bool{}
-	for _, seats := range layout.Groups {
-		for _, seat := range seats {
-			if handsOverForGood(layout, seat) {
-				leavers[seat.From] = true
-				for _, other := range seats {
-					holders[other.Node] = true
-				}
-			}
-		}
-	}
-	if len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) == 0 {
-		return nil
-	}
-	asked := slices.Sorted(maps.Keys(holders))
-	n.announce(asked...)
-	for id, answer := range n.rpc.AskAll(ctx, asked, topicLagging) {
-		r := wire.NewReader(answer)
-		if version, lags := r.Uint32(), r.Bool(); r.Finish() == nil && (lags || version < layout.Version) {
-			names = append(names, n.nameOf(id))
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-// answerLagging tells the version of the map, and whether a removal should wait for this node.
-func (n *Node) answerLagging([]byte) ([]byte, error) {
-	layout, h := n.Map(), n.replicas.host.Load()
-	if h == nil || h.full() || h.flusher.stalled() {
-		return nil, errors.New("it cannot store copies")
-	}
-	lags := n.replicas.eachGroup(func(g *group) bool {
-		return g.canCopyMajority() && g.lacksLeaversDecisions(layout)
-	}) > 0
-	if lags {
-		h.repair.wake()
-	}
-	return wire.AppendBool(wire.AppendUint(nil, uint64(layout.Version)), lags), nil
-}
-
-// trySettle proposes the next version if all of this one's hand-overs have ended.
-func (n *Node) trySettle(ctx context.Context, layout *topology.Map) {
-	if n.seatingReport().seated < len(layout.Arrivals()[n.id]) {
-		return
-	}
-	if progress := n.progress(ctx, layout); progress.Seated == progress.Seats && len(progress.Lagging) == 0 {
-		if err := n.proposeMap(ctx, layout.Settle()); err != nil && ctx.Err() == nil {
-			n.log.Warn("cannot end the change of members yet", "error", err)
-		}
-	}
+	return progress, able
 }
 
 // LatestMap returns a map that was the newest at some time during the call.

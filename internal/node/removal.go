@@ -1,0 +1,151 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/wire"
+)
+
+// When a removal ends. Once a node has left, no accepted loss asks it, so its decisions should by then be with every
+// member of its groups. An heir that votes has them all, since it has copied a majority after its claim. So:
+//
+//	A removal ends when each member has copied the heir, or when for absenceLasts none has been able to.
+//
+// It does not end early. A member is able to copy if its disk works and it has a link to the heir. It knows both at
+// first hand, and neither depends on who votes, or on a page that a slow link holds up. One bad moment, such as a
+// restart, a slow flush or a link that is being dialled, ends nothing.
+//
+// It does not wait for ever. A member that is able to copy needs nobody but the heir, whether it votes or not. An heir
+// that cannot serve it is named as silent or faulty, and can be replaced. If the leaving node is down, its disk is out
+// of a loss's reach already, and the members count as unable.
+
+// absenceLasts is how long a removal waits for members that cannot copy. It must end with a minority down.
+const absenceLasts = 5 * time.Second
+
+// handsOverForGood reports whether a node that is leaving hands the seat to one that stays.
+func handsOverForGood(layout *topology.Map, seat topology.Seat) bool {
+	from, _ := layout.Node(seat.From)
+	to, _ := layout.Node(seat.Node)
+	return from.Leaving && !to.Leaving
+}
+
+// lagging returns the names of the members that are not known to have the decisions of the leaving nodes, and
+// whether any of them is able to copy.
+func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []string, able bool) {
+	leavers, holders := map[uint32]bool{}, map[uint32]bool{}
+	for _, seats := range layout.Groups {
+		for _, seat := range seats {
+			if handsOverForGood(layout, seat) {
+				leavers[seat.From] = true
+				for _, other := range seats {
+					holders[other.Node] = true
+				}
+			}
+		}
+	}
+	asked := slices.Sorted(maps.Keys(holders))
+	reports := n.lagReports(ctx, asked...)
+	for _, id := range asked {
+		if rep, answered := reports[id]; !answered || rep.version < layout.Version || rep.lacks {
+			names = append(names, n.nameOf(id))
+			able = able || rep.reachesHeir && !rep.faulty
+		}
+	}
+	slices.Sort(names)
+	return names, able && len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) > 0
+}
+
+// lagReport is what a node says to a removal.
+type lagReport struct {
+	version     uint32 // of the map that the rest goes by
+	lacks       bool   // it may lack a decision of a leaving node
+	reachesHeir bool   // it has a link to an heir that it has yet to copy
+	faulty      bool   // its disk is full or has hung, or its store is closed
+}
+
+func (n *Node) answerLagging([]byte) ([]byte, error) {
+	layout, h := n.Map(), n.replicas.host.Load()
+	rep := lagReport{version: layout.Version, lacks: h == nil, faulty: n.abstains(n.id) && !n.AwaitsMap()}
+	n.replicas.eachGroup(func(g *group) bool {
+		for _, heir := range g.uncopiedHeirs(layout) {
+			rep.lacks, rep.reachesHeir = true, rep.reachesHeir || n.reaches(heir)
+		}
+		return false
+	})
+	if h != nil && rep.lacks {
+		h.repair.wake()
+	}
+	b := wire.AppendBool(wire.AppendUint(nil, uint64(rep.version)), rep.lacks)
+	return wire.AppendBool(wire.AppendBool(b, rep.reachesHeir), rep.faulty), nil
+}
+
+// lagReports returns the reports of those of the nodes that answer. Version 0.1.0 does not.
+func (n *Node) lagReports(ctx context.Context, nodes ...uint32) map[uint32]lagReport {
+	n.announce(nodes...)
+	reports := map[uint32]lagReport{}
+	for id, answer := range n.rpc.AskAll(ctx, nodes, topicLagging) {
+		r := wire.NewReader(answer)
+		if rep := (lagReport{r.Uint32(), r.Bool(), r.Bool(), r.Bool()}); r.Finish() == nil {
+			reports[id] = rep
+		}
+	}
+	return reports
+}
+
+// uncopiedHeirs returns the heirs of leaving nodes whose decisions the disk may lack. For a voter a majority does as
+// well as the heir. One that does not vote may have forgotten, and so is no part of a majority.
+func (g *group) uncopiedHeirs(layout *topology.Map) (heirs []uint32) {
+	header := g.replica.Header()
+	g.noteHandOver(&header.Epoch, time.Now())
+	recent := func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(g.copying.handedOver) }
+	for i, seat := range layout.Groups[g.id] {
+		moved := paxos.Seat(i)
+		if !handsOverForGood(layout, seat) || moved == header.Seat || g.replica.Retired() {
+			continue
+		}
+		copied := recent(moved, g.syncedWith(moved)) || g.replica.Voting() && g.syncedWithMajority(recent)
+		if !copied || header.Epoch[moved].Term < seat.Term {
+			heirs = append(heirs, seat.Node)
+		}
+	}
+	return heirs
+}
+
+// absence is how long an heir has found all the members that lag to be unable to copy.
+type absence struct {
+	version uint32
+	since   time.Time
+}
+
+// trySettle proposes the next version if all of this one's hand-overs have ended. It takes the absence that
+// its last call has returned.
+func (n *Node) trySettle(ctx context.Context, layout *topology.Map, absent absence) absence {
+	if n.seatingReport().seated < len(layout.Arrivals()[n.id]) {
+		return absence{}
+	}
+	progress, able := n.progress(ctx, layout)
+	if progress.Seated < progress.Seats || able {
+		return absence{}
+	}
+	if len(progress.Lagging) > 0 {
+		if _, err := n.LatestMap(ctx); err != nil {
+			return absence{} // it may be this node that is cut off
+		}
+		if absent.version != layout.Version {
+			absent = absence{layout.Version, time.Now()}
+		}
+		if time.Since(absent.since) < absenceLasts {
+			return absent
+		}
+		n.log.Warn("ending a removal without members that cannot copy the leaving node's last decisions", "members", progress.Lagging)
+	}
+	if err := n.proposeMap(ctx, layout.Settle()); err != nil && ctx.Err() == nil {
+		n.log.Warn("cannot end the change of members yet", "error", err)
+	}
+	return absence{}
+}

@@ -1,0 +1,115 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+	"github.com/verdict-project/verdict/internal/node"
+)
+
+// lagBehind has a member miss many decisions, and come back on a slow link. It then needs half a minute.
+func (w *wired) lagBehind(laggard, at int, rebooted bool) (holdsAll func()) {
+	const slots = 500
+	value := strings.Repeat("v", 16<<10)
+	w.stop(laggard)
+	each("late", slots, func(slot string) { w.expect(at, propose(slot, "first", value), node.Won, value) })
+	if rebooted {
+		w.reboot(laggard)
+	}
+	w.cards[laggard].in.bitsPerSecond.Store(2_000_000)
+	w.start(laggard)
+	time.Sleep(time.Second)
+	return func() {
+		w.t.Helper()
+		if s, _ := w.members[laggard].Replicas().StatusOf(0); s.Records < slots {
+			w.t.Errorf("the removal has ended while a member has %d of %d decisions", s.Records, slots)
+		}
+	}
+}
+
+func lagging(i int) func(node.Progress) bool {
+	return func(p node.Progress) bool { return slices.Contains(p.Lagging, fmt.Sprint("n", i)) }
+}
+
+// So it seems to a member, too, that has yet to hear that the heir votes. It reaches the heir, which is enough.
+func TestARemovalWaitsForAMemberThatReachesNoMajorityOfVoters(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			onWires(t, size+1, 1, func(t *testing.T, w *wired) {
+				holders, heir := w.beginHandOver()
+				laggard := holders[1]
+				holdsAll := w.lagBehind(laggard, holders[0], false) // in a group of three the heir needs its vote
+				w.start(heir)
+				w.changeUntil(heir, topology.Change{Remove: fmt.Sprint("n", holders[0])}, lagging(laggard))
+				w.stop(laggard)
+				w.reboot(laggard)
+				for _, i := range holders[2:] {
+					w.cuts.Store([2]int{min(laggard, i), max(laggard, i)}, true)
+				}
+				w.start(laggard)
+				w.hasMap(2, holders[0])
+				holdsAll()
+			})
+		})
+	}
+}
+
+func TestARemovalOutlastsTheRestartOfAMemberThatLagsOrOfTheLeavingNode(t *testing.T) {
+	for restarted, name := range []string{"leaver", "member"} {
+		t.Run(name, func(t *testing.T) {
+			onWires(t, 6, 1, func(t *testing.T, w *wired) {
+				holders, heir := w.beginHandOver()
+				holdsAll := w.lagBehind(holders[1], holders[0], true)
+				w.start(heir)
+				w.changeUntil(holders[2], topology.Change{Remove: fmt.Sprint("n", holders[0])}, lagging(holders[1]))
+				w.stop(holders[restarted])
+				time.Sleep(2 * time.Second)
+				w.start(holders[restarted])
+				w.hasMap(2, holders[2])
+				holdsAll()
+			})
+		})
+	}
+}
+
+func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := newCluster(t, size, 1)
+			stall := c.stallable(1)
+			c.start(c.all()...)
+			c.ready(c.all()...)
+			c.decide(0, "slot/", 20)
+			defer stall()()
+			change := topology.Change{Remove: "n0", Add: c.newcomer()}
+			c.changeUntil(2, change, begun)
+			c.join(size, 2)
+			c.changeUntil(2, change, lagging(1))
+			c.changeUntil(2, change, done)
+			c.challenge(size, "slot/", 20)
+		})
+	}
+}
+
+func TestAnHeirWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
+	c := newCluster(t, 6, 1)
+	heir := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
+	leaver, at := (heir+1)%6, (heir+2)%6
+	stall := c.stallable(heir)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decide(at, "slot/", 20)
+	defer stall()()
+	c.unready(heir, "disk has not answered")
+	name := fmt.Sprint("n", heir)
+	c.changeUntil(at, topology.Change{Remove: fmt.Sprint("n", leaver)}, func(p node.Progress) bool { return slices.Contains(p.Faulty, name) })
+	change := topology.Change{Remove: name, Add: c.newcomer()}
+	c.changeUntil(at, change, begun)
+	c.join(6, at)
+	c.changeUntil(at, change, done)
+	c.challenge(6, "slot/", 20)
+}
