@@ -6,9 +6,10 @@
 
 **Cause.** Only `PUT` read the header.
 
-**Fix.** The header is the key of each proposal that has none. A second such proposal for one slot gets `#1` after it, and so on. A first fix refused the batch.
+**Fix.** The header is the key of each proposal that has none. Two such proposals of one slot and value each get a `400`. A first fix refused the batch.
 A tester found that nginx adds the header to every request, so that no batch without keys passed it.
+A second fix numbered the keys by their place. Another tester sent only the refused calls again, and both rivals of 250 slots were told that they won.
 
 **Tests.** `TestABatchLendsItsKeyToTheProposalsThatHaveNone`.
 
-**Cost.** Two callers that send the same header and value are now both told that they won, as with `PUT`.
+**Cost.** Two callers that send the same header and value are now both told that they won, as with `PUT`. Behind nginx, a batch that repeats a proposal must give keys.

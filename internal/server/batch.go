@@ -8,7 +8,6 @@ import (
 	"io"
 	"net/http"
 	"regexp"
-	"strconv"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
@@ -38,8 +37,9 @@ var (
 	// The decoder's own error would quote the body, and so perhaps a value.
 	errNoBatch = BadRequest.Because(`send JSON in UTF-8 to %s, such as `+
 		`{"calls": [{"propose": {"slot": "a", "value": "text", "key": "k"}}, {"read": {"slot": "b"}}]}; nothing was proposed`, batchPath)
-	errNoValue   = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
-	errNotBase64 = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
+	errKeyLentTwice = BadKey.Because(`another call proposes this value for this slot with the batch's Idempotency-Key; give each its own "key"`)
+	errNoValue      = BadRequest.Because(`give either "value" or "value_base64", and at most one of "key" and "key_base64"`)
+	errNotBase64    = BadRequest.Because(`at %s, "value" and "key" are padded base64, and this looks like text; `+
 		`send text to %s, which also takes "value_base64". Nothing was proposed`, base64BatchPath, batchPath)
 )
 
@@ -129,16 +129,17 @@ func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCa
 	return calls, p
 }
 
-// lendKey gives the batch's key to each proposal that has none. Further ones for the same slot get a number after it,
-// so that only one is told that it won, and the same one in a retry.
+// lendKey gives the batch's key to each proposal that has none. Two of one value for one slot are both refused,
+// since each would be told that it won. A key made from its place would not do: a retry may leave out other calls.
 func lendKey(calls []batchCall, key string) {
-	earlier := map[string]int{}
+	lent := map[[2]string]int{}
 	for i := range calls {
-		if req := &calls[i].Request; req.Propose && req.Proposal.Key == "" {
-			if req.Proposal.Key = key; earlier[req.Slot] > 0 {
-				req.Proposal.Key += "#" + strconv.Itoa(earlier[req.Slot])
+		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && req.Proposal.Key == "" {
+			same := [2]string{req.Slot, req.Proposal.Value}
+			if twin, found := lent[same]; found {
+				calls[twin].Problem, calls[i].Problem = errKeyLentTwice, errKeyLentTwice
 			}
-			earlier[req.Slot]++
+			req.Proposal.Key, lent[same] = key, i
 		}
 	}
 }

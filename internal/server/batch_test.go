@@ -125,11 +125,16 @@ func TestABatchLendsItsKeyToTheProposalsThatHaveNone(t *testing.T) {
 		batch(one, "Idempotency-Key: rival").is(200, both("false"))
 		ask("PUT", "/v1/slots/one", "v", "Idempotency-Key: k").is(201, "v")
 
-		first := batch(twice+","+twice, "Idempotency-Key: k")
-		if strings.Count(first.body, `"won":true`) != 1 {
-			t.Errorf("two proposals for one slot got %s", first.body)
+		// If only one were refused, its caller might send it again alone, and be told that it won too.
+		if got := batch(twice+","+twice, "Idempotency-Key: k"); strings.Count(got.body, "bad-key") != 2 {
+			t.Errorf("two proposals with one key got %s", got.body)
 		}
-		batch(twice+","+twice, "Idempotency-Key: k").is(200, first.body)
+		ask("GET", "/v1/slots/twice", "").isProblem(404, "undecided")
+
+		// A winner has won wherever it stands in a retry.
+		a, b := `{"propose": {"slot": "rivals", "value": "a"}}`, `{"propose": {"slot": "rivals", "value": "b"}}`
+		batch(b, "Idempotency-Key: k").has(`"won":true`)
+		batch(a+","+b, "Idempotency-Key: k").is(200, `{"results":[{"propose":{"value":"b","won":false}},{"propose":{"value":"b","won":true}}]}`+"\n")
 	})
 }
 
