@@ -75,7 +75,7 @@ ROWS = {
     49: "conflict, conflict-settled-under-faults, Known:ADecisionThatSurvivesOnly, Known:AMachineThatWasStoodInFor",
     50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",
     51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all",
-    52: "interrupted-changes.all",
+    52: "interrupted-changes.all, Known:ADeadNodeCannotBeRemovedDuringAnAdd",
     53: "removed-node, (given up with TLS: it passes no request on)",
     54: "spare-records",
     55: "TestANodeMovesToAnotherAddress, TestAnEditedFileWithANewChecksum",

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
@@ -38,6 +39,25 @@ func TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster(t *testing.T) {
 	var broken error
 	if got := c.insist(2, propose("late0", "rival", "other")); got.Outcome == node.Won {
 		broken = errors.New("a slot was decided again, though a removed node that still runs has its decision")
+	}
+	known.Issue(t, broken)
+}
+
+// Where the new node is taking a live node's seat, it waits to copy the dead one, whose own seat nobody is left to take.
+func TestKnownIssueADeadNodeCannotBeRemovedDuringAnAddThatNeedsIt(t *testing.T) {
+	c := startCluster(t, 3, 8)
+	c.stop(2)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	c.join(3, 0)
+	c.changeUntil(0, topology.Change{Remove: "n2"}, begun)
+	time.Sleep(2 * (history.Settling + history.Patience))
+	var broken error
+	if c.members[0].Map().Moving() {
+		broken = errors.New("three nodes of four are up, and the removal of the fourth does not end")
+		replace := topology.Change{Remove: "n2", Add: c.newcomer()}
+		c.changeUntil(0, replace, begun)
+		c.join(4, 0)
+		c.changeUntil(0, replace, done)
 	}
 	known.Issue(t, broken)
 }

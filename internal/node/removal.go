@@ -70,7 +70,7 @@ type lagReport struct {
 
 func (n *Node) answerLagging([]byte) ([]byte, error) {
 	layout, h := n.Map(), n.replicas.host.Load()
-	rep := lagReport{version: layout.Version, lacks: h == nil, faulty: n.abstains(n.id) && !n.AwaitsMap()}
+	rep := lagReport{version: layout.Version, lacks: h == nil, faulty: n.abstains(n.id)}
 	n.replicas.eachGroup(func(g *group) bool {
 		for _, heir := range g.uncopiedHeirs(layout) {
 			rep.lacks, rep.reachesHeir = true, rep.reachesHeir || n.reaches(heir)

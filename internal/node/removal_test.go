@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -112,4 +113,24 @@ func TestAnHeirWhoseDiskHangsIsNamedAndCanBeReplaced(t *testing.T) {
 	c.join(6, at)
 	c.changeUntil(at, change, done)
 	c.challenge(6, "slot/", 20)
+}
+
+func TestANewNodeWhoseStoreNeverOpensIsNamedAndCanBeRemoved(t *testing.T) {
+	c := startCluster(t, 3, 4)
+	add := topology.Change{Add: c.newcomer()}
+	c.changeUntil(0, add, begun)
+	var hangs sync.RWMutex
+	hangs.Lock()
+	defer hangs.Unlock()
+	c.beforeSync(3, func() error {
+		if c.members[0].Connected(4) { // so it gets as far as to ask for the map, which it then cannot store
+			hangs.RLock()
+			defer hangs.RUnlock()
+		}
+		return nil
+	})
+	c.join(3, 0)
+	c.hasMap(1, 3)
+	c.changeUntil(0, add, func(p node.Progress) bool { return slices.Contains(p.Faulty, "n3") })
+	c.changeUntil(0, topology.Change{Remove: "n3"}, done)
 }
