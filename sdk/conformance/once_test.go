@@ -146,6 +146,14 @@ func TestOnceRecordsNoFailureOfAProgramThatASignalEnded(t *testing.T) {
 	})
 }
 
+func TestOnceRecordsNoFailureOfAPythonWorkerThatASignalEnded(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, []string{"python", "asyncio"}, func(t *testing.T, name string) {
+		c.driver(t, name).once(name, 0, patience).running(t, 1).end("lose a worker", "").result().is(t, "Abandoned")
+		c.holds(name+"/once/1").is(t, "Undecided")
+	})
+}
+
 // Callers in every language take each name over from each other, while nodes fail and connections break.
 func TestTakeoversUnderFaultsKeepThePromisesOfOnce(t *testing.T) {
 	c := startCluster(t, local.Config{})

@@ -5,6 +5,7 @@ import subprocess
 import sys
 import threading
 from concurrent.futures import CancelledError, ThreadPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
 from datetime import datetime, timedelta, timezone
 from typing import Any
 
@@ -80,7 +81,7 @@ def end_action(how: bytes, value: bytes) -> Any:
         return subprocess.check_output(["sh", "-c", value])
     errors = {
         b"abandon": verdict.Abandon(), b"time out": TimeoutError(), b"cancel": CancelledError(), b"interrupt": InterruptedError(),
-        b"no answer": verdict.Unavailable("the client is closed"),
+        b"no answer": verdict.Unavailable("the client is closed"), b"lose a worker": BrokenProcessPool(),
     }
     error = errors.get(how, RuntimeError(value.decode()))
     if value == b"wrapped":

@@ -19,6 +19,7 @@ _MAX_NAME, _MAX_OWNER, _MAX_BODY = 480, 256, 65_000
 _CUT_SHORT = (
     Abandon, asyncio.CancelledError, concurrent.futures.CancelledError, InterruptedError, KeyboardInterrupt, SystemExit,
     Unavailable, OutcomeUnknown, InProgress, NotRecorded,
+    concurrent.futures.BrokenExecutor,  # a pool's worker has died
 )
 
 
