@@ -232,6 +232,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [HAProxy refused every slot when one group had stopped](bug-haproxy-refused-sound-groups.md)
 - [Behind HAProxy, fifty waits held up every proposal](bug-waits-took-every-stream.md)
 - [Behind nginx, two frozen nodes kept out the Go client](bug-nginx-waited-for-two-frozen-nodes.md)
+- [Behind nginx, one frozen node stopped all of a package's calls](bug-one-lost-request-stopped-all-calls.md)
+- [Waits made a storm of handshakes in HAProxy](bug-waits-made-a-storm-of-handshakes.md)
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
 - [Behind nginx, one bad node used up a package's retries](bug-balancer-spent-the-retries.md)

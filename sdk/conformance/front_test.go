@@ -25,6 +25,8 @@ type front struct {
 	meddler     atomic.Pointer[meddler]
 	unready     atomic.Bool // makes the first node fail its probes
 	servers     []*httptest.Server
+
+	meddlesWithProbes atomic.Bool
 }
 
 // A meddler reports whether it has answered.
@@ -57,7 +59,7 @@ func (c *cluster) startFront(t testing.TB, roundTrips ...time.Duration) *front {
 				refuse(503, "not-ready")(i, w, r)
 				return
 			}
-			if r.URL.Path != "/readyz" {
+			if r.URL.Path != "/readyz" || f.meddlesWithProbes.Load() {
 				f.attempts[i].Add(1)
 				if meddle := *f.meddler.Load(); meddle != nil && meddle(i, w, r) {
 					return

@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
+	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 func TestKnownIssueAProxyThatMergesSlashesGivesANameTwoWinners(t *testing.T) {
@@ -21,6 +24,47 @@ func TestKnownIssueAProxyThatMergesSlashesGivesANameTwoWinners(t *testing.T) {
 		broken = errors.New("a//b was won through the proxy, and again without it")
 	}
 	known.Issue(t, broken)
+}
+
+// The nginx of these tests has one worker. Whether that falls behind depends on the machine.
+func TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage(t *testing.T) {
+	const outage, grace, watched, gap = 5 * time.Second, 5 * time.Second, 3 * time.Second, 10 * time.Millisecond
+	c := startCluster(t, local.Config{})
+	address, _ := c.startProxy(t, "nginx.conf")
+	var drivers []*driver
+	for _, name := range []string{"asyncio", "node", "java"} {
+		d := c.behind(t, name, address, token)
+		d.propose(name, "v").is(t, "won", "v")
+		drivers = append(drivers, d)
+	}
+	var calls sync.WaitGroup
+	var late atomic.Int64
+	sent := 0
+	proposeFor := func(length time.Duration, owed bool) {
+		for began := time.Now(); time.Since(began) < length; time.Sleep(gap) {
+			for _, d := range drivers {
+				sent++
+				at, call := time.Now(), d.begin("propose", 10*time.Second, fmt.Sprint(sent), "v", "")
+				calls.Go(func() {
+					if won := call.result().kind() == "won"; owed && (!won || time.Since(at) > 2*time.Second) {
+						late.Add(1)
+					}
+				})
+			}
+		}
+	}
+	localtest.Apply(t, c.Cluster, "pause", 0, 1, 2)
+	proposeFor(outage, false)
+	localtest.Apply(t, c.Cluster, "resume", 0, 1, 2)
+	proposeFor(grace, false)
+	before := sent
+	proposeFor(watched, true)
+	calls.Wait()
+	var broken error
+	if late.Load() > 0 {
+		broken = fmt.Errorf("every node has been up for five seconds, and %d of %d proposals are late or fail", late.Load(), sent-before)
+	}
+	known.Race(t, broken)
 }
 
 // The limit is lowered, so that a few waits reach it.

@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,7 +73,7 @@ func (c *cluster) startProxy(t *testing.T, file string, replacements ...string) 
 
 // withoutChecks returns replacements for haproxy.cfg. A first check that is slow on a busy machine ends every connection, whatever "fall" says.
 func withoutChecks() []string {
-	return []string{"default-server check ", "default-server ", " track ", " # track ", "timeout connect 1s", "timeout connect 1m"}
+	return []string{"default-server check ", "default-server ", " track ", " # track ", "timeout connect 10s", "timeout connect 1m"}
 }
 
 // behind starts a client that reaches nothing but the proxy.
@@ -165,6 +166,89 @@ func TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits(t *testi
 			t.Errorf("%s allows %d streams", file, streams)
 		}
 	}
+}
+
+// Hundreds of waits that begin together need as many handshakes, and on a busy machine each of those then takes seconds.
+func TestHAProxyDoesNotGiveUpASlowHandshake(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	replacements := append([]string{"timeout connect 10s", "timeout connect 10s"}, withoutChecks()...) // the first match counts
+	for i, node := range c.Nodes {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), balance(t, func() string {
+			time.Sleep(2 * time.Second)
+			return node.Addr
+		}))
+	}
+	address, _ := c.startProxy(t, "haproxy.cfg", replacements...)
+	if status := c.put(t, address, "slot"); status != http.StatusCreated {
+		t.Errorf("a proposal got %d", status)
+	}
+}
+
+// A balancer that speaks HTTP/1.1 to the nodes can cancel a request only by closing its connection, and then needs a handshake.
+func TestAWaitThatIsStillUndecidedCancelsNoRequest(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		var polls atomic.Int64
+		twinHeld, renewed, cancelled := make(chan struct{}), make(chan struct{}), make(chan bool, 1)
+		await := func(event <-chan struct{}, r *http.Request) {
+			select {
+			case <-event:
+			case <-r.Context().Done():
+			}
+		}
+		d := c.driver(t, name, c.startBalancer(t, func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if !r.URL.Query().Has("wait") {
+				return false
+			}
+			switch polls.Add(1) {
+			case 1:
+				await(twinHeld, r)
+			case 2:
+				close(twinHeld)
+				await(renewed, r)
+				cancelled <- r.Context().Err() != nil
+			case 3:
+				time.Sleep(brief) // a cancellation may follow the next poll
+				close(renewed)
+			default:
+				<-r.Context().Done()
+			}
+			return refuse(404, "undecided")(node, w, r)
+		})...)
+		d.begin("wait", time.Hour, name)
+		eventually(t, "the twin has ended", func() bool { return len(cancelled) > 0 })
+		if <-cancelled {
+			t.Error("the twin was cancelled when the first request said undecided")
+		}
+	})
+}
+
+// Promise 4 allows five seconds. After those, no request may be lost on a connection from before the freeze.
+func TestNginxKeepsNoConnectionToAFrozenNodeForFiveSeconds(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	// A handshake may take its time on a busy machine.
+	replacements := []string{"proxy_connect_timeout 700ms", "proxy_connect_timeout 1m"}
+	for i, server := range f.servers {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
+	}
+	address, _ := c.startProxy(t, "nginx.conf", replacements...)
+	var old sync.Map
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		old.Store(r.RemoteAddr, true)
+		return true
+	})
+	for range 2 * len(f.servers) {
+		c.put(t, address, "before")
+	}
+	time.Sleep(5 * time.Second)
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		if _, kept := old.Load(r.RemoteAddr); kept {
+			t.Error("nginx has used a connection that was idle for five seconds")
+		}
+		return true
+	})
+	c.put(t, address, "after")
 }
 
 // The node that is up holds the waits, so least_conn sends each request to both frozen ones first.

@@ -276,8 +276,9 @@ class Call {
     this.#done = true;
     clearTimeout(this.#timer);
     this.limit.signal?.removeEventListener('abort', this.#step);
-    // Attempts other than waits stay open, to count against a silent node.
-    if (this.request.wait) for (const attempt of this.#open) attempt.cancel();
+    // Attempts other than waits stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+    // and to cancel it would cost a balancer its connection to the node.
+    if (this.request.wait && result) for (const attempt of this.#open) attempt.cancel();
     if (result instanceof Error) this.reject(result);
     else this.resolve(result);
   }

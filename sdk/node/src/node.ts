@@ -10,6 +10,7 @@ const CONNECT_TIMEOUT = 10_000;
 const FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
 const LONGEST_REDIAL = 16_000;
 export const PROBE_INTERVAL = 250;
+const PROBE_HEDGE_DELAY = 500; // doubles with each hedge
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
 const NEARBY = 5; // differences in distance well below this do not matter
 
@@ -50,6 +51,8 @@ export class Node {
   #inFlight = 0;
   #distance = Infinity;
   #probes = 0;
+  /** When part of any reply last arrived. */
+  #heardAt = -Infinity;
   #probedAt = 0;
   #nextProbe = 0;
   #redialAt = Infinity;
@@ -78,20 +81,37 @@ export class Node {
     this.#probedAt = began;
     this.#nextProbe = Infinity;
     if (!this.#session || this.#session.closed || this.#session.destroyed) this.#connect();
-    this.send({method: 'GET', path: '/readyz', inDoubt: 0}, Infinity, response => {
+    this.#probe('/readyz', response => {
       if (!response || response.cluster) return this.#probed(began, response, true);
       // A proxy may keep /readyz to itself, but a node names its cluster on any path.
-      this.send({method: 'GET', path: '/v1/', inDoubt: 0}, Infinity, second => {
+      this.#probe('/v1/', second => {
         if (!second || second.cluster) return this.#probed(began, second && response, true);
         // Only here does 0.1.0 name its cluster, which may disagree.
-        this.send({method: 'GET', path: '/v1/decisions?limit=0', inDoubt: 0}, Infinity, () => this.#probed(began, response, false));
+        this.#probe('/v1/decisions?limit=0', () => this.#probed(began, response, false));
       });
     });
+  }
+
+  /** Hedges a probe until one attempt ends. Calls may be waiting for it, and a balancer may give it to a frozen node. */
+  #probe(path: string, ended: (response?: Response) => void): void {
+    let open = true;
+    let timer: NodeJS.Timeout;
+    const attempt = (delay: number): void => {
+      timer = setTimeout(attempt, delay, 2 * delay).unref();
+      this.send({method: 'GET', path, inDoubt: 0}, Infinity, response => {
+        if (!open) return;
+        open = false;
+        clearTimeout(timer);
+        ended(response);
+      });
+    };
+    attempt(PROBE_HEDGE_DELAY);
   }
 
   #probed(began: number, response: Response | undefined, named: boolean): void {
     const now = performance.now();
     this.#nextProbe = now + PROBE_INTERVAL;
+    if (!response && this.up) return; // send() has found that the connection works
     if (!response) return this.close();
     if (!named) {
       this.#fail(new Error(`status ${response.status}, and ${UNNAMED}`));
@@ -159,13 +179,20 @@ export class Node {
       }
       ended(result);
     };
-    const timer = setTimeout(() => end(new Error('no reply in time')), timeout).unref();
+    let silentSince = performance.now();
+    const timer = setTimeout(() => {
+      if (this.#heardAt <= Math.max(silentSince, performance.now() - ATTEMPT_TIMEOUT)) return end(new Error('no reply in time'));
+      this.suspect = true; // the connection works: a balancer may have given just this request to a frozen node
+      cancel();
+      ended();
+    }, timeout).unref();
     this.#inFlight += load;
     try {
       stream = this.#session!.request(headers, {endStream: !request.body});
       collect(stream, end);
+      stream.on('response', () => (this.#heardAt = performance.now()));
       stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
-        request.heardAt = performance.now();
+        silentSince = this.#heardAt = request.heardAt = performance.now();
         if (open) timer.refresh();
       });
       if (request.body) stream.end(request.body);

@@ -26,6 +26,7 @@ _SLOWEST_UPLOAD = 128_000  # bytes a second, for which an attempt is given more 
 _CONNECT_TIMEOUT = 10.0
 _FIRST_REDIAL, _LONGEST_REDIAL = 2.0, 16.0  # how long a connection is kept to a node that cannot serve
 _PROBE_INTERVAL = 0.25  # also the longest pause before a call looks for a node again
+_PROBE_HEDGE_DELAY = 0.5  # doubles with each hedge
 _DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about distance
 _NEARBY = 0.005  # differences in distance well below this do not matter
 _MIN_HEDGE_DELAY = 0.025
@@ -142,19 +143,23 @@ class _Node:
             headers.append(("verdict-timeout", f"{math.ceil(time_left * 1000)}ms"))
         load = 0 if request.wait else 1
         self.in_flight += load
+        connection, sent = self._connection, monotonic()
 
         def ended(reply: "asyncio.Future[Response]") -> None:
             self.in_flight -= load
             if reply.cancelled():
                 return
-            if error := reply.exception():
+            error = reply.exception()
+            if isinstance(error, TimeoutError) and connection.heard_at > max(sent, monotonic() - _ATTEMPT_TIMEOUT):
+                self.suspect = True  # the connection works: a balancer may have given just this request to a frozen node
+            elif error:
                 self._fail(error)
             elif cluster := reply.result().cluster:
                 self._binding.note(self.address, cluster)
                 if self._binding.cluster not in ("", cluster):
                     self.trouble = f"{self.address} belongs to cluster {cluster}, and this client to {self._binding.cluster}"
 
-        reply = self._connection.request(headers, request.body, timeout, request.heard)
+        reply = connection.request(headers, request.body, timeout, request.heard)
         reply.add_done_callback(ended)
         return reply
 
@@ -169,12 +174,12 @@ class _Node:
         began = self._probed_at = monotonic()
         try:
             if not self._connection or self._connection.closed:
-                self._redial_at = math.inf
+                self.up, self._redial_at = False, math.inf
                 self._connection = await asyncio.wait_for(connect(self._host, self._port, self._tls), _CONNECT_TIMEOUT)
-            response = await self.send(Request("GET", "/readyz"))
+            response = await self._get("/readyz")
             # A proxy may keep /readyz to itself, but a node names its cluster on any path.
-            if not response.cluster and not (await self.send(Request("GET", "/v1/"))).cluster:
-                await self.send(Request("GET", LIST_PATH + "?limit=0"))  # only here does 0.1.0 name its cluster, which may disagree
+            if not response.cluster and not (await self._get("/v1/")).cluster:
+                await self._get(LIST_PATH + "?limit=0")  # only here does 0.1.0 name its cluster, which may disagree
                 raise ConnectionError(f"status {response.status}, and {_UNNAMED}")
             if response.status == 200:
                 self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
@@ -185,11 +190,23 @@ class _Node:
             self.distance = min(self.distance, monotonic() - began)
             self._probes += 1
         except Exception as error:  # such as a name that cannot be encoded, or a thread that cannot start
+            if isinstance(error, TimeoutError) and self.up:  # send() has found that the connection works
+                return
             self._fail(error)
             if self._connection:
                 self._connection.close("the node stopped answering")
         finally:
             self._next_probe = monotonic() + _PROBE_INTERVAL
+
+    async def _get(self, path: str) -> Response:
+        """Hedge a probe until one attempt ends. Calls may be waiting for it, and a balancer may give it to a frozen node."""
+        attempts: list[asyncio.Future[Response]] = []
+        while True:
+            delay = _PROBE_HEDGE_DELAY * 2 ** len(attempts)
+            attempts.append(self.send(Request("GET", path)))
+            ended, _ = await asyncio.wait(attempts, timeout=delay, return_when=asyncio.FIRST_COMPLETED)
+            if ended:
+                return ended.pop().result()
 
     def _fail(self, error: BaseException) -> None:
         self.up, self.trouble = False, f"{self.address}: {str(error) or 'no connection in time'}"
@@ -355,7 +372,10 @@ class _Call:
     def _finish(self, _: object) -> None:
         if self._timer:
             self._timer.cancel()
-        if self._request.wait:  # other attempts stay open, to count against a silent node
+        # Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+        # and to cancel it would cost a balancer its connection to the node.
+        undecided = not self.answer.cancelled() and not self.answer.exception() and self.answer.result() is None
+        if self._request.wait and not undecided:
             for reply in self._open:
                 reply.cancel()
 

@@ -4,11 +4,13 @@ import concurrent.futures
 import contextlib
 import functools
 import ipaddress
+import math
 import socket
 import ssl
 import threading
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from time import monotonic
 from typing import Any, cast
 
 import h2.config
@@ -58,6 +60,7 @@ class _Stream:
 class Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self.closed = False
+        self.heard_at = -math.inf  # when part of any reply last arrived
         self._loop = asyncio.get_running_loop()
         self._h2 = h2.connection.H2Connection(
             h2.config.H2Configuration(validate_outbound_headers=False, normalize_outbound_headers=False)
@@ -117,6 +120,8 @@ class Connection(asyncio.Protocol):
         stream = self._open.get(getattr(event, "stream_id", 0))
         if stream is None or stream.done.done():
             return
+        if isinstance(event, (h2.events.ResponseReceived, h2.events.DataReceived)):
+            self.heard_at = monotonic()
         if isinstance(event, h2.events.ResponseReceived):
             headers = dict(event.headers)
             stream.response.status = int(headers[b":status"])

@@ -352,7 +352,9 @@ final class Cluster {
 
     private void finish(HttpResponse<byte[]> response, VerdictException error) {
       timer.cancel(false);
-      if (request.hold() > 0) { // other attempts stay open, to count against a silent node
+      // Other attempts stay open, to count against a silent node. After "undecided" a wait's twin is about to end too,
+      // and to cancel it would cost a balancer its connection to the node.
+      if (request.hold() > 0 && (response != null || error != null)) {
         open.forEach(attempt -> attempt.cancel.run());
       }
       reply.complete(new Reply(response, error, inDoubt, answeredBy));

@@ -8,16 +8,19 @@ import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Flow;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 
@@ -30,6 +33,7 @@ final class Node {
   private static final double FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
   private static final double LONGEST_REDIAL = 16_000;
   static final long PROBE_INTERVAL = 250;
+  private static final long PROBE_HEDGE_DELAY = 500; // doubles with each hedge
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
   private static final double NEARBY = 5; // differences in distance well below this do not matter
 
@@ -52,7 +56,7 @@ final class Node {
   private int probes; // that were answered on this HttpClient
   private double distance = Double.POSITIVE_INFINITY;
   private boolean unreachable; // the last exchange found nobody to connect to
-  private volatile double lastHeardAt; // when part of any reply last arrived
+  private volatile double lastHeardAt = -NEVER; // when part of any reply last arrived
   private double probedAt;
   private double nextProbe;
   private double redialAt = NEVER;
@@ -99,12 +103,44 @@ final class Node {
     });
   }
 
+  /** Hedges a probe until one attempt ends. Calls may be waiting for it, and a balancer may give it to a frozen node. */
   private void probe(String path, Consumer<HttpResponse<byte[]>> ended) {
-    send(new Request("GET", path, Map.of(), null, 0), NEVER, () -> {}, ended);
+    var first = new CompletableFuture<HttpResponse<byte[]>>();
+    first.thenAccept(ended);
+    attemptProbe(path, PROBE_HEDGE_DELAY, first);
+  }
+
+  private void attemptProbe(String path, long delay, CompletableFuture<HttpResponse<byte[]>> first) {
+    Runnable hedgeLater = () -> cluster.after(delay, () -> {
+      if (!first.isDone()) {
+        attemptProbe(path, 2 * delay, first);
+      }
+    });
+    BodyPublisher body = null;
+    if (credentials.tls() == null) {
+      hedgeLater.run();
+    } else { // a hedge during the handshake would open another connection, and the JDK asks for a body only after that
+      body = new BodyPublisher() {
+        @Override
+        public long contentLength() {
+          return 0;
+        }
+
+        @Override
+        public void subscribe(Flow.Subscriber<? super ByteBuffer> subscriber) {
+          hedgeLater.run();
+          BodyPublishers.noBody().subscribe(subscriber);
+        }
+      };
+    }
+    send(new Request("GET", path, Map.of(), null, 0), body, NEVER, () -> {}, first::complete);
   }
 
   private void probed(double began, HttpResponse<byte[]> response, boolean named) {
     nextProbe = now() + PROBE_INTERVAL;
+    if (response == null && up) {
+      return; // send() has found that the connection works
+    }
     if (response != null && !named) {
       fail("status " + response.statusCode() + ", and " + UNNAMED, null);
     } else if (response != null) {
@@ -162,10 +198,14 @@ final class Node {
    * {@code heard} is called on any thread. Returns what cancels the request.
    */
   Runnable send(Request request, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
+    return send(request, request.body == null ? null : BodyPublishers.ofByteArray(request.body), timeLeft, heard, ended);
+  }
+
+  private Runnable send(Request request, BodyPublisher body, double timeLeft, Runnable heard, Consumer<HttpResponse<byte[]>> ended) {
     long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
-    var exchange = new Exchange(heard, request.path.equals("/readyz"));
+    var exchange = new Exchange(heard);
     try {
-      exchange.response = http().sendAsync(build(request, timeLeft < timeout ? timeLeft : NEVER), head -> exchange.body());
+      exchange.response = http().sendAsync(build(request, body, timeLeft < timeout ? timeLeft : NEVER), head -> exchange.body());
     } catch (RuntimeException | Error e) { // such as when no file descriptor is free
       exchange.response = CompletableFuture.failedFuture(e);
     }
@@ -176,9 +216,11 @@ final class Node {
     exchange.response.whenCompleteAsync((response, error) -> {
       inFlight -= load;
       exchange.timer.cancel(false);
-      if (exchanges.remove(exchange)) {
-        ended.accept(check(response, error));
+      if (!exchanges.remove(exchange)) {
+        return;
       }
+      suspect |= exchange.silentAlone;
+      ended.accept(exchange.silentAlone ? null : check(response, error));
     }, cluster.thread);
     return () -> {
       exchanges.remove(exchange);
@@ -212,10 +254,10 @@ final class Node {
     return http;
   }
 
-  private HttpRequest build(Request request, double timeLeft) {
+  private HttpRequest build(Request request, BodyPublisher body, double timeLeft) {
     var builder = HttpRequest.newBuilder(URI.create((credentials.tls() == null ? "http://" : "https://") + address + request.path));
-    if (request.body != null) {
-      builder.method(request.method, BodyPublishers.ofByteArray(request.body));
+    if (body != null) {
+      builder.method(request.method, body);
     }
     request.headers.forEach(builder::header);
     if (credentials.token() != null) {
@@ -234,16 +276,16 @@ final class Node {
   private final class Exchange {
     CompletableFuture<HttpResponse<byte[]>> response;
     Future<?> timer;
+    boolean silentAlone; // it timed out, but the connection works: a balancer may have given just this request to a frozen node
     private final Runnable heard;
-    private final boolean isProbe;
     private volatile double heardAt = now();
 
-    Exchange(Runnable heard, boolean isProbe) {
+    Exchange(Runnable heard) {
       this.heard = heard;
-      this.isProbe = isProbe;
     }
 
     BodySubscriber<byte[]> body() {
+      lastHeardAt = now();
       var bytes = new ByteArrayOutputStream();
       return BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
         bytes.writeBytes(some);
@@ -254,10 +296,8 @@ final class Node {
 
     void cancelAfterSilence(long timeout) { // the JDK's own timeout does not cover the body
       timer = cluster.after(heardAt + timeout - now(), () -> {
-        if (isProbe) { // it may wait behind a long reply, which its failure would end
-          heardAt = Math.max(heardAt, lastHeardAt);
-        }
         if (now() >= heardAt + timeout) {
+          silentAlone = !response.isDone() && lastHeardAt > Math.max(heardAt, now() - ATTEMPT_TIMEOUT);
           response.cancel(true);
         } else {
           cancelAfterSilence(timeout);

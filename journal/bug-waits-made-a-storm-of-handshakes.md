@@ -1,0 +1,21 @@
+# Waits made a storm of handshakes in HAProxy
+
+**Found by** a tester of the clients.
+
+**How it showed.** On busy cores and with no fault, a Node client held 200 waits through the shipped HAProxy. That opened 15,000 connections in 40 s, and most of the client's proposals failed.
+
+**Cause.** The waits began together, and needed 400 handshakes. Those took longer than HAProxy's limit of 1 s, so it gave them up and began them again, for ever.
+And every 5 s the client cancelled each wait's twin, which in HTTP/1.1 closes the connection to the node. So the burst came back.
+
+**Fix.** HAProxy gives a connection 10 s. After "undecided" a package lets the twin end by itself. The first change brought the run to 2,000 connections, with calls of up to 1.9 s, and both to 680 and 0.1 s.
+
+**Tests.** `TestHAProxyDoesNotGiveUpASlowHandshake`, `TestAWaitThatIsStillUndecidedCancelsNoRequest`.
+
+**Cost.** A request for which HAProxy dials a node that has just fallen silent no longer moves on after 1 s. It is ended when the checks fail, like those on kept connections.
+A wait may hold a third stream for a moment, or for 3 s at a frozen node.
+
+## What remains
+
+nginx has a storm of its own, with these fixes and without them. Three nodes were frozen for 5 s under 200 calls a second, and one worker on a shared core was still behind 20 s later.
+It seems to begin more handshakes than it can finish before the clients give their requests up. A longer `proxy_connect_timeout` did not help. With four workers no call missed promise 4.
+`TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage`

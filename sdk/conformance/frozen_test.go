@@ -1,0 +1,92 @@
+package conformance
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/lab/local"
+)
+
+// The stories here are of a balancer that gives some requests to a frozen node, where they stay for good.
+
+// startBalancer returns the settings of a client whose one endpoint lets the meddler see every request, probes included.
+func (c *cluster) startBalancer(t *testing.T, m meddler) []string {
+	f := c.startFront(t)
+	f.meddlesWithProbes.Store(true)
+	f.meddle(m)
+	return append(f.environment, endpoints(f.servers[0].Listener.Addr().String()))
+}
+
+// The balancer loses one call, and every probe from then on. A client that waits for a probe is never served again.
+func TestRequestsThatABalancerGivesToAFrozenNodeHoldUpNoOthers(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		var frozen atomic.Bool
+		var givenUp atomic.Int64 // probes
+		d := c.driver(t, name, c.startBalancer(t, func(node int, w http.ResponseWriter, r *http.Request) bool {
+			switch isProbe := r.URL.Path == "/readyz"; {
+			case isProbe && !frozen.Load():
+				return false
+			case isProbe:
+				<-r.Context().Done()
+				givenUp.Add(1)
+			case strings.HasSuffix(r.URL.Path, "unlucky") && !frozen.Swap(true):
+				<-r.Context().Done()
+			default:
+				answerWith(200, "application/octet-stream", "v")(node, w, r)
+			}
+			return true
+		})...)
+		d.read("before").is(t, "value", "v")
+		d.read("unlucky").is(t, "value", "v")
+		// By then the lost call has timed out, and so has a probe with all its hedges.
+		for began, i := time.Now(), 0; givenUp.Load() < 4; i++ {
+			d.read(fmt.Sprint(i)).is(t, "value", "v")
+			if time.Sleep(20 * time.Millisecond); time.Since(began) > patience {
+				t.Fatalf("the client has given up only %d probes", givenUp.Load())
+			}
+		}
+		d.read("after").is(t, "value", "v")
+	})
+}
+
+// The balancer loses every probe, unless it holds one already. A client that sends one at a time is never served.
+func TestAProbeThatABalancerGivesToAFrozenNodeIsHedged(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		var holding atomic.Bool
+		d := c.driver(t, name, c.startBalancer(t, func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Path != "/readyz" || holding.Swap(true) {
+				return false
+			}
+			<-r.Context().Done()
+			holding.Store(false)
+			return true
+		})...)
+		d.propose(name, "v").is(t, "won", "v")
+	})
+}
+
+// Replies that came before the silence must not keep a client on the connection.
+func TestAClientLeavesTheDeadConnectionOfItsOnlyEndpoint(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		var dead atomic.Value // the client's end of the connection
+		d := c.driver(t, name, c.startBalancer(t, func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "after") {
+				dead.CompareAndSwap(nil, r.RemoteAddr)
+			}
+			if dead.Load() != r.RemoteAddr {
+				return false
+			}
+			<-r.Context().Done()
+			return true
+		})...)
+		d.propose(name+"before", "v").is(t, "won", "v")
+		d.propose(name+"after", "v").is(t, "won", "v")
+	})
+}
