@@ -3,6 +3,7 @@ package conformance
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -179,8 +180,12 @@ func TestHAProxyDoesNotGiveUpASlowHandshake(t *testing.T) {
 		}))
 	}
 	address, _ := c.startProxy(t, "haproxy.cfg", replacements...)
-	if status := c.put(t, address, "slot"); status != http.StatusCreated {
-		t.Errorf("a proposal got %d", status)
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	defer cancel()
+	response, err := c.Client.Do(ctx, http.MethodPut, address, "/v1/slots/slot", strings.NewReader("v"))
+	must(t, err)
+	if response.Body.Close(); response.StatusCode != http.StatusCreated {
+		t.Errorf("a proposal got %d", response.StatusCode)
 	}
 }
 
