@@ -128,6 +128,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
 - [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
+- [A removal still ended early, in three ways](bug-a-removal-ended-early-in-three-ways.md)
 - [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
 - [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)

@@ -21,56 +21,72 @@ import (
 // restart, a slow flush or a link that is being dialled, ends nothing.
 //
 // It does not wait for ever. A member that is able to copy needs nobody but the heir, whether it votes or not. An heir
-// that cannot serve it is named as silent or faulty, and can be replaced. If the leaving node is down, its disk is out
+// that cannot serve it is named as silent or faulty, and can be replaced. If no member reaches the leaving node, its disk is out
 // of a loss's reach already, and the members count as unable.
 
-// absenceLasts is how long a removal waits for members that cannot copy. It must end with a minority down.
-const absenceLasts = 5 * time.Second
+const (
+	// absenceLasts is how long a removal waits for members that cannot copy. It must end with a minority down.
+	absenceLasts = 5 * time.Second
+	// longestLook is the most that one look at the members adds to their absence. This node may have stood still since the last.
+	longestLook = 2 * time.Second
+)
 
-// handsOverForGood reports whether a node that is leaving hands the seat to one that stays.
-func handsOverForGood(layout *topology.Map, seat topology.Seat) bool {
-	from, _ := layout.Node(seat.From)
-	to, _ := layout.Node(seat.Node)
-	return from.Leaving && !to.Leaving
+// leaversOf returns the leaving nodes that may have voted in a group. No map shows whether a removed newcomer has.
+func leaversOf(layout *topology.Map, group uint32) []uint32 {
+	return slices.DeleteFunc(layout.Formers(group), func(id uint32) bool { return !isLeaving(layout, id) })
+}
+
+func isLeaving(layout *topology.Map, id uint32) bool {
+	n, _ := layout.Node(id)
+	return n.Leaving
+}
+
+// handsOverForGood reports whether a seat that a leaving node may have held passes to one that stays.
+func handsOverForGood(layout *topology.Map, group uint32, seat topology.Seat) bool {
+	return seat.Moving() && !isLeaving(layout, seat.Node) && len(leaversOf(layout, group)) > 0
 }
 
 // lagging returns the names of the members that are not known to have the decisions of the leaving nodes, and
 // whether any of them is able to copy.
 func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []string, able bool) {
 	leavers, holders := map[uint32]bool{}, map[uint32]bool{}
-	for _, seats := range layout.Groups {
-		for _, seat := range seats {
-			if handsOverForGood(layout, seat) {
-				leavers[seat.From] = true
-				for _, other := range seats {
-					holders[other.Node] = true
-				}
+	for group, seats := range layout.Groups {
+		if slices.ContainsFunc(seats, func(seat topology.Seat) bool { return handsOverForGood(layout, uint32(group), seat) }) {
+			for _, id := range leaversOf(layout, uint32(group)) {
+				leavers[id] = true
+			}
+			for _, seat := range seats {
+				holders[seat.Node] = true
 			}
 		}
 	}
 	asked := slices.Sorted(maps.Keys(holders))
 	reports := n.lagReports(ctx, asked...)
+	leaverIsUp := false
 	for _, id := range asked {
+		leaverIsUp = leaverIsUp || reports[id].reachesLeaver
 		if rep, answered := reports[id]; !answered || rep.version < layout.Version || rep.lacks {
 			names = append(names, n.nameOf(id))
 			able = able || rep.reachesHeir && !rep.faulty
 		}
 	}
 	slices.Sort(names)
-	return names, able && len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) > 0
+	return names, able && (leaverIsUp || len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) > 0)
 }
 
 // lagReport is what a node says to a removal.
 type lagReport struct {
-	version     uint32 // of the map that the rest goes by
-	lacks       bool   // it may lack a decision of a leaving node
-	reachesHeir bool   // it has a link to an heir that it has yet to copy
-	faulty      bool   // its disk is full or has hung, or its store is closed
+	version       uint32 // of the map that the rest goes by
+	lacks         bool   // it may lack a decision of a leaving node
+	reachesHeir   bool   // it has a link to an heir that it has yet to copy
+	reachesLeaver bool   // it has a link to a leaving node
+	faulty        bool   // its disk is full or has hung, or its store is closed
 }
 
 func (n *Node) answerLagging([]byte) ([]byte, error) {
 	layout, h := n.Map(), n.replicas.host.Load()
 	rep := lagReport{version: layout.Version, lacks: h == nil, faulty: n.abstains(n.id)}
+	rep.reachesLeaver = slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool { return other.Leaving && n.reaches(other.ID) })
 	n.replicas.eachGroup(func(g *group) bool {
 		for _, heir := range g.uncopiedHeirs(layout) {
 			rep.lacks, rep.reachesHeir = true, rep.reachesHeir || n.reaches(heir)
@@ -81,7 +97,7 @@ func (n *Node) answerLagging([]byte) ([]byte, error) {
 		h.repair.wake()
 	}
 	b := wire.AppendBool(wire.AppendUint(nil, uint64(rep.version)), rep.lacks)
-	return wire.AppendBool(wire.AppendBool(b, rep.reachesHeir), rep.faulty), nil
+	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, rep.reachesHeir), rep.reachesLeaver), rep.faulty), nil
 }
 
 // lagReports returns the reports of those of the nodes that answer. Version 0.1.0 does not.
@@ -90,7 +106,7 @@ func (n *Node) lagReports(ctx context.Context, nodes ...uint32) map[uint32]lagRe
 	reports := map[uint32]lagReport{}
 	for id, answer := range n.rpc.AskAll(ctx, nodes, topicLagging) {
 		r := wire.NewReader(answer)
-		if rep := (lagReport{r.Uint32(), r.Bool(), r.Bool(), r.Bool()}); r.Finish() == nil {
+		if rep := (lagReport{r.Uint32(), r.Bool(), r.Bool(), r.Bool(), r.Bool()}); r.Finish() == nil {
 			reports[id] = rep
 		}
 	}
@@ -105,7 +121,7 @@ func (g *group) uncopiedHeirs(layout *topology.Map) (heirs []uint32) {
 	recent := func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(g.copying.handedOver) }
 	for i, seat := range layout.Groups[g.id] {
 		moved := paxos.Seat(i)
-		if !handsOverForGood(layout, seat) || moved == header.Seat || g.replica.Retired() {
+		if !handsOverForGood(layout, g.id, seat) || moved == header.Seat || g.replica.Retired() {
 			continue
 		}
 		copied := recent(moved, g.syncedWith(moved)) || g.replica.Voting() && g.syncedWithMajority(recent)
@@ -119,7 +135,16 @@ func (g *group) uncopiedHeirs(layout *topology.Map) (heirs []uint32) {
 // absence is how long an heir has found all the members that lag to be unable to copy.
 type absence struct {
 	version uint32
-	since   time.Time
+	looked  time.Time
+	lasted  time.Duration
+}
+
+// seenAt adds one more look that has found them so.
+func (a absence) seenAt(version uint32, now time.Time) absence {
+	if a.version != version {
+		return absence{version, now, 0}
+	}
+	return absence{version, now, a.lasted + min(now.Sub(a.looked), longestLook)}
 }
 
 // trySettle proposes the next version if all of this one's hand-overs have ended. It takes the absence that
@@ -136,10 +161,7 @@ func (n *Node) trySettle(ctx context.Context, layout *topology.Map, absent absen
 		if _, err := n.LatestMap(ctx); err != nil {
 			return absence{} // it may be this node that is cut off
 		}
-		if absent.version != layout.Version {
-			absent = absence{layout.Version, time.Now()}
-		}
-		if time.Since(absent.since) < absenceLasts {
+		if absent = absent.seenAt(layout.Version, time.Now()); absent.lasted < absenceLasts {
 			return absent
 		}
 		n.log.Warn("ending a removal without members that cannot copy the leaving node's last decisions", "members", progress.Lagging)

@@ -77,6 +77,36 @@ func TestARemovalOutlastsTheRestartOfAMemberThatLagsOrOfTheLeavingNode(t *testin
 	}
 }
 
+func TestARemovalWaitsForAMemberThoughTheHeirAloneDoesNotReachTheLeavingNode(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		holders, heir := w.beginHandOver()
+		holdsAll := w.lagBehind(holders[1], holders[0], true)
+		w.cuts.Store([2]int{min(heir, holders[0]), max(heir, holders[0])}, true)
+		w.start(heir)
+		w.hasMap(2, holders[2])
+		holdsAll()
+	})
+}
+
+// No map shows whether it has voted, so the removal looks the same if it has.
+func TestTheRemovalOfANewNodeWaitsForTheMembers(t *testing.T) {
+	c := startCluster(t, 5, 2)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	layout := c.members[0].Map()
+	away := 1 + slices.IndexFunc(layout.Nodes[1:], func(n topology.Node) bool {
+		return !slices.Contains(slices.Concat(layout.Formers(0), layout.Formers(1)), n.ID)
+	})
+	c.stop(away)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, func(p node.Progress) bool {
+		if p.Done {
+			t.Fatal("the removal has ended without asking a member")
+		}
+		return lagging(away)(p)
+	})
+	c.start(away)
+	c.changeUntil(0, topology.Change{Remove: "n5"}, done)
+}
+
 func TestARemovalEndsWhileAMembersDiskHangs(t *testing.T) {
 	for _, size := range []int{3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
