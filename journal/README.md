@@ -130,6 +130,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
 - [A removal still ended early, in three ways](bug-a-removal-ended-early-in-three-ways.md)
 - [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
+- [A newcomer counted a hung disk towards its claim](bug-a-claim-counted-a-hung-disk.md)
+- [A removal and an add waited for each other](bug-a-removal-and-an-add-waited-for-each-other.md)
 - [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/store"
 	"github.com/verdict-project/verdict/internal/transport/peer"
@@ -15,7 +17,7 @@ import (
 // A node whose disk is full or has hung still answers probes as a voter, and one whose store is closed answers
 // none, so its last answer stands. Either would be counted towards a majority that does not exist. Such a node
 // therefore tells its neighbours that it abstains, for as long as it does. A healthy cluster sends nothing.
-// This may change when a call is refused, and never an answer.
+// This may change when a call is refused or a seat is claimed, and never an answer.
 //
 // An idle node would not notice that its disk had hung or filled, so it probes the disk once a second.
 
@@ -25,6 +27,8 @@ const (
 	// abstainInterval is how often a node says that it abstains, and abstentionLasts how long that is believed.
 	abstainInterval = 250 * time.Millisecond
 	abstentionLasts = 4 * abstainInterval
+	// abstentionHeard is how long a new neighbour must listen before it can take silence for health.
+	abstentionHeard = 2 * abstainInterval
 	// diskProbeInterval is the pause between two probes of a disk that is well.
 	diskProbeInterval = time.Second
 
@@ -152,4 +156,49 @@ func (n *Node) announceAbstention(ctx context.Context) {
 		}
 		out.End()
 	}
+}
+
+// unfitForClaim returns the seats whose copies must not count towards an heir's claim. The claim ends the old holder's
+// vote, and the heir then votes only once a majority has flushed it, which may include the old holder. So unless
+// that many are in reach and known to have working disks, the others count as if their links were down.
+func (g *group) unfitForClaim(now time.Time) (unfit paxos.Seats) {
+	header, fit := g.replica.Header(), 0
+	if old := header.Epoch[header.Seat]; old.Term >= header.Term || old.Holder == g.node.id {
+		return 0 // no claim is to come that would end a vote
+	}
+	for seat := range paxos.Seat(header.Epoch.Size()) {
+		holder, linked := header.Epoch[seat].Holder, &g.copying.linked[seat]
+		if !g.node.up(holder) {
+			*linked = time.Time{}
+		} else if linked.IsZero() || g.node.links.BrokeWithin(holder, now.Sub(*linked)) {
+			*linked = now
+		}
+		switch {
+		case linked.IsZero() || now.Sub(*linked) < abstentionHeard || g.node.abstains(holder):
+			unfit = unfit.With(seat)
+		case seat == header.Seat || g.copying.seats[seat].voting():
+			fit++
+		}
+	}
+	if fit >= paxos.Majority(header.Epoch.Size()) {
+		return 0
+	}
+	return unfit
+}
+
+// withoutUnfit readies the replica for a page, at whose end it may claim. It has the replica forget the copies that
+// must not count, and returns the page, which keeps its records but ends no such copy.
+func (g *group) withoutUnfit(m *replica.Message, now time.Time) *replica.Message {
+	unfit := g.unfitForClaim(now)
+	for seat := range paxos.Seat(paxos.MaxSeats) {
+		if unfit.Has(seat) {
+			g.replica.LinkDown(seat)
+		}
+	}
+	if !unfit.Has(m.Seat) {
+		return m
+	}
+	unended, page := *m, *m.Page
+	unended.Page, page.End = &page, false
+	return &unended
 }

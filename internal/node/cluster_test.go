@@ -38,6 +38,7 @@ type member struct {
 	trustDisk  bool
 	metrics    *prometheus.Registry
 	file       *topology.Map // its cluster file, if it is no founder
+	dial       func(address string) (net.Conn, error)
 }
 
 // newCluster describes a cluster, and starts none of its nodes.
@@ -104,7 +105,7 @@ func (c *cluster) start(nodes ...int) {
 		if m.metrics = prometheus.NewRegistry(); err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
-				Metrics: m.metrics,
+				Metrics: m.metrics, Dial: m.dial,
 			})
 		}
 		if err != nil {

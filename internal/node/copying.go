@@ -57,6 +57,8 @@ type copying struct {
 	// terms is the sum of the seats' terms, and handedOver when that last changed.
 	terms      uint64
 	handedOver time.Time
+	// linked is since when an heir that has yet to claim has had a link to each seat's holder, or zero.
+	linked [paxos.MaxSeats]time.Time
 }
 
 // source is another seat, as seen through its pages.
@@ -187,7 +189,7 @@ func (g *group) tickSource(seat paxos.Seat, now time.Time) (next time.Duration) 
 		return idleTick
 	}
 	due := !now.Before(s.due) && (urgent || !s.canWait(now) || !s.synced.reached.After(c.handedOver) || !g.node.Busy())
-	if s.asked.IsZero() && (c.fetching == s || due || g.needs(seat) && s.misses == 0) {
+	if s.asked.IsZero() && (c.fetching == s || due || g.needs(seat) && s.misses == 0 && !g.unfitForClaim(now).Has(seat)) {
 		g.pull(seat, now)
 	}
 	switch {
@@ -373,7 +375,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
-	g.replica.Receive(m)
+	g.replica.Receive(g.withoutUnfit(m, now))
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)

@@ -73,6 +73,11 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 			}
 			return progress, nil
 		}
+		if layout.Moving() && !onlyRules {
+			if err := n.checkRescue(ctx, layout, next, change.Remove); err != nil {
+				return Progress{}, err
+			}
+		}
 		proposing()
 		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
 		if err := n.proposeMap(ctx, next); err != nil {
@@ -85,6 +90,41 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 func (n *Node) isDown(ctx context.Context, layout *topology.Map, name string) bool {
 	other, ok := layout.NodeNamed(name)
 	return ok && (len(n.survey(ctx, other.ID)) == 0 || n.lagReports(ctx, other.ID)[other.ID].faulty) && ctx.Err() == nil
+}
+
+// checkRescue refuses a removal during another change if neither could end: no node can take a seat of the removed
+// one until a hand-over in that group has ended, and that cannot without it. To call the hand-over off would not
+// help. The old holder would have to copy as many others to take its seat back, since its heir may have claimed unseen.
+func (n *Node) checkRescue(ctx context.Context, layout, next *topology.Map, name string) error {
+	removed, _ := layout.NodeNamed(name)
+	known := map[uint32]bool{removed.ID: true}
+	down := func(id uint32) bool {
+		if _, ok := known[id]; !ok {
+			known[id] = n.isDown(ctx, layout, n.nameOf(id))
+		}
+		return known[id]
+	}
+	stuck := func(seats []topology.Seat) bool {
+		stays := func(s topology.Seat) bool { return s.Node == removed.ID && !s.Moving() }
+		if !slices.ContainsFunc(seats, stays) {
+			return false
+		}
+		sources := len(seats) - 1
+		for _, seat := range seats {
+			if !seat.Moving() && down(seat.Node) {
+				sources--
+			}
+		}
+		return sources < paxos.Majority(len(seats))
+	}
+	if !slices.ContainsFunc(next.Groups, stuck) {
+		return nil
+	}
+	if progress, _ := n.progress(ctx, layout); progress.Seated == progress.Seats {
+		return nil // the hand-overs have ended, and only the map has yet to say so
+	}
+	return fmt.Errorf("%w: the change under way needs %s, and no node is free to take its seats; bring it back, or use `verdict node replace %[2]s NAME=HOST:PORT`",
+		topology.ErrMistaken, name)
 }
 
 // progress also reports whether a member that lags is able to copy: see removal.go.

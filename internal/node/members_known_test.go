@@ -43,21 +43,19 @@ func TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster(t *testing.T) {
 	known.Issue(t, broken)
 }
 
-// Where the new node is taking a live node's seat, it waits to copy the dead one, whose own seat nobody is left to take.
-func TestKnownIssueADeadNodeCannotBeRemovedDuringAnAddThatNeedsIt(t *testing.T) {
+// The new node claims no seat before it has copied a majority without that seat's holder.
+func TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy(t *testing.T) {
 	c := startCluster(t, 3, 8)
 	c.stop(2)
-	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	add := topology.Change{Add: c.newcomer()}
+	c.changeUntil(0, add, begun)
 	c.join(3, 0)
-	c.changeUntil(0, topology.Change{Remove: "n2"}, begun)
 	time.Sleep(2 * (history.Settling + history.Patience))
 	var broken error
 	if c.members[0].Map().Moving() {
-		broken = errors.New("three nodes of four are up, and the removal of the fourth does not end")
-		replace := topology.Change{Remove: "n2", Add: c.newcomer()}
-		c.changeUntil(0, replace, begun)
-		c.join(4, 0)
-		c.changeUntil(0, replace, done)
+		broken = errors.New("three nodes of four are up, and the change does not end")
+		c.start(2)
+		c.changeUntil(0, add, done)
 	}
 	known.Issue(t, broken)
 }

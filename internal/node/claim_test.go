@@ -1,0 +1,95 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/verdict-project/verdict/internal/cluster/topology"
+)
+
+// The hung member still serves its records, but could never flush the claim.
+func TestAnHeirThatCannotReachTheOldHolderDoesNotCountAHungDiskTowardsItsClaim(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			const old, hung, sound = 0, 1, 2
+			c := newCluster(t, size, 1)
+			change, heir := topology.Change{Remove: "n0", Add: c.newcomer()}, size
+			var mended atomic.Bool
+			for i, other := range map[int]topology.Node{old: change.Add, heir: c.layout.Nodes[old]} {
+				c.members[i].dial = func(address string) (net.Conn, error) {
+					if address == other.PeerAddress() && !mended.Load() {
+						return nil, net.ErrClosed
+					}
+					return net.Dial("tcp", address)
+				}
+			}
+			stall := c.stallable(hung)
+			c.start(c.all()[:size]...)
+			c.ready(c.all()[:size]...)
+			c.shareAnEpoch(c.all()[:size]...)
+			c.stop(c.all()[2+size/2 : size]...)
+			defer stall()()
+			c.decide(sound, "before", 20)
+			c.unready(hung, "disk has not answered")
+
+			c.changeUntil(sound, change, begun)
+			c.join(heir, sound)
+			c.awaitUp(heir, hung, sound)
+			time.Sleep(3 * time.Second)
+			if slices.Contains(c.members[sound].Holders(0), uint32(heir+1)) {
+				t.Fatal("the heir has ended a vote that the group needs")
+			}
+			c.decide(sound, "meanwhile", 20)
+
+			mended.Store(true)
+			c.changeUntil(sound, change, done)
+			c.challenge(heir, "meanwhile", 20)
+		})
+	}
+}
+
+// Where the new node is taking a live node's seat, it waits to copy a dead one, whose own seat nobody is left to take.
+func TestARemovalThatCouldNeverEndIsRefusedAndAReplacementEnds(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c := startCluster(t, size, 8)
+			c.decide(0, "slot/", 20)
+			c.stop(c.all()[size/2+1:]...)
+			c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+			c.join(size, 0)
+			dead := fmt.Sprint("n", size-1)
+			c.eventually(func() error {
+				progress, err := c.members[0].ChangeMembers(context.Background(), topology.Change{Remove: dead}, func() {})
+				if progress.Begun {
+					t.Fatal("the removal has begun")
+				}
+				if !errors.Is(err, topology.ErrMistaken) || !strings.Contains(err.Error(), "verdict node replace "+dead) {
+					return fmt.Errorf("the removal got %v", err)
+				}
+				return nil
+			})
+			replace := topology.Change{Remove: dead, Add: c.newcomer()}
+			c.changeUntil(0, replace, begun)
+			c.join(size+1, 0)
+			c.changeUntil(0, replace, done)
+			c.challenge(size, "slot/", 20)
+		})
+	}
+}
+
+func TestADeadNodeOfFiveCanBeRemovedDuringAnAdd(t *testing.T) {
+	c := startCluster(t, 5, 8)
+	c.stop(4)
+	c.changeUntil(0, topology.Change{Add: c.newcomer()}, begun)
+	remove := topology.Change{Remove: "n4"}
+	c.changeUntil(0, remove, begun)
+	c.join(5, 0)
+	c.changeUntil(0, remove, done)
+}
