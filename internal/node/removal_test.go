@@ -52,7 +52,7 @@ func TestARemovalWaitsForAMemberThatReachesNoMajorityOfVoters(t *testing.T) {
 					w.cuts.Store([2]int{min(laggard, i), max(laggard, i)}, true)
 				}
 				w.start(laggard)
-				w.hasMap(2, holders[0])
+				w.hasMap(2, heir) // a node that has left hears of that only by chance
 				holdsAll()
 			})
 		})
