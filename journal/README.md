@@ -262,6 +262,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A node that loses its disk twice may be put out by its own claim (no bug)](bug-put-out-by-its-own-claim.md)
 - [A data race in a command's choice of endpoint](bug-race-in-choosing-an-endpoint.md)
 - [One large frame broke a slow link](bug-slow-frame-broke-its-link.md)
+- [A damaged length left a link up but deaf](bug-false-length-left-a-link-deaf.md)
 
 ## Words
 

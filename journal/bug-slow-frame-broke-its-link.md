@@ -13,4 +13,4 @@ own frames.
 
 **Cost.** A second flag in a frame's header, which 0.1.0 takes for a probe and answers with an echo. A link to 0.1.0
 still breaks in this way. A cut in one direction is noticed only once the large frames that were under way in the other
-have arrived.
+have arrived. At first the fix let [a damaged length leave a link deaf](bug-false-length-left-a-link-deaf.md).

@@ -93,9 +93,11 @@ type frameReader struct {
 	in    *bufio.Reader
 	bytes []byte
 	last  received
+	check lengthCheck
 
 	partial atomic.Bool  // a frame has begun to arrive, and has not ended
 	total   atomic.Int64 // bytes so far, counted as the parts of a frame arrive
+	beats   atomic.Int64 // that have found more of the present frame; the link counts them
 }
 
 func newFrameReader(in io.Reader) *frameReader {
@@ -117,6 +119,8 @@ func (r *frameReader) next() (*received, error) {
 	}
 	size := headerSize + int(length)
 	r.bytes = slices.Grow(r.bytes[:0], size)[:size]
+	r.check = newLengthCheck()
+	r.beats.Store(0)
 	r.partial.Store(true)
 	defer r.partial.Store(false)
 	for rest := r.bytes; len(rest) > 0; {
@@ -125,7 +129,9 @@ func (r *frameReader) next() (*received, error) {
 			return nil, err
 		}
 		r.total.Add(int64(n))
-		rest = rest[n:]
+		if rest = rest[n:]; len(rest) > 0 && r.check.fails(r.bytes[:size-len(rest)]) {
+			return nil, errBadFrame
+		}
 	}
 	return &r.last, r.last.decode(r.bytes)
 }

@@ -13,6 +13,11 @@ import (
 // not time, so that a process that was paused does not blame its peers when it wakes.
 var maxMissedBeats = [lanes]int{Urgent: 4, Bulk: 40}
 
+// maxFrameBeats is for how many beats one frame counts as a sign of life while it arrives. That ends the wait for a
+// frame whose length is false, if it has further damage that hides this from lengthCheck. At 1.5 Mbit/s a node, sound
+// frames have taken up to 8 and 14.
+var maxFrameBeats = [lanes]int64{Urgent: 16, Bulk: 240}
+
 var errNoEcho = errors.New("it has stopped answering, or cannot hear this node")
 
 // link is one lane to one node: a queue, and the connection that now serves it.
@@ -196,10 +201,12 @@ func (l *link) beat() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if c := l.conn; c != nil && c.frames.total.Load() > c.counted {
-		c.counted, c.pulse.partial = c.frames.total.Load(), l.lane == Urgent && c.frames.partial.Load()
+		partial := c.frames.partial.Load()
+		believed := !partial || c.frames.beats.Add(1) <= maxFrameBeats[l.lane]
+		c.counted, c.pulse.partial = c.frames.total.Load(), l.lane == Urgent && partial && believed
 		// The echo may be behind that frame, or behind many pages. If it is only the way there that is cut,
 		// the other end's window soon stops its large frames.
-		if c.pulse.partial || l.lane == Bulk {
+		if c.pulse.partial || l.lane == Bulk && believed {
 			c.pulse.missed = 0
 		}
 	}
