@@ -59,7 +59,7 @@ ROWS = {
     33: "hung-reads.all, TestANodeWhoseFlushHangs, TestANodeWhoseReadsHang, TestANodeWhoseLogIsBlocked, Known:ADiscardNeedsRoom",
     34: "far-slow-disks.all:majority up",
     35: "TestANodeWhoseFlushFails, TestNoFailedReadCostsASoundStore, TestNoSingleFailedWrite",
-    36: "not-recovered, TestACatchUpOverASlowLink",
+    36: "not-recovered, TestACatchUpOverASlowLink, Known:ACatchUpStaysWith",
     37: "TestDamagedFilesAreKeptAside",
     38: "rolled-back-machine.all:same value, two-rollbacks-long-pause.all:same value, TestTwoMachinesThatAreRolledBackWhole",
     39: "blackout.all:catches up, three-return:catches up, Known:AMajorityWaitsAfterReboots",

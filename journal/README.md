@@ -256,6 +256,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A majority of old holders answered nothing](bug-old-holders-were-never-asked.md)
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)
+- [A copy dropped pages, and sent one large record again and again](bug-copy-repeated-large-records.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
 - [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
 - [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)

@@ -280,3 +280,18 @@ func TestACopyDoesNotGoBackForEverToASeatThatAnswersOnlyProbes(t *testing.T) {
 		t.Error("it leaves a seat that sends pages")
 	}
 }
+
+// Messages that lead to no write, such as those to a replica that cannot vote, make a backlog on an idle disk.
+func TestAPageIsTakenDuringABacklogButNoneIsAskedFor(t *testing.T) {
+	g := loneReplica(t, vfs.NewMem())
+	g.host.flusher.charge(maxBacklog)
+	if !g.admit(replica.Page, 100) {
+		t.Error("a page that was under way is dropped")
+	}
+	if g.host.repair.mayFetch(true) || g.admit(replica.Accept, 100) {
+		t.Error("nothing bounds the backlog")
+	}
+	if g.host.flusher.full.Store(true); g.admit(replica.Page, 100) {
+		t.Error("a full disk takes a page")
+	}
+}

@@ -134,9 +134,15 @@ func (rs *Replicas) receive(out *OutputBatch, from uint32, b []byte) error {
 // is as if the message were lost, and the group does without this replica.
 func (g *group) admit(kind replica.Kind, size int) bool {
 	switch kind {
-	case replica.Prepare, replica.Accept, replica.Decided, replica.Page:
+	case replica.Page:
+		// A page is taken whatever the backlog. No pull goes out during one (mayFetch), and a lost page costs pullTimeout.
+		if g.host.flusher.full.Load() {
+			return false
+		}
+		g.host.flusher.charge(size)
+	case replica.Prepare, replica.Accept, replica.Decided:
 		if g.host.flusher.stalled() {
-			if kind == replica.Accept || kind == replica.Decided {
+			if kind != replica.Prepare {
 				g.copying.dropped = time.Now()
 			}
 			return false

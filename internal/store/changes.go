@@ -78,6 +78,8 @@ type page struct {
 	// If compared is set, the caller holds every record at the log's head but those in lacks.
 	compared bool
 	lacks    iblt.Difference
+	// lacking has the slots of those records, or is nil unless pick has found them all.
+	lacking map[string]bool
 
 	began, at cursor
 	entries   []replica.Entry
@@ -155,6 +157,10 @@ func (p *page) pick() error {
 	if err != nil || len(unnamed) > 0 {
 		return err
 	}
+	p.lacking = map[string]bool{}
+	for _, slot := range slots {
+		p.lacking[slot] = true
+	}
 	for _, slot := range slots {
 		record, err := g.lookUp(slot)
 		if err != nil || p.bytes >= g.store.limits.pageBytes {
@@ -196,13 +202,15 @@ func (p *page) scan(records *pebble.Iterator) error {
 	return nil
 }
 
-// follow adds the present record of each slot that was written after p.at.
+// follow adds the present record of each slot that was written after p.at, unless the caller is known to hold the
+// record at the log's head, which includes every earlier one. Otherwise a slot that is often written would be sent for
+// each of its changes, which a slow link may never keep up with.
 // If that point has just been pruned it adds nothing, and the next page scans.
 func (p *page) follow() error {
 	changes, err := p.log.since(p.group.store, p.group.id, p.at.seq, 2*p.group.store.limits.pageEntries)
 	added := map[string]bool{}
 	for i := 1; i < len(changes) && !p.full(); i++ {
-		if slot := changes[i].slot; !added[slot] {
+		if slot := changes[i].slot; !added[slot] && (p.lacking == nil || p.lacking[slot]) {
 			record, err := p.group.lookUp(slot)
 			if err != nil {
 				return err

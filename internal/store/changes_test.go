@@ -204,6 +204,32 @@ func TestPagesAreBounded(t *testing.T) {
 	}
 }
 
+// Each set of large records is more than a page holds, so the copy has to follow the log through the first set's changes.
+func TestACopySendsARecordOnceHoweverOftenItWasWritten(t *testing.T) {
+	const set, rounds = 5, 20
+	source, n := newNode(t), newNode(t)
+	source.decide(0, 10)
+	cursor, _ := n.pull(source, "")
+	vote := paxos.Record{Voted: paxos.Ballot{Round: 1}, Proposal: paxos.Proposal{Value: strings.Repeat("v", 64<<10)}}
+	writeSet := func(first int) {
+		vote.Promised.Round++
+		for i := range set {
+			source.merge(0, replica.Entry{Slot: decision(first + i).Slot, Record: vote})
+		}
+	}
+	for round := range rounds {
+		writeSet(1000)
+		source.decide(10+round, 11+round)
+	}
+	writeSet(2000)
+	if _, sent := n.pull(source, cursor); sent != 2*set+rounds {
+		t.Errorf("%d missed records took %d entries", 2*set+rounds, sent)
+	}
+	if n.Group(0).Digest() != source.Group(0).Digest() {
+		t.Error("the copy differs from its source")
+	}
+}
+
 // records is the model of a group.
 type records map[string]paxos.Record
 
