@@ -123,6 +123,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`accept-loss` left a seat with two holders that voted](bug-accepted-loss-left-a-seat-two-holders.md)
 - [`accept-loss` left a removed newcomer its vote](bug-accepted-loss-left-a-removed-newcomer-its-vote.md)
 - [`accept-loss` and a holder that was taking its seat back waited for each other](bug-accepted-loss-waited-for-a-take-back.md)
+- [`accept-loss` on an old map did without a seat's later holder](bug-accepted-loss-missed-a-later-holder.md)
+- [`accept-loss` waited for two nodes at one address](bug-accepted-loss-waited-for-two-nodes-at-one-address.md)
 - [A ballot from before `accept-loss` outranked a later winner's](bug-a-ballot-outlived-an-accepted-loss.md)
 - [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)

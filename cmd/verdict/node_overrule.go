@@ -32,7 +32,9 @@ The node first copies every replica in reach to its end, however long that takes
 It does without only those that this command names before it asks you to confirm,
 and only while no replica reaches them. It leaves alone a seat that the node is to
 take over from one that is still up. If the node has only an old cluster file or
-an old disk, it knows of a later member only once that has been started.
+an old disk, it knows of a later member only once that has been started. If it
+cannot check its map, it also waits for each member that lacks a seat in some
+group.
 
 It is also the word that is needed after a majority was moved to new disks at once,
 and for a new cluster that is first started long after 'verdict init'. With every

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -38,15 +39,16 @@ type lossCopy struct {
 	boot     uint64               // marks its pages
 	after    replica.Cursor
 	asked    time.Time
+	latest   bool // no later map had been decided when the word was last given
 }
 
 // acceptLoss gives the replica an operator's word. A repeated word lets a copy go on where it is.
 // Nothing shows that a stranger is in reach but its answer, so the caller names those that are silent.
-func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32) {
+func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32, latest bool) {
 	if g.word == nil {
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
-	g.word.unmapped = slices.Clone(unmapped)
+	g.word.unmapped, g.word.latest = slices.Clone(unmapped), latest
 	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
 	g.holdLoss(time.Now())
@@ -110,7 +112,7 @@ func (g *group) holdLoss(now time.Time) {
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}
-		if w.source != 0 || len(g.otherMajority()) > 0 || len(g.successorsAway()) > 0 {
+		if w.source != 0 || len(g.otherMajority()) > 0 || len(g.successorsAway()) > 0 || len(g.unasked()) > 0 {
 			heirs[own] = math.MaxUint32
 		}
 	}
@@ -138,6 +140,29 @@ func (g *group) heirsAway() (names []string) {
 //
 // An old holder does not wait for a claim in its own seat, so nothing fences a later holder there. It
 // must copy every node that may be one, the heir and each removed newcomer, and retires if one has claimed.
+//
+// A map that no node in reach has may have given a seat to any member that is staying, and nothing here would fence that
+// holder. So unless the group that decides the next map knows of none, the loss waits to hear from each member that lacks a seat
+// in some group (unasked). Any group counts, since the one that decides the map may be this one, and will then release the others.
+//
+// A node that is lost for good stops counting once it is started on an empty disk. One that was replaced at its own address
+// cannot run beside its replacement, whose answer from there shows as much as the empty disk would (displacedBy).
+
+// displacedBy returns the node in reach that has been given the address of a leaving one, or 0.
+func (n *Node) displacedBy(id uint32) uint32 {
+	layout := n.Map()
+	if old, _ := layout.Node(id); old.Leaving {
+		for _, other := range layout.Nodes {
+			if other.ID > id && other.Address == old.Address && (other.ID == n.id || n.peers.Connected(other.ID)) {
+				return other.ID
+			}
+		}
+	}
+	return 0
+}
+
+// mayRunElsewhere reports whether a member is out of reach, and its address is not known to be another's.
+func (n *Node) mayRunElsewhere(id uint32) bool { return !n.reaches(id) && n.displacedBy(id) == 0 }
 
 // copiedSinceClaims reports whether an accepted loss has copied a node since a seat last changed hands.
 func (g *group) copiedSinceClaims(id uint32) bool {
@@ -148,7 +173,7 @@ func (g *group) copiedSinceClaims(id uint32) bool {
 func (g *group) removedAway() (names []string) {
 	layout := g.node.Map()
 	for _, id := range layout.Formers(g.id) {
-		if _, seated := layout.SeatOf(g.id, id); !seated && !g.node.reaches(id) && !g.copiedSinceClaims(id) {
+		if _, seated := layout.SeatOf(g.id, id); !seated && g.node.mayRunElsewhere(id) && !g.copiedSinceClaims(id) {
 			names = append(names, g.node.nameOf(id))
 		}
 	}
@@ -163,6 +188,35 @@ func (g *group) successorsAway() []string {
 	return g.removedAway()
 }
 
+// unasked names the members out of reach to which a later map may have given a seat, unless they have been copied.
+func (g *group) unasked() (names []string) {
+	if g.word == nil || g.word.latest {
+		return nil
+	}
+	layout := g.node.Map()
+	for _, other := range layout.Nodes {
+		if _, copied := g.word.copied[other.ID]; copied || other.Leaving || g.node.reaches(other.ID) {
+			continue
+		}
+		if _, seated := layout.SeatOf(g.id, other.ID); !seated || len(layout.GroupsOf(other.ID)) < len(layout.Groups) {
+			names = append(names, other.Name)
+		}
+	}
+	return names
+}
+
+// hasLatestMap reports whether the group that decides the next map says in time that there is none.
+// It does not ask if every member has a seat in every group, since the answer then changes nothing.
+func (n *Node) hasLatestMap() bool {
+	if layout := n.Map(); len(layout.Nodes) == len(layout.Groups[0]) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(n.ctx, rpcTimeout/2)
+	defer cancel()
+	_, err := n.LatestMap(ctx)
+	return err == nil
+}
+
 // otherMajority names the nodes out of reach, if they could fill a majority of the seats.
 func (g *group) otherMajority() (names []string) {
 	seats, removed, open := g.node.Map().Groups[g.id], g.removedAway(), 0
@@ -170,7 +224,7 @@ func (g *group) otherMajority() (names []string) {
 		switch {
 		case !g.node.reaches(seat.Node):
 			names = append(names, g.node.nameOf(seat.Node))
-		case seat.Moving() && !g.node.reaches(seat.From):
+		case seat.Moving() && g.node.mayRunElsewhere(seat.From):
 			names = append(names, g.node.nameOf(seat.From))
 		case seat.Moving():
 			open++

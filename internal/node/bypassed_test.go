@@ -242,13 +242,38 @@ func TestALossKeepsWhatANodeHasThatSharesNoGroup(t *testing.T) {
 	c.awaitEach(lost, "still watches its strangers", func(m *member) bool { return !m.WatchesStrangers() })
 }
 
-// The word is given once, so nothing but the links can show that the node is down.
+// The word is given once, so nothing but the links can show that the node is down. The other group decides the next map.
 func TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown(t *testing.T) {
-	c, old, lost, _ := loseAllButAStrangersRecords(t)
+	c := startCluster(t, 10, 2)
+	whole, lost := c.layout.Locate(node.MapSlot(1)).Group, []int{}
+	for _, seat := range c.layout.Groups[1-whole][1:] {
+		lost = append(lost, int(seat.Node)-1)
+	}
+	stranger := c.layout.Groups[whole][0].Node
+	if slices.Contains(c.layout.Neighbours(uint32(lost[0]+1)), stranger) {
+		t.Fatal("the groups share a node")
+	}
+	c.stop(lost...)
+	c.wipe(lost...)
+	c.start(lost...)
+	c.awaitAnswer(int(stranger)-1, lost...)
+	c.stop(int(stranger) - 1)
+	for _, i := range lost {
+		c.members[i].Replicas().AcceptLoss(nil)
+	}
+	c.ready(lost...)
+}
+
+// The lost group is the one that decides the next map. The word is given once.
+func TestALossThatCannotCheckItsMapWaitsForANodeThatSharesNoGroupAndIsDown(t *testing.T) {
+	c, old, lost, slot := loseAllButAStrangersRecords(t)
 	c.stop(old)
 	for _, i := range lost {
 		c.members[i].Replicas().AcceptLoss(nil)
 	}
+	c.refuses(lost[0], read(slot), fmt.Sprintf("waits for n%d, to which a later map", old))
+	c.wipe(old)
+	c.start(old)
 	c.ready(lost...)
 }
 

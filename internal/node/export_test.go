@@ -128,3 +128,5 @@ func (n *Node) ActsOnADifference() (probes, fetches, known bool) {
 func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
 	return n.fullCopies(n.ctx, n.Map(), nodes)
 }
+
+var MapSlot = mapSlot

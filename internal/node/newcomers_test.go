@@ -199,3 +199,47 @@ func TestALossWaitsForAHolderThatIsDownAndTakesItsSeatBack(t *testing.T) {
 		})
 	}
 }
+
+// An old holder and its heir are never up together, since they have one address.
+func TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(2, "s", 20)
+	for i := range 2 {
+		c.ready(0, 1, 2)
+		c.stop(i)
+		heir := c.newcomer()
+		heir.Address = c.layout.Nodes[i].Address
+		c.changeUntil(2, topology.Change{Remove: fmt.Sprint("n", i), Add: heir}, begun)
+		c.start(i)
+		c.hasMap(uint32(i+1), 0, 1, 2)
+	}
+	c.challenge(2, "s", 20)
+	c.stop(0, 1)
+	c.wipe(0, 1)
+	c.join(3, 2)
+	c.join(4, 2)
+	c.refuses(2, read("late0"), "A new node has the address of n0, n1")
+
+	giveWordUntil := func(holds func() error, nodes ...int) {
+		c.eventually(func() error {
+			for _, i := range nodes {
+				replicas := c.members[i].Replicas()
+				replicas.AcceptLoss(replicas.Status().OutOfReach)
+			}
+			return holds()
+		})
+	}
+	c.stop(3)
+	c.start(0)
+	giveWordUntil(func() error {
+		if s, _ := c.members[2].Replicas().StatusOf(0); !slices.Contains(c.members[2].Holders(0), 5) {
+			return fmt.Errorf("n4 has not claimed its seat: %+v", s)
+		}
+		return nil
+	}, 0, 4)
+	c.stop(0)
+	c.start(3)
+	giveWordUntil(func() error { return errors.Join(c.members[3].Replicas().Ready(), c.members[4].Replicas().Ready()) }, 3, 4)
+	c.decide(2, "late", 20)
+	c.challenge(3, "s", 20)
+}

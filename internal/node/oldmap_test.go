@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -189,4 +190,87 @@ func TestEmptyDisksDoNotFoundAClusterBesideAMemberThatTheirFileLacks(t *testing.
 	c.hasMap(2, 0, 1)
 	c.recovers(3, []int{0, 1, 3})
 	c.challenge(0, "s", 20)
+}
+
+// handOverBehindTheOldHolder has a founder take the first seat of the only group, and stops every node. The old holder has heard nothing of it.
+func (w *wired) handOverBehindTheOldHolder() (holders []int, heir int) {
+	holders, others := w.split()
+	w.stop(holders[0])
+	w.changeUntil(holders[1], topology.Change{Remove: fmt.Sprint("n", holders[0])}, done)
+	w.hasMap(2, append(others, holders[1:]...)...)
+	w.stop(w.all()...)
+	return holders, others[0]
+}
+
+// By the map in reach only a minority of the seats is away. By the later one those and the heir are a majority, with whole disks.
+func TestALossOnAnOldMapDoesNotDoWithoutAMajorityThatIncludesAMemberWithoutASeat(t *testing.T) {
+	for _, size := range []int{3, 5} {
+		for cure, emptied := range map[string]bool{"it returns": false, "it starts on an empty disk": true} {
+			t.Run(fmt.Sprint(size, " seats, ", cure), func(t *testing.T) {
+				onWires(t, size+1, 1, func(t *testing.T, w *wired) {
+					holders, heir := w.handOverBehindTheOldHolder()
+					old, lost := holders[0], holders[1:1+size/2]
+					w.wipe(lost...)
+					w.start(old)
+					w.start(lost...)
+					w.giveWord(lost...)
+					w.refuses(old, propose("late0", "first", "late0"), "a loss has been accepted")
+					w.refuses(lost[0], read("late0"), fmt.Sprintf("waits for n%d, to which a later map", heir))
+
+					if emptied {
+						w.wipe(heir)
+					}
+					w.start(heir)
+					w.giveWord(lost...)
+					w.decide(lost[0], "late", 20)
+				})
+			})
+		}
+	}
+}
+
+// The heir alone is no majority. Without it the old holder would vote again, and the heir return with none of those votes.
+func TestALossOnAnOldMapWaitsForALoneMemberWithoutASeat(t *testing.T) {
+	onWires(t, 4, 1, func(t *testing.T, w *wired) {
+		holders, heir := w.handOverBehindTheOldHolder()
+		w.wipe(holders[1:]...)
+		w.start(holders...)
+		w.giveWord(holders[1:]...)
+		w.refuses(holders[1], propose("late0", "first", "late0"), fmt.Sprintf("waits for n%d, to which a later map", heir))
+		w.start(heir)
+		w.giveWord(holders[1:]...)
+		w.decide(heir, "late", 20)
+	})
+}
+
+// slotIn returns a slot of a group.
+func (c *cluster) slotIn(group uint32) (slot string) {
+	for i := 0; slot == "" || c.layout.Locate(slot).Group != group; i++ {
+		slot = fmt.Sprint("late", i)
+	}
+	return slot
+}
+
+// If the group that decides the next map went on without the heir, it would tell the others that the old map is the latest.
+func TestALossInTheMapsGroupWaitsForAMemberThatLacksASeatInAnother(t *testing.T) {
+	onWires(t, 4, 4, func(t *testing.T, w *wired) {
+		seats := w.layout.Groups[w.layout.Locate(node.MapSlot(1)).Group]
+		old, heir := int(seats[0].Node)-1, int(seats[1].Node)-1
+		lost := slices.DeleteFunc(w.all(), func(i int) bool { return i == old || i == heir })
+		group := slices.IndexFunc(w.layout.Groups, func(seats []topology.Seat) bool {
+			return !slices.ContainsFunc(seats, func(s topology.Seat) bool { return s.Node == uint32(heir+1) })
+		})
+		w.stop(old)
+		w.changeUntil(heir, topology.Change{Remove: fmt.Sprint("n", old)}, done)
+		w.stop(w.all()...)
+		w.wipe(lost...)
+		w.start(old, lost[0], lost[1])
+		w.giveWord(lost...)
+		w.giveWord(lost...)
+		slot := w.slotIn(uint32(group))
+		w.refuses(lost[0], propose(slot, "first", "value"), "a loss has been accepted")
+		w.start(heir)
+		w.giveWord(lost...)
+		w.expect(heir, propose(slot, "first", "value"), node.Won, "value")
+	})
 }

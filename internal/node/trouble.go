@@ -224,6 +224,8 @@ func (g *group) awaitsFounder() bool {
 type missing struct {
 	away  []string // out of this node's reach
 	stuck []string // in reach, but their disks are full, have hung or are not open
+	// displaced are those that are away, and cannot start while the node that has their address runs.
+	displaced []string
 	// removed had claimed their seats, but the map has given those to others, and they run no replica to copy.
 	removed []string
 	// lingering are those of them that would run one, on their own disks.
@@ -244,7 +246,9 @@ func (g *group) missing() (m missing) {
 			case g.dismissed(seat, node) && !(g.node.reaches(node) && g.hearsOf(seat, node)):
 				m.removed, m.lingering = append(m.removed, name), append(m.lingering, name)
 			case !g.node.reaches(node):
-				m.away = append(m.away, name)
+				if m.away = append(m.away, name); g.node.displacedBy(node) != 0 {
+					m.displaced = append(m.displaced, name)
+				}
 			case g.node.abstains(node):
 				m.stuck = append(m.stuck, name)
 			}
@@ -344,6 +348,9 @@ func (g *group) explain(c census, m missing) string {
 	case g.word != nil && g.word.source != 0:
 		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.source) +
 			", which may have held a seat before, and have the last copy of a decision. If this lasts, see /readyz there. If that node is gone, stop it and accept the loss again"
+	case g.replica.Accepting() && len(g.unasked()) > 0:
+		return text + "; a loss has been accepted here, and waits for " + commas(g.unasked()) + ", to which a later map may have given a seat: the group that would know has not answered. " +
+			"Start or reconnect it. If its disk is lost for good, start it on an empty disk. If that group is back, accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
@@ -375,6 +382,9 @@ func (g *group) explain(c census, m missing) string {
 			"If that disk is lost too, so may decisions be. To go on regardless, run: verdict node accept-loss --endpoints " + lost[0]
 	case len(m.stuck) > 0:
 		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
+	case len(m.displaced) > 0:
+		return text + "; start or reconnect the others. A new node has the address of " + commas(m.displaced) +
+			": if no other can be started, stop the new node while the old one runs, on an empty disk if its own is lost, and look here again"
 	case len(c[orphaned]) > 0:
 		return text + "; seats are changing hands, so start or reconnect the others, and the old holders of the seats of " + commas(c[orphaned])
 	case len(m.away) == 0:
@@ -406,6 +416,7 @@ func (rs *Replicas) Vouch(also ...string) int {
 // no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
 // that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
 func (rs *Replicas) AcceptLoss(without []string) int {
+	latest := rs.node.hasLatestMap()
 	unmapped := rs.node.unmapped()
 	silent := rs.node.silentStrangers(unmapped)
 	count := rs.eachGroup(func(g *group) bool {
@@ -421,7 +432,7 @@ func (rs *Replicas) AcceptLoss(without []string) int {
 				formers = formers.With(seat)
 			}
 		}
-		g.acceptLoss(named, formers, unmapped, silent)
+		g.acceptLoss(named, formers, unmapped, silent, latest)
 		return true
 	})
 	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)

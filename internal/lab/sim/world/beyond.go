@@ -139,7 +139,12 @@ func (a action) rollBackBlind() {
 
 // goOnWithout waits for the other nodes, helping each that is not ready, and then has rivals propose for the excused slots.
 func (w *world) goOnWithout(away []*machine, help func(*machine)) {
-	w.awaitAllBut(away, help)
+	w.awaitAllBut(away, func(m *machine) {
+		if len(away) > 0 && strings.Contains(w.notReady(m), "to which a later map may have given a seat") {
+			w.restoreService(away) // as the refusal says
+		}
+		help(m)
+	})
 	for _, s := range w.slots {
 		if s.excused {
 			w.crowd(1, time.Second, func() { w.question(w.anyone(), s) })
