@@ -10,10 +10,12 @@ and that took the client's only endpoint down. Calls then waited for a single pr
 **Fix.** A request's timeout takes an endpoint down only if its whole connection has been silent for 3 s, and otherwise makes it a suspect. That replaces Java's rule
 for a probe behind a long reply. A probe is hedged after 0.5 s, and at doubling intervals.
 
-The Go client has one stream, and pings it. But its next dial could meet a kept connection too, as could any caller's request, for 10 s. nginx now keeps an idle one for 3 s.
+The Go client has one stream, and pings it. But its next dial could meet a kept connection too, as could any caller's request, for 10 s.
+To keep an idle one for only 3 s was tried, and undone. A tester showed that bursts of 400 calls, 4 s apart and with no fault, then paid for new handshakes: 647 of 2,800 were late, in place of none.
+So that is `TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds`.
 HAProxy checks its nodes and ends their connections, so it needed no change.
 
-**Tests.** `TestRequestsThatABalancerGivesToAFrozenNodeHoldUpNoOthers`, `TestAProbeThatABalancerGivesToAFrozenNodeIsHedged`, `TestNginxKeepsNoConnectionToAFrozenNodeForFiveSeconds`.
+**Tests.** `TestRequestsThatABalancerGivesToAFrozenNodeHoldUpNoOthers`, `TestAProbeThatABalancerGivesToAFrozenNodeIsHedged`.
 `TestAClientLeavesTheDeadConnectionOfItsOnlyEndpoint` holds what must not change.
 
-**Cost.** A silent endpoint gets three probes in place of one, and up to five on a new connection. Bursts that come more than 3 s apart cost nginx new handshakes.
+**Cost.** A silent endpoint gets three probes in place of one, and up to five on a new connection.

@@ -18,4 +18,6 @@ A wait may hold a third stream for a moment, or for 3 s at a frozen node.
 
 nginx has a storm of its own, with these fixes and without them. Three nodes were frozen for 5 s under 200 calls a second, and one worker on a shared core was still behind 20 s later.
 It seems to begin more handshakes than it can finish before the clients give their requests up. A longer `proxy_connect_timeout` did not help. With four workers no call missed promise 4.
+On busy cores, bursts of 1,000 calls that found no connection open did the same with no outage, and with four workers too.
+So did 450 waits that began together, and there the packages did worse with these fixes than before: 104 to 254 of 260 proposals failed, in place of 0 to 81. The cause of that is not known.
 `TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage`

@@ -83,3 +83,37 @@ func TestKnownIssueWaitsCanTakeEveryStreamThatABalancerAllows(t *testing.T) {
 	}
 	known.Race(t, broken)
 }
+
+// Promise 4 allows five seconds. After those, no request may be lost on a connection from before the freeze.
+func TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	f := c.startFront(t)
+	// A handshake may take its time on a busy machine.
+	replacements := []string{"proxy_connect_timeout 700ms", "proxy_connect_timeout 1m"}
+	for i, server := range f.servers {
+		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
+	}
+	address, _ := c.startProxy(t, "nginx.conf", replacements...)
+	var old sync.Map
+	var reused atomic.Bool
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		old.Store(r.RemoteAddr, true)
+		return true
+	})
+	for range 2 * len(f.servers) {
+		c.put(t, address, "before")
+	}
+	time.Sleep(5 * time.Second)
+	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+		if _, kept := old.Load(r.RemoteAddr); kept {
+			reused.Store(true)
+		}
+		return true
+	})
+	c.put(t, address, "after")
+	var broken error
+	if reused.Load() {
+		broken = errors.New("nginx has used a connection that was idle for five seconds")
+	}
+	known.Race(t, broken) // a machine that stalls may let the ten seconds pass
+}

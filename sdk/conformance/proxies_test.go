@@ -228,34 +228,6 @@ func TestAWaitThatIsStillUndecidedCancelsNoRequest(t *testing.T) {
 	})
 }
 
-// Promise 4 allows five seconds. After those, no request may be lost on a connection from before the freeze.
-func TestNginxKeepsNoConnectionToAFrozenNodeForFiveSeconds(t *testing.T) {
-	c := startCluster(t, local.Config{Nodes: 3})
-	f := c.startFront(t)
-	// A handshake may take its time on a busy machine.
-	replacements := []string{"proxy_connect_timeout 700ms", "proxy_connect_timeout 1m"}
-	for i, server := range f.servers {
-		replacements = append(replacements, fmt.Sprintf("10.0.0.%d:7400", i+1), server.Listener.Addr().String())
-	}
-	address, _ := c.startProxy(t, "nginx.conf", replacements...)
-	var old sync.Map
-	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
-		old.Store(r.RemoteAddr, true)
-		return true
-	})
-	for range 2 * len(f.servers) {
-		c.put(t, address, "before")
-	}
-	time.Sleep(5 * time.Second)
-	f.meddle(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
-		if _, kept := old.Load(r.RemoteAddr); kept {
-			t.Error("nginx has used a connection that was idle for five seconds")
-		}
-		return true
-	})
-	c.put(t, address, "after")
-}
-
 // The node that is up holds the waits, so least_conn sends each request to both frozen ones first.
 func TestNginxCanAnswerInTimeThoughTwoNodesAreFrozen(t *testing.T) {
 	c := startCluster(t, local.Config{})
