@@ -74,7 +74,7 @@ ROWS = {
     48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
     49: "conflict, conflict-settled-under-faults, Known:ADecisionThatSurvivesOnly, Known:AMachineThatWasStoodInFor",
     50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",
-    51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestAnHeirThatCannotReachTheOldHolder, Known:AnAddWaitsForADeadNode",
+    51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestAnHeirThatCannotReachTheOldHolder, Known:AnAddWaitsForADeadNode, Known:ARemovalWaitsForAMember",
     52: "interrupted-changes.all, TestARemovalThatCouldNeverEnd",
     53: "removed-node, (given up with TLS: it passes no request on)",
     54: "spare-records",

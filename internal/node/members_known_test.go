@@ -4,6 +4,8 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,4 +60,25 @@ func TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy(t *testing.T) {
 		c.changeUntil(0, add, done)
 	}
 	known.Issue(t, broken)
+}
+
+// The member has to copy the heir to its end, and not only what the leaving node had.
+func TestKnownIssueARemovalWaitsForAMemberThatCannotKeepUp(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		holders, heir := w.beginHandOver()
+		w.lagBehind(holders[1], holders[0], false)
+		w.start(heir)
+		value := strings.Repeat("v", 16<<10)
+		for i, end := 0, time.Now().Add(time.Minute); time.Now().Before(end); i++ {
+			w.expect(holders[2], propose(fmt.Sprint("load", i), "first", value), node.Won, value)
+			time.Sleep(40 * time.Millisecond)
+		}
+		var broken error
+		if w.members[heir].Map().Moving() {
+			broken = errors.New("every node is up, and the removal has not ended within a minute")
+		}
+		w.stop(holders[1])
+		w.hasMap(2, heir)
+		known.Issue(t, broken)
+	})
 }
