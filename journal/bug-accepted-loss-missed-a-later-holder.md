@@ -10,9 +10,11 @@
 **Fix.** The command first reads the slot of the next map. Unless a majority says that it is undecided, the loss waits to hear from each staying member that lacks a seat in some group (`unasked` in `node/bypassed.go`).
 One that has a later map spreads it. A seat in the lost group is no excuse: that may be the group of the slot, whose answer releases the other groups once it votes again.
 
+A seat that the member is handing over is no excuse either. At first it was, and another tester had a later map give that member a second seat: 200 of 200 slots were won twice.
+
 To count those members towards the majority that a loss may not do without was tried first, and is not enough. If d alone is down, a votes again, and d returns to a seat whose votes it lacks.
 
-**Tests.** `TestALossOnAnOldMapDoesNotDoWithoutAMajorityThatIncludesAMemberWithoutASeat`, `TestALossOnAnOldMapWaitsForALoneMemberWithoutASeat`, `TestALossInTheMapsGroupWaitsForAMemberThatLacksASeatInAnother`,
+**Tests.** `TestALossOnAnOldMapWaitsForAMemberThatIsHandingASeatOver`, `TestALossOnAnOldMapDoesNotDoWithoutAMajorityThatIncludesAMemberWithoutASeat`, `TestALossOnAnOldMapWaitsForALoneMemberWithoutASeat`, `TestALossInTheMapsGroupWaitsForAMemberThatLacksASeatInAnother`,
 `TestALossThatCannotCheckItsMapWaitsForANodeThatSharesNoGroupAndIsDown`. The last has the story of `TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown`, which required the fault, and now leaves the map's group whole.
 
 **Cost.** None if every node has a seat in every group. Otherwise, while the group of the next map has no majority, the command takes up to 0.75 s longer, and each member that is down must be started, on an empty disk if need be. The `503` names them.

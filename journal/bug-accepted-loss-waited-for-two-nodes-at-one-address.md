@@ -6,9 +6,10 @@
 
 **Cause.** Since [a loss does without no majority](bug-accepted-loss-left-a-seat-two-holders.md), a moving seat counted as away unless both its holders were in reach at once.
 
-**Fix.** A leaving node does not count while a later one answers at its address (`displacedBy` in `node/bypassed.go`). That shows as much as starting it there on an empty disk, which is the way on for any other.
-Where an old node must still be started so that the heirs can claim, the `503` says to stop the new one meanwhile.
+**Fix.** An old holder does not count once the loss has copied it since the claims, even if it has stopped again (`unfenced` in `node/bypassed.go`). The `503` says to stop the new node meanwhile.
+
+A first fix took the replacement's answer to show that the old node had stopped. Another tester moved the address and left the old node running, and 200 of 200 slots were won twice.
 
 **Test.** `TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses`.
 
-**Cost.** None. As after a start on an empty disk, the old disk must not be run again elsewhere.
+**Cost.** The operator swaps the two nodes once or twice. As after a start on an empty disk, the old disk must not be run again elsewhere.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -143,10 +144,10 @@ func (g *group) heirsAway() (names []string) {
 //
 // A map that no node in reach has may have given a seat to any member that is staying, and nothing here would fence that
 // holder. So unless the group that decides the next map knows of none, the loss waits to hear from each member that lacks a seat
-// in some group (unasked). Any group counts, since the one that decides the map may be this one, and will then release the others.
+// in some group, or is handing one over (unasked). Any group counts, since the one that decides the map may be this one, and will then release the others.
 //
-// A node that is lost for good stops counting once it is started on an empty disk. One that was replaced at its own address
-// cannot run beside its replacement, whose answer from there shows as much as the empty disk would (displacedBy).
+// A node that is lost for good stops counting once it is started on an empty disk. It need not stay up: one that was
+// replaced at its own address cannot run beside its replacement. But that one's answer shows nothing, since an address may have moved.
 
 // displacedBy returns the node in reach that has been given the address of a leaving one, or 0.
 func (n *Node) displacedBy(id uint32) uint32 {
@@ -161,8 +162,18 @@ func (n *Node) displacedBy(id uint32) uint32 {
 	return 0
 }
 
-// mayRunElsewhere reports whether a member is out of reach, and its address is not known to be another's.
-func (n *Node) mayRunElsewhere(id uint32) bool { return !n.reaches(id) && n.displacedBy(id) == 0 }
+// unfenced reports whether an earlier holder is out of reach, and may not know of the claims.
+func (g *group) unfenced(id uint32) bool { return !g.node.reaches(id) && !g.copiedSinceClaims(id) }
+
+// displacedFormers names those of them that cannot start while the node that has their address runs.
+func (g *group) displacedFormers() (names []string) {
+	for _, id := range g.node.Map().Formers(g.id) {
+		if g.unfenced(id) && g.node.displacedBy(id) != 0 {
+			names = append(names, g.node.nameOf(id))
+		}
+	}
+	return names
+}
 
 // copiedSinceClaims reports whether an accepted loss has copied a node since a seat last changed hands.
 func (g *group) copiedSinceClaims(id uint32) bool {
@@ -173,7 +184,7 @@ func (g *group) copiedSinceClaims(id uint32) bool {
 func (g *group) removedAway() (names []string) {
 	layout := g.node.Map()
 	for _, id := range layout.Formers(g.id) {
-		if _, seated := layout.SeatOf(g.id, id); !seated && g.node.mayRunElsewhere(id) && !g.copiedSinceClaims(id) {
+		if _, seated := layout.SeatOf(g.id, id); !seated && g.unfenced(id) {
 			names = append(names, g.node.nameOf(id))
 		}
 	}
@@ -198,7 +209,10 @@ func (g *group) unasked() (names []string) {
 		if _, copied := g.word.copied[other.ID]; copied || other.Leaving || g.node.reaches(other.ID) {
 			continue
 		}
-		if _, seated := layout.SeatOf(g.id, other.ID); !seated || len(layout.GroupsOf(other.ID)) < len(layout.Groups) {
+		lacksIt := func(seats []topology.Seat) bool {
+			return !slices.ContainsFunc(seats, func(seat topology.Seat) bool { return seat.Node == other.ID })
+		}
+		if slices.ContainsFunc(layout.Groups, lacksIt) {
 			names = append(names, other.Name)
 		}
 	}
@@ -224,7 +238,7 @@ func (g *group) otherMajority() (names []string) {
 		switch {
 		case !g.node.reaches(seat.Node):
 			names = append(names, g.node.nameOf(seat.Node))
-		case seat.Moving() && g.node.mayRunElsewhere(seat.From):
+		case seat.Moving() && g.unfenced(seat.From):
 			names = append(names, g.node.nameOf(seat.From))
 		case seat.Moving():
 			open++

@@ -130,3 +130,8 @@ func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
 }
 
 var MapSlot = mapSlot
+
+// LossHasCopied reports whether an accepted loss has copied a node since the last claim in a group.
+func (n *Node) LossHasCopied(id, other uint32) bool {
+	return n.replicas.eachGroup(func(g *group) bool { return g.id == id && g.copiedSinceClaims(other) }) > 0
+}

@@ -239,6 +239,25 @@ func TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses(t *testing.T
 	}, 0, 4)
 	c.stop(0)
 	c.start(3)
+
+	// That n3 answers at n0's address does not show that n0 has stopped. It must be asked again, now that n3 has claimed its seat.
+	giveWordUntil(func() error {
+		if !slices.Contains(c.members[4].Holders(0), 4) {
+			return errors.New("n3 has not claimed its seat")
+		}
+		return nil
+	}, 3, 4)
+	c.refuses(4, read("late0"), "Make sure that one of those runs nowhere else")
+	c.stop(3)
+	c.start(0)
+	giveWordUntil(func() error {
+		if !c.members[4].LossHasCopied(0, 1) {
+			return errors.New("n4 has not copied n0")
+		}
+		return nil
+	}, 4)
+	c.stop(0)
+	c.start(3)
 	giveWordUntil(func() error { return errors.Join(c.members[3].Replicas().Ready(), c.members[4].Replicas().Ready()) }, 3, 4)
 	c.decide(2, "late", 20)
 	c.challenge(3, "s", 20)

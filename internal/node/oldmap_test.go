@@ -274,3 +274,22 @@ func TestALossInTheMapsGroupWaitsForAMemberThatLacksASeatInAnother(t *testing.T)
 		w.expect(heir, propose(slot, "first", "value"), node.Won, "value")
 	})
 }
+
+// A later map may have given it another seat of the same group, and so a vote beside its heir's.
+func TestALossOnAnOldMapWaitsForAMemberThatIsHandingASeatOver(t *testing.T) {
+	c := startCluster(t, 3, 4)
+	c.changeUntil(2, topology.Change{Add: c.newcomer()}, begun)
+	c.hasMap(1, 0, 1, 2)
+	c.stop(0, 1)
+	c.wipe(1)
+	c.start(1)
+	c.join(3, 2)
+	group := slices.IndexFunc(c.members[2].Map().Groups, func(seats []topology.Seat) bool {
+		return slices.ContainsFunc(seats, func(s topology.Seat) bool { return s.From == 1 })
+	})
+	slot := c.slotIn(uint32(group))
+	c.acceptLossAt([]int{1, 3}, 1, 2, "n0")
+	c.refuses(1, read(slot), "waits for n0, to which a later map")
+	c.start(0)
+	c.expect(1, propose(slot, "first", "value"), node.Won, "value")
+}

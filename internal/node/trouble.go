@@ -336,6 +336,9 @@ func (g *group) explain(c census, m missing) string {
 	case len(c[accepting]) > 0 && len(g.heirsAway()) > 0:
 		return text + "; a loss has been accepted, and waits for " + commas(g.heirsAway()) + ", which is taking a seat over and may have voted in it. " +
 			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
+	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0 && len(g.displacedFormers()) > 0:
+		return text + "; a loss has been accepted, but the earlier holders of the seats that are moving could form a majority of their own. A new node has the address of " +
+			commas(g.displacedFormers()) + ". Make sure that one of those runs nowhere else, and stop its replacement. Start it there on an empty disk, and accept the loss at the other nodes. Then start the replacement again in its place"
 	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0:
 		return text + "; a loss has been accepted, but the nodes out of reach could form a majority of their own, with the earlier holders of the seats that are moving. " +
 			"Start or reconnect one of " + commas(g.otherMajority()) + ". If its disk is lost for good, start it on an empty disk"
