@@ -14,7 +14,7 @@ pages of one record, and a `maxBacklog` of 16 KiB. With its setting and steps fi
    With the shipped constants the caller must lack five or more of the largest records.
 
 **Fix.** Only a full disk drops a page. No pull goes out during a backlog, so the pages that are under way are bounded. And if the sketches have named all the slots that the caller lacks,
-a copy that follows the log passes the others by. That relies on the same confirmed summary as a move to the log's head does.
+a copy that follows the log passes the others by. That relies on the same summary as a move to the log's head does, which is confirmed unless the caller runs 0.1.0.
 
 The first left 9 failures in 300 runs, and both 1 in 300.
 
