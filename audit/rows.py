@@ -70,7 +70,7 @@ ROWS = {
     44: "moved-directory, TestACopyThatNobodyFlushed, TestAnOldCopyThatNobodyFlushed, (a real loss of power)",
     45: "TestARebootWithTwoAwayWaits, TestThreeLostDisksWait",
     46: "TestOnlyTwoFlagsSpare, TestNeitherFlagLets, TestATrustedDiskNeedsNoVouchWhileItsSeatChangesHands",
-    47: "mistyped-data.all:read back, mistyped-data.all:same value, mistyped-data.all:accepted loss, TestAnAcceptedLoss, TestALossKeeps, TestALossWaitsForAnHeir, TestALossAtASecondHeir, TestALossAtAnOldHolderWaits, TestALossWaitsForAHolderThatIsDown, TestALossAtAnOldHolderWaits, TestALossDoesNotDoWithout, TestAnOldHolderThatAccepts, Known:ALossOverlooks, TestAVoteOnA, TestAVoteFromBefore, Known:ALossWithAnEarlierClock, TestARemovalWaits, TestABadFirstCommit, TestALossOn, TestALossInTheMapsGroup, TestALossThatCannotCheck, Known:ALossCannotName",
+    47: "mistyped-data.all:read back, mistyped-data.all:same value, mistyped-data.all:accepted loss, TestAnAcceptedLoss, TestALossKeeps, TestALossWaitsForAnHeir, TestALossAtASecondHeir, TestALossAtAnOldHolderWaits, TestALossWaitsForAHolderThatIsDown, TestALossAtAnOldHolderWaits, TestALossDoesNotDoWithout, TestAnOldHolderThatAccepts, Known:ALossOverlooks, TestAVoteOnA, TestAVoteFromBefore, Known:ALossWithAnEarlierClock, Known:ALossWaitsForHeirs, TestARemovalWaits, TestABadFirstCommit, TestALossOn, TestALossInTheMapsGroup, TestALossThatCannotCheck, Known:ALossCannotName",
     48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
     49: "conflict, conflict-settled-under-faults, Known:ADecisionThatSurvivesOnly, Known:AMachineThatWasStoodInFor",
     50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",

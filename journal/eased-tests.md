@@ -50,6 +50,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer still fails CI. Neither reads the slots back. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. The test now fails if most proposals that begin with a settled majority get no decision. At first one was enough; a second reader showed that on a slow machine the known lateness alone would do that, so fewer are now reported as part of it. Its callers retry for 15 s, so that covers only the last 11 s of the scene: nodes that refused from the first thaw to the second freeze would still pass. The scene in HTTP/2 no longer has this one beside it, on other cores. |
 | `TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown`, `c66e9e4` | A loss on an unchecked map goes on without a member, [which was unsafe](bug-accepted-loss-missed-a-later-holder.md). | As strict where it is safe to go on. **Weaker:** the node that is down is no longer an old holder with spare records. |
 | The simulator's operator, `c66e9e4` | The same. | As strict for safety. **Weaker:** it believes the `503` that asks for the nodes that are away, and starts them all with their own disks. A needless wait would pass. |
+| `TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses`, `78e3a8b` | One swap is enough, [which was unsafe](bug-accepted-loss-waited-for-two-nodes-at-one-address.md). | Stricter for safety. **Weaker:** it allows a second swap. |
 | `TestKnownIssueADeadNodeCannotBeRemovedDuringAnAddThatNeedsIt`, `647ef3f` | The removal is accepted. | As strict: it is now refused with a cure, which an ordinary test follows, and the add that waits is still a known issue. |
 | `TestALeftOverNodeOfTheFirstReleaseDoesNotAnswerForSilentEndpoints`, `22647e8` | A ready node's map answers for silent endpoints, [which is unsafe](bug-left-over-map-chose-the-cluster.md). | **Weaker:** it had lost its node of 0.1.0, and that the client is served later. `TestANodeDoesNotAnswerForSilentEndpoints` has both again. As before, that node is a relay which answers as 0.1.0 does. |
 | `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed`, `1b6b1bd` | A loss does without an heir that has never run, [which is unsafe](bug-accepted-loss-left-a-seat-two-holders.md). | As strict: it fails if the removed node's records are not copied, or only their first page. |

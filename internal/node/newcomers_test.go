@@ -248,6 +248,7 @@ func TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses(t *testing.T
 		return nil
 	}, 3, 4)
 	c.refuses(4, read("late0"), "Make sure that one of those runs nowhere else")
+	c.keepsRefusing(4, "late0")
 	c.stop(3)
 	c.start(0)
 	giveWordUntil(func() error {
