@@ -125,6 +125,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`accept-loss` and a holder that was taking its seat back waited for each other](bug-accepted-loss-waited-for-a-take-back.md)
 - [`accept-loss` on an old map did without a seat's later holder](bug-accepted-loss-missed-a-later-holder.md)
 - [`accept-loss` waited for two nodes at one address](bug-accepted-loss-waited-for-two-nodes-at-one-address.md)
+- [A loss waits for heirs that have each other's addresses](bug-heirs-at-each-others-addresses.md)
 - [A ballot from before `accept-loss` outranked a later winner's](bug-a-ballot-outlived-an-accepted-loss.md)
 - [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
@@ -134,6 +135,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
 - [A newcomer counted a hung disk towards its claim](bug-a-claim-counted-a-hung-disk.md)
 - [A removal and an add waited for each other](bug-a-removal-and-an-add-waited-for-each-other.md)
+- [An add waits for a dead node](bug-add-waits-for-a-dead-node.md)
+- [A removal waits for a member that cannot keep up](bug-removal-waits-for-a-slow-member.md)
 - [A group that had lost a disk and a removed newcomer gave no advice](bug-no-advice-without-a-removed-newcomer.md)
 - [The checker made up stalls during a change of members](bug-calms-during-a-move.md)
 - [A timeout asked only the seats that were silent](bug-timeout-asked-only-the-silent.md)
@@ -238,6 +241,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Behind HAProxy, fifty waits held up every proposal](bug-waits-took-every-stream.md)
 - [Behind nginx, two frozen nodes kept out the Go client](bug-nginx-waited-for-two-frozen-nodes.md)
 - [Behind nginx, one frozen node stopped all of a package's calls](bug-one-lost-request-stopped-all-calls.md)
+- [nginx keeps its connections to a frozen node](bug-nginx-keeps-a-frozen-connection.md)
 - [Waits made a storm of handshakes in HAProxy](bug-waits-made-a-storm-of-handshakes.md)
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
@@ -259,6 +263,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Under steady load a copy began again and again](bug-copy-never-ended.md)
 - [After each stall of its links a copy began again elsewhere](bug-copy-changed-its-source.md)
 - [A copy dropped pages, and sent one large record again and again](bug-copy-repeated-large-records.md)
+- [A catch-up stays with a source whose reads are slow](bug-catch-up-stays-with-a-slow-source.md)
 - [A removed newcomer was counted by its last page](bug-removed-heir-counted.md)
 - [A newcomer that was removed after its claim counted as dead](bug-removed-newcomer-counted-as-dead.md)
 - [`--trust-disk` did not cover a seat that was changing hands](bug-trust-missed-a-hand-over.md)

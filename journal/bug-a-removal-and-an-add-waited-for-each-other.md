@@ -11,4 +11,4 @@ To call the hand-over off would not do: d may have claimed unseen, so the old ho
 
 **Tests.** `TestARemovalThatCouldNeverEndIsRefusedAndAReplacementEnds`, `TestADeadNodeOfFiveCanBeRemovedDuringAnAdd`.
 
-**Cost.** The cure takes a further machine. The add itself [still waits](../README.md#known-issues) until then.
+**Cost.** The cure takes a further machine. The add itself [still waits](bug-add-waits-for-a-dead-node.md) until then.

@@ -14,5 +14,4 @@ A first fix took the replacement's answer to show that the old node had stopped.
 
 **Cost.** The operator swaps old and new nodes, mostly twice, and in one layout five times. As after a start on an empty disk, the old disk must not be run again elsewhere.
 
-**What remains.** A third tester had each of two heirs take the address of the other's old holder. Neither is then called to claim its seat, since only a word in another seat does that.
-To let an heir's own word count is a change to the core that has not been tried. `TestKnownIssueALossWaitsForHeirsThatHaveEachOthersAddresses`
+**What remains.** [Two heirs at each other's addresses](bug-heirs-at-each-others-addresses.md) still wait.

@@ -9,6 +9,8 @@ The client answered no call.
 
 **Not fixed.** For a while, half of the list would do if it was a whole cluster and some other endpoint refused. That let a slow link lead a client to a wrong cluster, and was undone.
 [No safe rule serves every such list](bug-left-over-map-chose-the-cluster.md), and those that would serve this one were not tried. So it is a known issue. The call ends as unavailable, and says to pin the cluster or correct the list.
-The simulator's client lists machines that are not yet nodes, or no longer, so it now makes its first call before the first fault.
+Where the simulator's client lists more machines than hold a group, it now makes its first call before the first fault.
 
 **Test.** `TestAPinnedClientIsServedThoughHalfOfItsListIsGone`, `TestKnownIssueANewUnpinnedClientIsNotServedWhileHalfOfItsListIsSilentOrGone`.
+
+**Cost.** None, since the try was not kept. The wait is itself a cost of [not believing silence](bug-silence-chose-the-stranger.md).

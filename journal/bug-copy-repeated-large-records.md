@@ -23,4 +23,4 @@ The first left 9 failures in 300 runs, and both 1 in 300.
 **Cost.** A stalled disk may hold one more page for each fetch. No format or message has changed.
 
 **Left.** Large records that are written again faster than a link carries them can still keep a copy from its end: see the known issue of links of 2 Mbit/s.
-A catch-up that stays with a source whose reads are slow has another cause, and is a known issue of its own.
+A catch-up that stays with a source whose reads are slow has another cause, and is [a known issue of its own](bug-catch-up-stays-with-a-slow-source.md).

@@ -53,3 +53,4 @@ j's first `surge` shared its cores with another test, and in its first `frozen-m
 
 **Still open.** A crowd that is owed its answers, as in `regions-power-loss` and the surge, and the crowd after a freeze. There the woken core is full for the whole seven seconds: about three of them go to the
 backlog in HTTP/2, and it then computes 600 to 900 handshakes a second for some 9,000 dials. Closing those early gained nothing clear. The bound on two and four cores was not measured.
+`TestKnownIssueACrowdWaitsAfterAFreeze`, `TestKnownIssueCallersInHTTP2AreLateAfterALongFreeze`, `TestKnownIssueASurgeInHTTP1IsLate`.

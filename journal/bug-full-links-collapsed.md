@@ -39,3 +39,4 @@ At 2 Mbit/s, four copies of the largest value take most of a call's time to leav
 A simulated run with 0.8 Mbit/s for each machine showed it first. The simulator now gives each connection a speed of its own, which is kinder than a shared card.
 It still meets the case: of 200 seeds that were all given such links and values, one had not caught up after a minute.
 An overload of the processor is [as it was](admission.md#twice-capacity-with-tls).
+`TestKnownIssueAtTwiceCapacityTheCallsThatAreServedAreNotPrompt`, `TestKnownIssueCallsWaitLongAsAnOverloadBegins`, `TestKnownIssueSmallValuesOverloadAVerySlowLink`.

@@ -18,3 +18,4 @@ In a storm the node still accepts nobody while 64 wait, but a hello counts for 3
 The first goes if no dial is ever dropped, and that was tried in five forms: [the runs](bug-crowd-after-an-outage.md#every-run). But Go's stock client then stalls itself on
 17,500 key shares, even if the node computes only six handshakes, and a surge that has no late proposal gets up to 89,000. To drop only one
 address's dials takes a socket filter, which the kernel that we tried refuses to a process without privileges.
+`TestKnownIssueAStormKeepsOtherClientsOutOfAFullNode`, `TestKnownIssueAFloodOfHellosKeepsOutThoseWhoShareItsAddress`, `TestKnownIssueAFloodOfHellosFromManyAddressesKeepsEverybodyOut`.

@@ -11,8 +11,7 @@ and that took the client's only endpoint down. Calls then waited for a single pr
 for a probe behind a long reply. A probe is hedged after 0.5 s, and at doubling intervals.
 
 The Go client has one stream, and pings it. But its next dial could meet a kept connection too, as could any caller's request, for 10 s.
-To keep an idle one for only 3 s was tried, and undone. A tester showed that bursts of 400 calls, 4 s apart and with no fault, then paid for new handshakes: 647 of 2,800 were late, in place of none.
-So that is `TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds`.
+[That is still open](bug-nginx-keeps-a-frozen-connection.md).
 HAProxy checks its nodes and ends their connections, so it needed no change.
 
 **Tests.** `TestRequestsThatABalancerGivesToAFrozenNodeHoldUpNoOthers`, `TestAProbeThatABalancerGivesToAFrozenNodeIsHedged`.

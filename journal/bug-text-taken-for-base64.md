@@ -11,7 +11,7 @@ the text `worker/1`, and one who means the six bytes that it encodes, send the s
 rely on the second meaning. `/v2/batch` has no such doubt. The same holds for a proxy that merges slashes: what reaches the node
 is an honest request for the other name, unless it has the `Verdict-Slot` header that our clients send.
 
-**Test.** `TestTheBatchInBase64RefusesText`.
+**Test.** `TestTheBatchInBase64RefusesText`. What remains is in `TestKnownIssueTheOldBatchTakesSomeTextForBase64` and `TestKnownIssueAProxyThatMergesSlashesGivesANameTwoWinners`.
 
 **Cost.** More true base64 is refused: about one random value of three bytes in eight, and one of six bytes in 300. Send it as
 `value_base64`, which both paths take.

@@ -34,7 +34,7 @@ Larger quorums would only move the conflict: four votes in five break promise 4 
 Only something that is never put back tells the runs apart: an operator's word, or the device of `--sync-rollback-counter`.
 `TestKnownIssueAMajorityWaitsAfterReboots` plays the left column.
 
-**A fifth whose store is slow to open** has said nothing of what its disk holds, so the same argument covers it. That is what seed 95462 of the third 100,000 showed.
+**A fifth whose store is slow to open** has said nothing of what its disk holds, so the same argument covers it (`TestKnownIssueRebootedNodesWaitForAStoreThatIsSlowToOpen`). That is what seed 95462 of the third 100,000 showed.
 The wait could be shorter, though never bounded. We counted some 120 calls in turn that read, in opening a store of four tables. Half of them open, list or look at a file,
 and most of the rest read a table's footer and index. About 75 are Pebble's own. The simulator charges each call in full, where a kernel answers most from its cache.
 To go on within seven seconds at 100 ms a call would take a cache of our own under Pebble, and the next slower disk would miss again. None was built.

@@ -47,7 +47,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | `TestWithTheOldHolderDeadALossIsToBeAcceptedOnTheNewcomerFirst`, `7734528` | The advice gives an order, [which no longer matters](bug-accepted-loss-depended-on-order.md). | **Weaker:** its case, a newcomer that has copied nothing, went with it. It is back in both orders, as `TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll`. |
 | The load generator's queue and `GOGC`, `b9d0ea9` | Nothing. | As strict: waits and timeouts still count from the planned start, the limit in flight and the order are the same, and every queued request is judged. The nodes do not inherit that `GOGC`. |
 | A deployed scene prints its verdict first, `5270e09` | Nothing. | As strict: the same three conditions, and the same rule for what is late. |
-| `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer still fails CI. Neither reads the slots back. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. The test now fails if most proposals that begin with a settled majority get no decision. At first one was enough; a second reader showed that on a slow machine the known lateness alone would do that, so fewer are now reported as part of it. Its callers retry for 15 s, so that covers only the last 11 s of the scene: nodes that refused from the first thaw to the second freeze would still pass. The scene in HTTP/2 no longer has this one beside it, on other cores. |
+| `frozen-majority` as deployed in HTTP/1.1, `f19da71` | Answers are late after a freeze. | The flags, the twelve cores, the workload, its seed and its judge are the same, and a wrong answer still fails CI. Neither reads the slots back. **Weaker:** a refusal counts as late, so nodes that refused every proposal after the thaw would have passed. The test now fails if any proposal that begins with a settled majority gets no decision. For a while it took most of them, since on a very slow machine the known lateness alone could lose one. That has been undone. Its callers retry for 15 s, so that covers only the last 11 s of the scene: nodes that refused from the first thaw to the second freeze would still pass. The scene in HTTP/2 no longer has this one beside it, on other cores. |
 | `TestALossDoesNotWaitForANodeThatSharesNoGroupAndIsDown`, `c66e9e4` | A loss on an unchecked map goes on without a member, [which was unsafe](bug-accepted-loss-missed-a-later-holder.md). | As strict where it is safe to go on. **Weaker:** the node that is down is no longer an old holder with spare records. |
 | The simulator's operator, `c66e9e4` | The same. | As strict for safety. **Weaker:** it believes the `503` that asks for the nodes that are away, and starts them all with their own disks. A needless wait would pass. |
 | `TestALossTakesEffectAfterAMajorityWasReplacedAtItsOwnAddresses`, `78e3a8b` | One swap is enough, [which was unsafe](bug-accepted-loss-waited-for-two-nodes-at-one-address.md). | Stricter for safety. **Weaker:** it allows a second swap. |
@@ -66,7 +66,7 @@ the earlier `1a9fcf9`, and fails without that. None of them showed that an old h
 |---|---|---|
 | 2 | The scenes at the peak that gate CI run without TLS. | Three with TLS now run as expected failures, whose safety checks gate. `audit/run` plays the rest. None gates on time. |
 | | `frozen-majority` as deployed in HTTP/1.1 gated CI on time, and now gates only on safety. | [Two attempts](bug-backlog-has-little-margin.md) left it late on a slow machine. It is an expected failure, with the same workload, seed and judge. |
-| | The simulator's Go client chooses its cluster before the first fault, where it could do so during one. | A new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. The client is still not pinned. |
+| | In seeds with a change of members, or with more nodes than a group has seats, the simulator's Go client chooses its cluster before the first fault, where it could do so during one. | With such a list a new client may now [have to wait](bug-left-over-map-chose-the-cluster.md), which is a known issue with its own test. In the other seeds it chooses under the faults again, but lists no spare machines. It is never pinned. |
 | | The planted bug `loss-counts-an-earlier-copy` now contains `loss-begins-no-generation`. A plain check may catch it for that part alone. | In the scenario that [the table](../docs/planted-bugs.md) names, the checker proves each part safe by itself, and finds a stale read with both. CI does not require that scenario. The original line alone fails three stories, but only since their transcripts lack a claim or a pull: no test shows a wrong answer from it. |
 | 11, 12 | The tolerances of the handshake test and of the retry tests rose with their rules. | They can fall only with the rules, which are among the README's known issues. The retry tests now allow no more than their rules take: a read takes an abandoned vote up within 1.5 round trips, and a silent rival's slot after 1 s. [A shorter wait](bug-failing-links-on-slow-disks.md) caused duels. |
 | 13 | Tests of outcomes under overload went with their rules. | Those about twice the capacity are back, for full links. Their limits on waiting are missed, and are known issues. That of groups without a majority beside others is back, and [found a bug](bug-hung-groups-took-every-place.md). An empty line between requests is still refused, as [the pages say](../docs/clients.md#http), and `TestAnEmptyLineBetweenRequestsIsRefusedAndDecidesNothing` holds it to that. To skip it would take a second parser beneath `net/http`, whose mistakes would cut bytes from values. |

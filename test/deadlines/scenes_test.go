@@ -106,10 +106,7 @@ func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
 func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
 
 func TestKnownIssueTheBacklogOfALongFreezeInHTTP1IsLate(t *testing.T) {
-	// Some 45,000 proposals begin after the last freeze has passed. A caller gives up after 15 s, so on a slow machine
-	// the lateness that is expected here loses a few. Nodes that never recover lose them all.
-	const mostOfThem = 45_000 / 2
-	if report := deployedInHTTP1(t, "frozen-majority", "--callers", "patient"); report.Failed > mostOfThem {
+	if report := deployedInHTTP1(t, "frozen-majority", "--callers", "patient"); report.Failed > 0 {
 		t.Errorf("%d proposals that began after a freeze had passed got no decision at all\n%s", report.Failed, report)
 	}
 }

@@ -39,6 +39,13 @@ func (r *Record) Ask(ctx context.Context, node int, request workload.Request) lo
 // History returns the requests so far.
 func (r *Record) History() *history.History { return r.history }
 
+// ListOnly gives the Go client another list of endpoints. It must come before the first request.
+func (r *Record) ListOnly(endpoints []string) (err error) {
+	r.goClient.Close()
+	r.goClient, err = newGoClient(endpoints, access.Client{})
+	return err
+}
+
 // GoClient returns the one that Ask uses.
 func (r *Record) GoClient() *client.Client { return r.goClient }
 

@@ -213,8 +213,12 @@ func (w *world) run() {
 	if !formed {
 		return
 	}
-	// The Go client is not pinned, and lists machines that are no nodes. To choose its cluster under faults is a known issue.
-	if _, err := w.record.GoClient().Read(context.Background(), "first call"); !errors.Is(err, client.ErrUndecided) {
+	// The Go client is not pinned, so it needs most of its list to choose its cluster. Where that is what a group needs
+	// too, it chooses under the faults. To do so with a longer list is a known issue.
+	rounds := drawSchedule(w.setup)
+	if len(w.founding.Groups[0]) == w.setup.Nodes && !changesMembers(rounds) {
+		check(w.record.ListOnly(endpoints[:w.setup.Nodes]))
+	} else if _, err := w.record.GoClient().Read(context.Background(), "first call"); !errors.Is(err, client.ErrUndecided) {
 		check(fmt.Errorf("the Go client's first call, before any fault: %v", err))
 	}
 	w.origin = time.Now()
@@ -223,7 +227,7 @@ func (w *world) run() {
 	ctx, stop := context.WithCancel(context.Background())
 	defer stop()
 	w.clients.spawn(func() { w.trickle(ctx) })
-	for _, round := range drawSchedule(w.setup) {
+	for _, round := range rounds {
 		if !w.play(round) {
 			return
 		}

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
@@ -63,6 +64,14 @@ func drawSchedule(s setup) (rounds [][]step) {
 		rounds = append(rounds, steps)
 	}
 	return rounds
+}
+
+// changesMembers reports whether any step may add or remove a node.
+func changesMembers(rounds [][]step) bool {
+	code := func(do func(action)) uintptr { return reflect.ValueOf(do).Pointer() }
+	return slices.ContainsFunc(slices.Concat(rounds...), func(s step) bool {
+		return code(s.verb.do) == code(action.changeMembers) || code(s.verb.do) == code(action.replaceMany)
+	})
 }
 
 // play does one round, and reports whether the cluster became whole again.
