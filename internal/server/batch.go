@@ -129,17 +129,22 @@ func readBatch(w http.ResponseWriter, r *http.Request, inBase64 bool) ([]batchCa
 	return calls, p
 }
 
-// lendKey gives the batch's key to each proposal that has none. Two of one value for one slot are both refused,
-// since each would be told that it won. A key made from its place would not do: a retry may leave out other calls.
+// lendKey gives the batch's key to each proposal that has none. If another call then has the same slot, value and key,
+// both are refused, since each would be told that it won. A key made from its place would not do: a retry may leave out other calls.
 func lendKey(calls []batchCall, key string) {
-	lent := map[[2]string]int{}
+	withKey, lent := map[[2]string][]int{}, map[[2]string]bool{}
 	for i := range calls {
-		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && req.Proposal.Key == "" {
+		if req := &calls[i].Request; calls[i].Problem == nil && req.Propose && (req.Proposal.Key == "" || req.Proposal.Key == key) {
 			same := [2]string{req.Slot, req.Proposal.Value}
-			if twin, found := lent[same]; found {
-				calls[twin].Problem, calls[i].Problem = errKeyLentTwice, errKeyLentTwice
+			withKey[same], lent[same] = append(withKey[same], i), lent[same] || req.Proposal.Key == ""
+			req.Proposal.Key = key
+		}
+	}
+	for same, twins := range withKey {
+		if lent[same] && len(twins) > 1 {
+			for _, i := range twins {
+				calls[i].Problem = errKeyLentTwice
 			}
-			req.Proposal.Key, lent[same] = key, i
 		}
 	}
 }

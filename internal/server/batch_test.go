@@ -131,6 +131,15 @@ func TestABatchLendsItsKeyToTheProposalsThatHaveNone(t *testing.T) {
 		}
 		ask("GET", "/v1/slots/twice", "").isProblem(404, "undecided")
 
+		const spelled = `{"propose": {"slot": "twice", "value": "v", "key": "k"}}`
+		for _, calls := range []string{spelled + "," + twice, twice + "," + spelled} {
+			if got := batch(calls, "Idempotency-Key: k"); strings.Count(got.body, "bad-key") != 2 {
+				t.Errorf("a proposal with the batch's key and its twin with none got %s", got.body)
+			}
+		}
+		ask("GET", "/v1/slots/twice", "").isProblem(404, "undecided")
+		batch(spelled+","+spelled, "Idempotency-Key: k").is(200, both("true")) // one proposal, by its caller's own word
+
 		// A winner has won wherever it stands in a retry.
 		a, b := `{"propose": {"slot": "rivals", "value": "a"}}`, `{"propose": {"slot": "rivals", "value": "b"}}`
 		batch(b, "Idempotency-Key: k").has(`"won":true`)
