@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"errors"
 	"fmt"
+	"net"
+	"net/url"
 	"os"
 	"os/exec"
 	"slices"
@@ -39,7 +42,8 @@ var (
 
 // Action is what [Client.Once] runs. It returns a result of up to 65,000 bytes, or an error,
 // which is as final as a result. But the run is abandoned if ctx has ended, or if the error is
-// or wraps [ErrAbandoned], a timeout, a cancellation or a call to Verdict that got no answer.
+// or wraps [ErrAbandoned], a timeout, a cancellation, or an HTTP request or a call to Verdict that got no answer.
+// If the action gives a context of its own a cause, let that wrap [context.Canceled]: bare, it looks like any failure.
 //
 // The fencing number is 1 for the first run, and one higher after each takeover. Pass it to
 // whatever the action changes, and have that refuse a number lower than one it has seen.
@@ -224,6 +228,9 @@ func leavesDoubt(err error) bool {
 	if exit, ok := err.(*exec.ExitError); ok && (exit.ExitCode() < 0 || exit.ExitCode() > 128 && exit.ExitCode() < 160) {
 		return true // a signal ended a program; a shell says so with 128 and its number
 	}
+	if request, ok := err.(*url.Error); ok && mayHaveBeenSent(request) {
+		return true // for a context that has ended net/http gives only the cause, which may be any error
+	}
 	if timeout, ok := err.(interface{ Timeout() bool }); ok && timeout.Timeout() {
 		return true
 	}
@@ -235,6 +242,12 @@ func leavesDoubt(err error) bool {
 		return slices.ContainsFunc(joined.Unwrap(), leavesDoubt)
 	}
 	return leavesDoubt(errors.Unwrap(err))
+}
+
+func mayHaveBeenSent(request *url.Error) bool {
+	socket, _ := errors.AsType[*net.OpError](request)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](request)
+	return request.Op != "parse" && !untrusted && (socket == nil || socket.Op != "dial")
 }
 
 func abandoned(cause error) error {

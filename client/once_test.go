@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strconv"
@@ -208,6 +210,39 @@ func TestAnActionThatWasCutShortOrWhoseResultIsTooLargeRecordsNothing(t *testing
 		}
 		if running := inProgress(t, c, name); running.Fence != 1 { // and does not run the action again
 			t.Errorf("%s: a second call waits for run %d", way, running.Fence)
+		}
+	}
+}
+
+// net/http gives only the cause of a context's end, which may be any error.
+func TestARequestThatWasCancelledWithACauseIsNoFailure(t *testing.T) {
+	t.Parallel()
+	c, slow := connect(t, endpoints), errors.New("the bank is slow")
+	run := func(ctx context.Context, action func(context.Context) error) error {
+		_, err := c.Once(ctx, freshSlot(), request, func(ctx context.Context, _ int) ([]byte, error) { return nil, action(ctx) })
+		return err
+	}
+	pay := func(ctx context.Context, address string) error {
+		r, err := http.NewRequestWithContext(ctx, http.MethodPost, address, nil)
+		if err == nil {
+			_, err = http.DefaultClient.Do(r)
+		}
+		return err
+	}
+
+	own, giveUp := context.WithCancelCause(within(t, patience))
+	bank := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { giveUp(slow); <-r.Context().Done() }))
+	defer bank.Close()
+	if err := run(within(t, patience), func(context.Context) error { return pay(own, bank.URL) }); !errors.Is(err, client.ErrAbandoned) {
+		t.Errorf("a context of the action's own: %v", err)
+	}
+	callers, leave := context.WithCancelCause(within(t, patience))
+	if err := run(callers, func(ctx context.Context) error { leave(slow); return context.Cause(ctx) }); !errors.Is(err, client.ErrAbandoned) {
+		t.Errorf("the caller's context: %v", err)
+	}
+	for _, unsent := range []string{"http://127.0.0.1:1", "::"} {
+		if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, unsent) }); !errors.As(err, new(*client.FailedError)) {
+			t.Errorf("a request to %s was never sent, and is no failure: %v", unsent, err)
 		}
 	}
 }
