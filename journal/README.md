@@ -155,6 +155,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A stale address made a map that nobody could read](bug-stale-address-spoils-the-map.md)
 - [Removing a new node that never came could hang](bug-removal-never-ends.md)
 - [Go's `once` recorded a deadline as a failure](bug-once-records-deadline-as-failure.md)
+- [Go's `once` recorded a cancellation's cause as a failure](bug-once-records-a-cause-as-failure.md)
 - [`once` recorded a success as a failure](bug-once-records-success-as-failure.md)
 - [`once` recorded a wrapped interrupt as a failure](bug-once-records-interruption-as-failure.md)
 - [`once` recorded a killed program as a failure](bug-once-recorded-a-killed-program-as-a-failure.md)
@@ -210,6 +211,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Turning TLS on or off told a winner's retry that it lost](bug-retry-across-tls.md)
 - [A key that won without TLS passed for an identity's](bug-plain-key-passed-for-an-identitys.md)
 - [An import hid a conflict between a plain key and an identity's](bug-import-hid-a-conflict-of-keys.md)
+- [A resumed import hid the conflicts of its first part](bug-resumed-import-hid-conflicts.md)
+- [An import never got past a slot whose winner cannot be told](bug-import-stopped-at-an-unknown-winner.md)
+- [An import took a time for the mark of a plain key](bug-import-took-a-time-for-a-mark.md)
 - [A silent name server kept the links between nodes down](bug-silent-name-server.md)
 - [A change of homes was in no audit log](bug-audit-log-misses-a-change.md)
 - [A tenant over its rate stalled its neighbour behind a load balancer](bug-flooder-stalls-neighbour.md)

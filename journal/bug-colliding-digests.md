@@ -34,3 +34,9 @@ needed: once for each group, if the caller has no cursor, or one from before the
 
 **What it rests on.** A record's own hash still has 128 bits. Two single records with one hash would take some 2^64 runs of SHA-256, or 2^60 for
 hashes so near that their streams in the set hash overlap. The user of those would have to place them as above.
+
+## What remains
+
+Where either replica runs 0.1.0, the sums are still believed alone: for equal digests, for the records that a sketch picks, and for those that a copy passes by as it follows the log.
+A source of 0.1.0 cannot be changed. For a caller of 0.1.0 a source could ignore the summary, and scan the whole group at each catch-up of an upgrade, but would still have only a digest
+to know that caller's cursor by. `TestKnownIssueCraftedRecordsAreLeftOutOfACopyToTheFirstRelease`

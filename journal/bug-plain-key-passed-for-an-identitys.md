@@ -21,4 +21,4 @@ rival in the other (`TestKnownIssueAnOldKeyThatBeginsLikeAnIdentityLosesAtANewNo
 **Tests.** `TestAKeyThatBeginsLikeAnIdentityWinsAgainAtANewNode`, `TestAnIdentityDoesNotInheritAWinWhoseKeyBeginsWithItsName`.
 
 **Cost.** Only for such keys, won without TLS. A record is a byte longer. A node of 0.1.0 shows its time as after the year 6400, and refuses to import a line with `plain_key`.
-The `export` command of 0.1.0 leaves the mark out, if an upgraded node serves it. An imported time between the years 6429 and 6708 is taken for a marked one.
+The `export` command of 0.1.0 leaves the mark out, if an upgraded node serves it. An import [refuses](bug-import-took-a-time-for-a-mark.md) a time between the years 6429 and 6708.

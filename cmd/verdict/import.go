@@ -44,7 +44,7 @@ Exit codes:
 		Args:    cobra.ExactArgs(1),
 		RunE:    func(cmd *cobra.Command, args []string) error { return o.run(cmd, args[0]) },
 	}
-	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, which an interrupted import has done")
+	cmd.Flags().IntVar(&o.skip, "skip", 0, "leave out this many `LINES`, as an interrupted import advises; they are not checked")
 	cmd.Flags().StringVar(&o.keys.Identity, "identity", "", "with TLS, the `NAME` of the identity that will retry these keys, which do not yet begin with it")
 	// --verbatim-keys lets in the wins of identities that are gone for good, and is only for those. It is off since a key
 	// without its identity tells the winner's retry that it lost. There is no gain to measure, and no journal entry on the flag;
@@ -79,11 +79,15 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 		}
 		return cluster.Import(ctx, batch, o.keys)
 	}
+	clean := o.skip // lines before the first batch with a conflict: a run that skipped more could exit 0
 	importer := admin.Importer{Send: send, Progress: func(line int, result admin.Imported) {
 		for _, slot := range result.Conflicts {
 			meter.clear()
 			fmt.Fprintln(cmd.OutOrStdout(), slot)
 			conflicts++
+		}
+		if conflicts == 0 {
+			clean = line
 		}
 		read, size := extent(file)
 		meter.set(read, size, fmt.Sprintf("%d lines, %d conflicts", line, conflicts))
@@ -91,7 +95,7 @@ func (o *importOptions) run(cmd *cobra.Command, path string) (err error) {
 	done, err := importer.Import(cmd.Context(), file, o.skip)
 	meter.clear()
 	if err != nil {
-		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, done)
+		cmd.PrintErrf("The import is INCOMPLETE, with %d conflicts so far. To go on, run it again with --skip %d.\n", conflicts, min(done, clean))
 		return err
 	}
 	cmd.PrintErrf("Imported %d decisions.\n", max(0, done-o.skip)-conflicts)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -35,6 +36,8 @@ import (
 type Decision struct {
 	Slot string
 	paxos.Proposal
+	// timeLooksMarked is set for a line that has no "plain_key", and a time that passes for the access.PlainMark.
+	timeLooksMarked bool
 }
 
 // line is a Decision in JSON, whose strings cannot hold what is not UTF-8.
@@ -99,9 +102,10 @@ func (d *Decision) UnmarshalJSON(b []byte) error {
 	if l.At.UnixMilli() > lastTime.UnixMilli() {
 		return errors.New("the time is after the year 9999 in UTC, so it could not be exported again")
 	}
-	*d = Decision{l.Slot, paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
+	*d = Decision{Slot: l.Slot, Proposal: paxos.Proposal{Key: key, Value: value, At: uint64(max(0, l.At.UnixMilli()))}}
+	d.timeLooksMarked = !l.PlainKey && access.IsPlain(d.At)
 	if l.PlainKey {
-		if d.At > access.MaxMarkedTime || len(key) > topology.MaxKey {
+		if d.At = access.Unmarked(d.At); d.At > access.MaxMarkedTime || len(key) > topology.MaxKey {
 			return errors.New(`no export has "plain_key" with so late a time or so long a key`)
 		}
 		d.At += access.PlainMark
@@ -279,6 +283,11 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 		return at, err
 	}
 	defer unlock()
+	if _, err := os.Stat(partial + outdated); !errors.Is(err, fs.ErrNotExist) {
+		if err := removePartial(partial); err != nil {
+			return at, err
+		}
+	}
 	written := sha256.New()
 	if at, err = e.toPartial(ctx, partial, resume, written); err != nil {
 		return at, err
@@ -288,6 +297,7 @@ func (e Exporter) ToFile(ctx context.Context, path string, resume bool) (at Posi
 		return at, err
 	}
 	defer os.Remove(private) // one with a gap must not be resumed
+	defer os.Remove(partial + outdated)
 	if err := checkSum(private, written.Sum(nil)); err != nil {
 		return at, err
 	}
@@ -301,8 +311,12 @@ func lockPartial(partial, path string) (unlock func(), err error) {
 	return unlock, nil
 }
 
+// outdated ends the name of an empty file, which says that the partial file beside it must not be resumed.
+const outdated = ".outdated"
+
 // DiscardPartial removes what interrupted exports to a file have left. A new export does so before anything that may
 // fail. Otherwise its resumption would go on from an older one's place, and lack what was decided between the two.
+// The file of an export that still runs is only marked as outdated, and DiscardPartial then fails.
 func DiscardPartial(path string) error {
 	dir, name := filepath.Split(path)
 	entries, err := os.ReadDir(cmp.Or(dir, "."))
@@ -312,25 +326,38 @@ func DiscardPartial(path string) error {
 	isPartial := regexp.MustCompile(`^\.[0-9a-f]{8}\.partial$`).MatchString
 	for _, entry := range entries {
 		if suffix, ok := strings.CutPrefix(entry.Name(), name); ok && isPartial(suffix) {
-			if err := discard(path+suffix, path); err != nil {
-				return err
-			}
+			err = errors.Join(err, discard(path+suffix, path))
 		}
 	}
-	return nil
+	return err
 }
 
 func discard(partial, path string) error {
 	unlock, err := lockPartial(partial, path)
 	if err != nil {
-		return err
+		return errors.Join(err, writeEmpty(partial+outdated))
 	}
 	defer unlock()
-	file, err := os.OpenFile(partial, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	return removePartial(partial)
+}
+
+// removePartial needs the lock. It first empties the file, since a crash may undo a removal.
+func removePartial(partial string) error {
+	if err := writeEmpty(partial); err != nil {
+		return err
+	}
+	if err := os.Remove(partial + outdated); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.Remove(partial)
+}
+
+func writeEmpty(path string) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), os.Remove(partial))
+	return errors.Join(file.Sync(), file.Close())
 }
 
 // toPartial exports to a file and syncs it. It gives sum all that the file should then hold.
@@ -398,6 +425,12 @@ type Keys struct {
 // Apply gives the decisions their final keys, or fails if a winner's retry would lose.
 // exists says whether the cluster has an identity, and is nil for a cluster without TLS.
 func (k Keys) Apply(decisions []Decision, exists func(identity string) bool) error {
+	for _, d := range decisions {
+		if d.timeLooksMarked {
+			return fmt.Errorf(`the time of slot %q is in the years 6429 to 6708, which is how release 0.1.0 shows a key that has no identity: `+
+				`if that exported it, add "plain_key": true to its line; if not, correct the time`, d.Slot)
+		}
+	}
 	switch {
 	case k.Identity == "" && (exists == nil || k.Verbatim):
 		return nil

@@ -254,3 +254,28 @@ func TestAnExportToAFileIsCompleteOrFailsWhateverRunsBesideIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportThatWasRefusedIsNotResumedFromTheOneThatHeldItsFile(t *testing.T) {
+	older, path := exporter(t), filepath.Join(t.TempDir(), "all.jsonl")
+	newer, fetch := older, older.Fetch
+	older.Fetch = func(ctx context.Context, group uint32, prefix, after string) (admin.Page, error) {
+		if group < 2 {
+			page, err := fetch(ctx, group, prefix, after)
+			page.Decisions = page.Decisions[:min(1, len(page.Decisions))] // the others are decided later
+			return page, err
+		}
+		if err := admin.DiscardPartial(path); !errors.Is(err, admin.ErrLocked) {
+			t.Errorf("a second export began: %v", err)
+		}
+		return admin.Page{}, errors.New("stopped")
+	}
+	if at, err := older.ToFile(t.Context(), path, false); err == nil || at.Written == 0 {
+		t.Fatalf("the older export came to %+v: %v", at, err)
+	}
+	if at, err := newer.ToFile(t.Context(), path, true); err != nil || at.Written != 20 {
+		t.Errorf("exported %d of 20: %v", at.Written, err)
+	}
+	if left, _ := filepath.Glob(path + ".*"); len(left) > 0 {
+		t.Errorf("it left %v", left)
+	}
+}

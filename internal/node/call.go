@@ -470,8 +470,8 @@ func (a *attempt) Answered(out *OutputBatch, outcome replica.Outcome, value stri
 		c.finish(out, Result{Outcome: outcomes[outcome], Value: value})
 		return
 	}
-	if value == unknownWinnerWithTLS || value == unknownWinnerWithoutTLS { // every replica would say the same
-		c.finish(out, Result{Outcome: Unavailable, Reason: value})
+	if result := (Result{Outcome: Unavailable, Reason: value}); result.WinnerUnknown() { // every replica would say the same
+		c.finish(out, result)
 		return
 	}
 	c.mu.Lock()

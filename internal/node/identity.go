@@ -29,6 +29,11 @@ const (
 		"put your own identity and a colon before the key"
 )
 
+// WinnerUnknown reports whether a proposal was refused for that reason. Its value has then won, under another key.
+func (r Result) WinnerUnknown() bool {
+	return r.Reason == unknownWinnerWithTLS || r.Reason == unknownWinnerWithoutTLS
+}
+
 // reconsider returns the outcome and value of the answer to a proposal whose value was decided, under its key or another.
 // The value of a refusal is its reason.
 func (n *Node) reconsider(outcome replica.Outcome, asked, decided paxos.Proposal) (replica.Outcome, string) {

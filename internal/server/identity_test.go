@@ -180,3 +180,35 @@ func TestARetryOfAWinThatWasImportedWithItsIdentityIsNotToldThatItLost(t *testin
 	b.propose("slot", "v", "Idempotency-Key: k").mayHaveWon()
 	b.propose("slot", "v", "Idempotency-Key: alice:k").is(201, "v")
 }
+
+func TestAnImportGoesOnPastASlotWhoseWinnerCannotBeTold(t *testing.T) {
+	t.Parallel()
+	a, b, c := startCluster(t)
+	if got := a.askInHTTP1("POST", "/v1/import", `[{"slot": "unclear", "value": "v", "key": "alice:k"}]`); got.StatusCode != http.StatusOK {
+		t.Fatal(got.body)
+	}
+	const lines = `[{"slot": "unclear", "value": "v", "key": "k"}, {"slot": "next", "value": "v", "key": "k"}]`
+	for _, got := range []answer{a.askInHTTP1("POST", "/v1/import", lines), b.askInHTTP1("POST", "/v1/import", lines), c.askInHTTP1("POST", "/v1/import", lines)} {
+		if got.StatusCode != http.StatusOK || !strings.Contains(got.body, `"conflicts":["unclear"]`) {
+			t.Errorf("got %d %s", got.StatusCode, got.body)
+		}
+	}
+	b.read("next").is(200, "v")
+}
+
+// Release 0.1.0 exports a marked key with such a time. To guess that would tell billing's retry that it lost.
+func TestAnImportTakesNoTimeForTheMarkOfAPlainKey(t *testing.T) {
+	t.Parallel()
+	l := layOutLocked(t)
+	billing := l.certificate("billing", almighty, tomorrow)
+	l.restart(true)
+	a := l.members[0].as(billing)
+	const line = `[{"slot": "slot", "value": "v", "key": "billing:7", "at": "6500-01-01T00:00:00Z"%s}]`
+	a.askInHTTP1("POST", "/v1/import", fmt.Sprintf(line, "")).isProblem(400, "bad-request")
+	a.read("slot").isProblem(404, "undecided")
+	if got := a.askInHTTP1("POST", "/v1/import", fmt.Sprintf(line, `, "plain_key": true`)); got.StatusCode != http.StatusOK {
+		t.Fatal(got.body)
+	}
+	a.propose("slot", "v", "Idempotency-Key: billing:7").is(201, "v")
+	a.propose("slot", "v", "Idempotency-Key: 7").is(200, "v")
+}

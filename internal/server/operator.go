@@ -348,6 +348,9 @@ func (a *api) restore(ctx context.Context, d admin.Decision) (outcome node.Outco
 			outcome = node.Unavailable
 			time.Sleep(importPause)
 		case node.Unavailable:
+			if result.WinnerUnknown() { // the slot keeps another key, and no retry would change that
+				return node.Lost, nil
+			}
 			return node.Unavailable, errors.New(result.Reason)
 		default:
 			return result.Outcome, nil
