@@ -253,6 +253,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A batch stayed with a node that refused its calls](bug-batch-stays.md)
 - [Go never repeated a posted call](bug-posted-call-never-retried.md)
 - [A Java call outlived its timeout](bug-java-call-never-ends.md)
+- [A Java client grew for as long as a node was silent](bug-java-grew-beside-a-silent-node.md)
 - [Python resolved no name once the main thread had ended](bug-python-threads-outlive-main.md)
 - [A large batch was given up while its answer arrived](bug-large-batch-never-ends.md)
 - [The proxy kept the old authority](bug-proxy-keeps-old-authority.md)

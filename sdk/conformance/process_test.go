@@ -1,6 +1,9 @@
 package conformance
 
 import (
+	"encoding/pem"
+	"net"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -63,4 +66,46 @@ func TestAJavaCallEndsWhileNoDescriptorIsFreeAndTheNextIsServed(t *testing.T) {
 	t.Parallel()
 	must(t, os.WriteFile(source, []byte(withoutDescriptors), 0o600))
 	startPlain(t, 3).expectSuccess(t, "127.0.0.1", "sh", "-c", `ulimit -n 512 && exec java -cp "$0" "$1"`, jar, source)
+}
+
+// Each HttpClient has a thread and descriptors of its own until it is collected, and here none is.
+const besideASilentEndpoint = `
+import io.github.verdictproject.client.*;
+import java.time.Duration;
+
+public class Main {
+  public static void main(String[] unused) throws Exception {
+    var client = VerdictClient.fromEnvironment();
+    for (int i = 0; i < 25; i++) {
+      try {
+        client.withTimeout(Duration.ofSeconds(1)).read("a");
+      } catch (VerdictException.Unavailable expected) {}
+    }
+    long made = Thread.getAllStackTraces().keySet().stream().filter(thread -> thread.getName().endsWith("-SelectorManager")).count();
+    System.out.println(made + " HttpClients for one endpoint");
+    System.exit(made == 1 ? 0 : 1);
+  }
+}`
+
+func TestAJavaClientDoesNotGrowWhileANodeIsFrozen(t *testing.T) {
+	jar, source := filepath.Join(installed(t), "java/verdict-client.jar"), filepath.Join(t.TempDir(), "Main.java")
+	t.Parallel()
+	must(t, os.WriteFile(source, []byte(besideASilentEndpoint), 0o600))
+	frozen, err := net.Listen("tcp", "127.0.0.1:0") // the kernel takes its connections, and nothing reads them
+	must(t, err)
+	t.Cleanup(func() { frozen.Close() })
+	someAuthority := httptest.NewTLSServer(nil)
+	someAuthority.Close()
+	ca := filepath.Join(t.TempDir(), "ca.pem")
+	must(t, os.WriteFile(ca, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: someAuthority.Certificate().Raw}), 0o600))
+	for name, settings := range map[string][]string{"plain": nil, "TLS": {"VERDICT_CA=" + ca}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			program := exec.Command("timeout", "180", "java", "-XX:+UnlockExperimentalVMOptions", "-XX:+UseEpsilonGC", "-Xmx1g", "-cp", jar, source)
+			program.Env = append(append(os.Environ(), endpoints(frozen.Addr().String())), settings...)
+			if output, err := program.CombinedOutput(); err != nil {
+				t.Errorf("%v: %s", err, output)
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package io.github.verdictproject.client;
 import io.github.verdictproject.client.VerdictException.Invalid;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.http.HttpTimeoutException;
 import java.nio.channels.ClosedChannelException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -44,7 +45,7 @@ final class Binding {
   /** Of the failures to connect, only a refusal is the endpoint's own. The others come from this machine, a router or a resolver. */
   private static boolean isItsOwn(Throwable error) {
     if (!(error instanceof ConnectException)) {
-      return error instanceof IOException;
+      return error instanceof IOException && !(error instanceof HttpTimeoutException);
     }
     // The HttpClient wraps them all in a ConnectException. After a refusal, it may try again on the channel that it has closed.
     return error.getCause() == null || error.getCause() instanceof ClosedChannelException

@@ -7,12 +7,14 @@ import java.io.ByteArrayOutputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublisher;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.net.http.HttpTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashSet;
@@ -56,6 +58,7 @@ final class Node {
   private int probes; // that were answered on this HttpClient
   private double distance = Double.POSITIVE_INFINITY;
   private boolean unreachable; // the last exchange found nobody to connect to
+  private boolean hungUp; // the JDK itself timed it out and closed its connection, so the HttpClient works and holds no silent one
   private volatile double lastHeardAt = -NEVER; // when part of any reply last arrived
   private double probedAt;
   private double nextProbe;
@@ -153,7 +156,9 @@ final class Node {
       redialAt = NEVER;
       redialAfter = FIRST_REDIAL;
     } else if (response == null && now() - began >= ATTEMPT_TIMEOUT) {
+      HttpClient sound = hungUp ? http : null; // each that is dropped keeps a thread and descriptors until it is collected
       close(); // the JDK replaces a connection that breaks, but not one that is silent
+      http = sound;
     } else if (now() >= redialAt) { // behind a load balancer, another connection may reach another node
       redialAfter = Math.min(2 * redialAfter, LONGEST_REDIAL);
       close();
@@ -205,11 +210,15 @@ final class Node {
     long timeout = probes == 0 ? CONNECT_TIMEOUT : ATTEMPT_TIMEOUT + request.hold + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
     var exchange = new Exchange(heard);
     try {
-      exchange.response = http().sendAsync(build(request, body, timeLeft < timeout ? timeLeft : NEVER), head -> exchange.body());
+      var builder = build(request, body, timeLeft < timeout ? timeLeft : NEVER);
+      if (probes == 0) {
+        builder.timeout(Duration.ofMillis(timeout));
+      }
+      exchange.response = http().sendAsync(builder.build(), head -> exchange.body());
     } catch (RuntimeException | Error e) { // such as when no file descriptor is free
       exchange.response = CompletableFuture.failedFuture(e);
     }
-    exchange.cancelAfterSilence(timeout);
+    exchange.cancelAfterSilence(probes == 0 ? timeout + ATTEMPT_TIMEOUT : timeout); // after the JDK's timer, for hungUp
     int load = request.hold > 0 ? 0 : 1;
     inFlight += load;
     exchanges.add(exchange);
@@ -219,8 +228,10 @@ final class Node {
       if (!exchanges.remove(exchange)) {
         return;
       }
+      Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+      exchange.silentAlone |= cause instanceof HttpTimeoutException && exchange.othersAreHeard();
       suspect |= exchange.silentAlone;
-      ended.accept(exchange.silentAlone ? null : check(response, error));
+      ended.accept(exchange.silentAlone ? null : check(response, cause));
     }, cluster.thread);
     return () -> {
       exchanges.remove(exchange);
@@ -228,9 +239,9 @@ final class Node {
     };
   }
 
-  private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable error) {
-    Throwable cause = error instanceof CompletionException ? error.getCause() : error;
+  private HttpResponse<byte[]> check(HttpResponse<byte[]> response, Throwable cause) {
     unreachable = cause instanceof ConnectException;
+    hungUp = cause instanceof HttpConnectTimeoutException || cause instanceof HttpTimeoutException && credentials.tls() == null;
     if (cause != null || !isWhole(response)) {
       fail(cause == null ? "the reply was cut short" : cause.toString(), cause);
       return null;
@@ -254,7 +265,7 @@ final class Node {
     return http;
   }
 
-  private HttpRequest build(Request request, BodyPublisher body, double timeLeft) {
+  private HttpRequest.Builder build(Request request, BodyPublisher body, double timeLeft) {
     var builder = HttpRequest.newBuilder(URI.create((credentials.tls() == null ? "http://" : "https://") + address + request.path));
     if (body != null) {
       builder.method(request.method, body);
@@ -269,7 +280,7 @@ final class Node {
     if (timeLeft < NEVER) {
       builder.header("Verdict-Timeout", (long) Math.ceil(timeLeft) + "ms");
     }
-    return builder.build();
+    return builder;
   }
 
   /** One request and its response. The timeout is for silence, so a long reply may take its time. */
@@ -294,10 +305,14 @@ final class Node {
       })), done -> bytes.toByteArray());
     }
 
+    boolean othersAreHeard() {
+      return lastHeardAt > Math.max(heardAt, now() - ATTEMPT_TIMEOUT);
+    }
+
     void cancelAfterSilence(long timeout) { // the JDK's own timeout does not cover the body
       timer = cluster.after(heardAt + timeout - now(), () -> {
         if (now() >= heardAt + timeout) {
-          silentAlone = !response.isDone() && lastHeardAt > Math.max(heardAt, now() - ATTEMPT_TIMEOUT);
+          silentAlone = !response.isDone() && othersAreHeard();
           response.cancel(true);
         } else {
           cancelAfterSilence(timeout);
@@ -312,6 +327,7 @@ final class Node {
     exchanges.forEach(exchange -> exchange.response.cancel(true));
     redialAt = NEVER;
     http = null;
+    hungUp = false;
     probes = 0;
   }
 }
