@@ -128,6 +128,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A loss waits for heirs that have each other's addresses](bug-heirs-at-each-others-addresses.md)
 - [A ballot from before `accept-loss` outranked a later winner's](bug-a-ballot-outlived-an-accepted-loss.md)
 - [Two losses within four minutes shared their ballots](bug-two-losses-shared-a-generation.md)
+- [Two losses within seconds could invert their ballots](bug-losses-ran-ahead-of-the-clock.md)
+- [`accept-loss` took a late page for a recent copy](bug-accepted-loss-believed-a-late-page.md)
+- [`accept-loss` overlooked a removed node that still ran](bug-accepted-loss-overlooked-a-removed-node.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
 - [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)

@@ -2,7 +2,7 @@
 
 **Found by** a reader of the loss's code.
 
-**How it showed.** A member was behind, and a node that had its missing decisions was removed. The other disks of the group were then lost. `accept-loss` does not ask a node that has left, and rivals won those slots.
+**How it showed.** A member was behind, and a node that had its missing decisions was removed. The other disks of the group were then lost. `accept-loss` did not ask a node that has left, and rivals won those slots.
 
 **Cause.** A removal ended as soon as the new holders voted. The decisions were then on a majority, like any, but not on every member.
 
@@ -12,7 +12,5 @@
 
 **Cost.** A removal ends later by one round of repair, or by as long as a member needs to catch up. To stop the leaving node ends that wait. A member of 0.1.0 counts as down.
 
-**What remains.** If a member is down, or cannot copy, the removal ends without it. Should every other disk of the group be lost before it has caught up, only the removed node has the decision:
-`TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster`. Every member in reach holds it by then, so there is nowhere else to put it. A removal could wait for the dead member, but must end with a minority down.
-A loss could ask the removed node, but whoever holds its key could then plant decisions. So it takes an operator, who can [give its files to a member](../docs/members.md#limits):
-`TestALossKeepsWhatIsInTheStoreOfARemovedNodeThatIsGivenToIt`.
+**What remains.** If a member is down, or cannot copy, the removal ends without it. Should every other disk of the group be lost before it has caught up, only the removed node has the decision.
+The loss therefore [looks for that node](bug-accepted-loss-overlooked-a-removed-node.md).

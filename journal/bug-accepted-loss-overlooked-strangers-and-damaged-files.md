@@ -17,4 +17,4 @@ until the loss has taken effect (`keepLinks` in `node/gossip.go`).
 **Cost.** Only once the members have changed. The command takes up to 1.5 s more for each 128 strangers that are silent. The loss waits for any member in reach whose store is
 not open, whose damaged files cannot be read, or whose disk has no room for what they hold. The `503` names it.
 
-**What remains.** A node whose removal has ended [is not asked](bug-a-removal-took-the-last-copy.md).
+A node whose removal has ended was [still not asked](bug-accepted-loss-overlooked-a-removed-node.md).

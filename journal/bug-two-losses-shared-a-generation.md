@@ -11,6 +11,5 @@ A proposal won, and the power failed before its decision was stored. The other n
 
 **Cost.** In a group that has had a loss, every eighth claim of a seat begins a generation, so the proposals in flight are rejected once. Clocks order losses until 2059.
 
-**What remains.** The second loss's clock must read some ten seconds later than the first one's did, since each node that takes the word may add a step.
-A wait would cover those seconds, but not a clock that is behind. Nothing in reach of the second loss shows that there was a first, so whatever rounds it picks, the first may have used greater ones.
+**What remains.** Each node that takes the word may add a step. [A wait](bug-losses-ran-ahead-of-the-clock.md) now covers those seconds, but not a clock that is behind. Nothing in reach of the second loss shows that there was a first, so whatever rounds it picks, the first may have used greater ones.
 `TestKnownIssueALossWithAnEarlierClockThanAForgottenOneHasLesserBallots`.

@@ -89,6 +89,9 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, others []string
 	if verb == acceptLoss {
 		others = status.OutOfReach
 		cmd.PrintErrln(describeLoss(others))
+		if len(status.Removed) > 0 {
+			cmd.PrintErrf("It will do WITHOUT these removed nodes, unless they are running: %s. If you still have their disks, start them first.\n", strings.Join(status.Removed, ", "))
+		}
 		if status.AwaitsMap {
 			cmd.PrintErrln("No node has sent it the map, so it will believe its cluster file. That must be as 'verdict node map' printed it, but for addresses.")
 		}

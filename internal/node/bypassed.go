@@ -27,6 +27,10 @@ import (
 // one that is lost. So every member is asked, even if the map shows no change, and so is a node that the map lacks but
 // that has dialled this one. A node answers only once its store is open and it believes a map, which it then spreads.
 //
+// A node that has left may have the last copy too, since a removal ends with a member down. For as long as it runs it dials
+// every member (keepLinks), and is copied like one that the map lacks. With TLS it gets no link, or whoever held its key could
+// plant decisions. The loss then waits until an operator has stopped it, and has given the word again.
+//
 // The nodes to copy are worked out anew until the replica votes, since one may be started while the loss waits.
 
 const topicSpare = "spare"
@@ -35,13 +39,19 @@ const topicSpare = "spare"
 type lossCopy struct {
 	unmapped []uint32             // have been connected since the word was last given, though the map lacked them
 	owed     []uint32             // in reach when the word was last given, so it cannot do without them
-	copied   map[uint32]time.Time // when the last page of each was asked for
+	copied   map[uint32]time.Time // when the last page of each was first asked for
 	source   uint32               // is being copied, or 0 if none is left
-	boot     uint64               // marks its pages
-	after    replica.Cursor
-	asked    time.Time
-	latest   bool // no later map had been decided when the word was last given
+	// A page is marked with boot, plus the number of pages that had been asked for by then. To ask again does not count.
+	boot, pages uint64
+	after       replica.Cursor
+	// asked is when the present page was last asked for, or zero. It may answer the first pull, and so is as old as that.
+	asked, firstAsked time.Time
+	latest            bool     // no later map had been decided when the word was last given
+	shutOut           []string // removed nodes that have been refused a link since then, or just before
 }
+
+// marks reports whether a page answers any of the loss's pulls.
+func (w *lossCopy) marks(m *replica.Message) bool { return m.Pull.Boot-w.boot <= w.pages }
 
 // acceptLoss gives the replica an operator's word. A repeated word lets a copy go on where it is.
 // Nothing shows that a stranger is in reach but its answer, so the caller names those that are silent.
@@ -49,8 +59,8 @@ func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32
 	if g.word == nil {
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
 	}
-	g.word.unmapped, g.word.latest = slices.Clone(unmapped), latest
-	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.reaches(id) || slices.Contains(silent, id) })
+	g.word.unmapped, g.word.latest, g.word.shutOut = slices.Clone(unmapped), latest, nil
+	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.up(id) || slices.Contains(silent, id) })
 	g.replica.AcceptLoss(named, formers)
 	g.holdLoss(time.Now())
 }
@@ -72,11 +82,20 @@ func (g *group) uncopied() (nodes []uint32) {
 	return nodes
 }
 
-// isUnmapped reports whether a node is neither a member nor a removed one. Only a later map can have it.
+// isUnmapped reports whether a node is no member, and yet may have a link. A later map may have it, or it has left.
 func (n *Node) isUnmapped(id uint32) bool {
-	layout := n.Map()
-	_, member := layout.Node(id)
-	return !member && int(id) > len(layout.Nodes)+len(layout.Removed)
+	_, member := n.Map().Node(id)
+	return !member && (n.cfg.Guard == nil || !n.hasLeft(id))
+}
+
+// shutOut names the removed nodes that still run, as their attempts to connect with TLS show.
+func (n *Node) shutOut(now time.Time) (names []string) {
+	for name, at := range n.farewells.Range {
+		if now.Sub(at.(time.Time)) < unreachableAfter {
+			names = append(names, name.(string))
+		}
+	}
+	return names
 }
 
 // unmapped returns those of them that are connected. One that has gone away holds nothing up, whoever it was.
@@ -109,15 +128,40 @@ func (g *group) holdLoss(now time.Time) {
 		w.unmapped = append(slices.DeleteFunc(w.unmapped, gone), g.node.unmapped()...)
 		slices.Sort(w.unmapped)
 		w.unmapped = slices.Compact(w.unmapped)
+		w.shutOut = slices.Compact(slices.Sorted(slices.Values(append(w.shutOut, g.node.shutOut(now)...))))
 		sources := slices.DeleteFunc(g.uncopied(), gone)
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}
-		if w.source != 0 || len(g.otherMajority()) > 0 || len(g.successorsAway()) > 0 || len(g.unasked()) > 0 {
+		if w.source != 0 || len(w.shutOut)+len(g.otherMajority())+len(g.successorsAway())+len(g.unasked()) > 0 || g.tooEarly(now) {
 			heirs[own] = math.MaxUint32
 		}
 	}
 	g.replica.SetHeirs(heirs)
+}
+
+// Only the clock puts a loss after one that every disk in reach has forgotten (replica/generation.go). But each node that
+// takes the word begins a generation above the last, so several would run ahead of the clock, and a loss soon afterwards would
+// begin below them. So a loss neither begins a generation nor takes effect until the clock has passed every one that it knows of.
+// And a node that has forgotten one has since opened its store, so it waits for more than a generation after that.
+
+// longestClockWait bounds that wait. A generation that is further ahead comes from another clock, which may be years out.
+const longestClockWait = 30 * time.Second
+
+// tooEarly reports whether an accepted loss waits for the clock. By the same time, every node that runs has dialled this one.
+func (g *group) tooEarly(now time.Time) bool {
+	header, count := g.replica.Header(), uint32(0)
+	for seat := range header.Epoch {
+		count = max(count, header.Epoch[seat].Count, header.Succession.Former[seat].Count)
+	}
+	left := generationEnds(count).Sub(now)
+	return left > 0 && left <= longestClockWait || now.Sub(g.host.began) < unreachableAfter
+}
+
+// generationEnds returns from when [replica.Replica.DateLoss] leads to a later generation than that of an incarnation's Count.
+func generationEnds(count uint32) time.Time {
+	const firstDated, firstGeneration, secondsPerGeneration, countsPerGeneration = 1_767_225_600, 1 << 21, 2, 1 << 3
+	return time.Unix(firstDated+(int64(count/countsPerGeneration)+1-firstGeneration)*secondsPerGeneration, 0)
 }
 
 // heirsAway names the heirs that are out of reach, and not known to have claimed their seats.
@@ -263,10 +307,13 @@ func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 		return
 	}
 	header := g.replica.Header()
+	if w.asked.IsZero() {
+		w.pages, w.firstAsked = w.pages+1, now
+	}
 	w.asked = now
 	pull := replica.Message{
 		Kind: replica.Pull, To: w.source, Seat: header.Seat, Epoch: header.Epoch, Homes: header.Homes,
-		Pull: replica.PullRequest{Boot: w.boot, After: w.after, Have: g.memory.Summary(w.after, false)},
+		Pull: replica.PullRequest{Boot: w.boot + w.pages, After: w.after, Have: g.memory.Summary(w.after, false)},
 	}
 	transmit(out, g.id, &pull)
 	// One of the two is answered, by a page.
@@ -277,7 +324,7 @@ func (g *group) pullBypassed(out *OutputBatch, now time.Time) {
 // takeBypassed takes a page that pullBypassed has asked for.
 func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 	w := g.word
-	if m.From != w.source || m.Pull.After != w.after || w.asked.IsZero() {
+	if m.From != w.source || m.Pull.Boot != w.boot+w.pages || m.Pull.After != w.after || w.asked.IsZero() {
 		return
 	}
 	g.replica.Receive(m) // for its epoch alone, which may show that a seat has passed on, even this replica's
@@ -288,7 +335,7 @@ func (g *group) takeBypassed(out *OutputBatch, m *replica.Message) {
 		w.asked = time.Time{}
 	case !m.Page.Unsalvaged:
 		w.owed = slices.DeleteFunc(w.owed, func(id uint32) bool { return id == w.source })
-		w.copied[w.source], w.source = w.asked, 0
+		w.copied[w.source], w.source = w.firstAsked, 0
 		g.holdLoss(time.Now())
 	default:
 		return // it is asked again after pullTimeout

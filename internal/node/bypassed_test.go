@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
@@ -293,6 +296,60 @@ func TestALossWaitsForANodeThatSharesNoGroupAndFailsAfterTheWord(t *testing.T) {
 	c.start(old)
 	c.ready(lost...)
 	c.expect(lost[0], propose(slot, "rival", "other"), node.Lost, slot)
+}
+
+// sparePull returns the next pull of an accepted loss that is wanted.
+func (s *standIn) sparePull(c *cluster, wanted func(pull *replica.Message) bool) (pull replica.Message) {
+	c.eventually(func() (err error) {
+		for r := s.hears(node.TagRPCRequest); r != nil; r = s.hears(node.TagRPCRequest) {
+			if _, topic, question := r.Word(), r.Text(), wire.NewReader([]byte(r.Text())); topic == "spare" {
+				from, _ := question.Uint32(), question.Uint32()
+				if pull, err = replica.DecodeMessage(from, 0, []byte(question.Text())); err != nil || wanted(&pull) {
+					return err
+				}
+			}
+		}
+		return errUnheard
+	})
+	return pull
+}
+
+// A member without a seat is asked before an heir's claim and again after it, and then its first page arrives.
+func TestALossDoesNotTakeALatePageForACopyThatWasMadeAfterAClaim(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	seats := c.layout.Groups[0]
+	old, lost, whole := int(seats[0].Node)-1, int(seats[1].Node)-1, int(seats[2].Node)-1
+	spare := 0 + 1 + 2 + 3 - old - lost - whole
+	c.stop(spare)
+	c.changeUntil(whole, topology.Change{Remove: fmt.Sprint("n", old), Add: c.newcomer()}, begun)
+	if heir := c.members[whole].Map().Groups[0][0].Node; int(heir) != spare+1 {
+		t.Fatalf("the seat passes to node %d", heir)
+	}
+	c.stop(old, lost)
+	c.wipe(lost)
+	slow := (&cluster{t: t, layout: c.members[whole].Map()}).standIn(5)
+	time.Sleep(time.Second) // a map is not sent to one node twice within half of that
+	c.start(lost)
+	c.acceptLossAt([]int{lost}, 1, whole, fmt.Sprint("n", old))
+	answer := func(pull replica.Message) {
+		page := replica.Message{Kind: replica.Page, Seat: pull.Seat, Epoch: pull.Epoch, Homes: pull.Homes, Pull: pull.Pull, Page: &replica.PullReply{}}
+		page.Page.End = true
+		slow.settle(c, lost, page.Append([]byte{node.TagReplica, 0, 0}))
+	}
+	afterClaim := func(pull *replica.Message) bool { return pull.Epoch[0].Term == 1 }
+	counts := func(m *member) bool { return m.LossHasCopied(0, 5) || m.Replicas().Ready() == nil }
+	early := slow.sparePull(c, func(*replica.Message) bool { return true })
+	c.start(spare)
+	slow.sparePull(c, afterClaim)
+	for range 20 { // nor may it count when it comes twice
+		answer(early)
+		time.Sleep(50 * time.Millisecond)
+		if counts(c.members[lost]) {
+			t.Fatal("a page from before the claim counts as a copy from after it")
+		}
+	}
+	answer(slow.sparePull(c, func(pull *replica.Message) bool { return pull.Pull.Boot != early.Pull.Boot }))
+	c.awaitEach([]int{lost}, "does not count a page from after the claim", counts)
 }
 
 func (c *cluster) hasMap(version uint32, nodes ...int) {

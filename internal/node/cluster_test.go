@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/local"
@@ -28,6 +29,7 @@ type cluster struct {
 	t       testing.TB
 	layout  *topology.Map
 	members []*member
+	certs   string // the directory of the certificates, if the nodes use TLS
 }
 
 type member struct {
@@ -105,13 +107,34 @@ func (c *cluster) start(nodes ...int) {
 		if m.metrics = prometheus.NewRegistry(); err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
-				Metrics: m.metrics, Dial: m.dial,
+				Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name),
 			})
 		}
 		if err != nil {
 			c.t.Fatal(err)
 		}
 	}
+}
+
+// guard returns nil for plain text.
+func (c *cluster) guard(name string) (guard *access.Guard) {
+	if c.certs == "" {
+		return nil
+	}
+	authority, err := access.OpenAuthority(c.certs, c.layout.Cluster)
+	if err == nil && !authority.HasNode(name) {
+		_, err = authority.IssueNode(name, []string{"127.0.0.1"}, time.Now().Add(time.Hour))
+	}
+	if err == nil {
+		_, err = authority.IssueClient("app", access.Rights{}, time.Now().Add(time.Hour)) // which makes access.yaml
+	}
+	if err == nil {
+		guard, err = access.NewGuard(c.certs, c.layout.Cluster, name)
+	}
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	return guard
 }
 
 func (c *cluster) stop(nodes ...int) {

@@ -360,7 +360,7 @@ func (g *group) stopFetching() {
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(out *OutputBatch, m *replica.Message) {
-	if g.word != nil && m.Pull.Boot == g.word.boot {
+	if g.word != nil && g.word.marks(m) {
 		g.takeBypassed(out, m)
 		return
 	}
@@ -375,6 +375,9 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
+	if g.word != nil {
+		g.holdLoss(now) // the page may end the catch-up, and the epoch may have changed since the last tick
+	}
 	g.replica.Receive(g.withoutUnfit(m, now))
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {

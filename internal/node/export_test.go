@@ -129,7 +129,7 @@ func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
 	return n.fullCopies(n.ctx, n.Map(), nodes)
 }
 
-var MapSlot = mapSlot
+var MapSlot, GenerationEnds = mapSlot, generationEnds
 
 // LossHasCopied reports whether an accepted loss has copied a node since the last claim in a group.
 func (n *Node) LossHasCopied(id, other uint32) bool {

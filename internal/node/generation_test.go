@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
+	"github.com/verdict-project/verdict/internal/node"
 )
 
 const contested = 32
@@ -83,7 +84,7 @@ func TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner(t *testing.T) {
 	c.challenge(2, "contested", contested)
 }
 
-// forgetALoss has n1 and n2 accept a loss, and ten seconds later n0 and an emptied n1, which know nothing of the first.
+// forgetALoss has n1 and n2 accept a loss, and then n0 and an emptied n1, which know nothing of the first.
 // n2 has votes from between the two, with rounds that are ahead by so much. It returns a winner that they then outrank.
 func forgetALoss(t *testing.T, ahead uint64) error {
 	c := startCluster(t, 3, 1)
@@ -94,7 +95,6 @@ func forgetALoss(t *testing.T, ahead uint64) error {
 	c.acceptLossAt([]int{1}, 0, 2, "n0")
 	c.acceptLossAt([]int{2}, 0, 1, "n0")
 	c.ready(1, 2)
-	later := time.After(10 * time.Second)
 	mend := stall()
 	t.Cleanup(mend)
 	var ballot paxos.Ballot
@@ -115,7 +115,6 @@ func forgetALoss(t *testing.T, ahead uint64) error {
 
 	c.wipe(1)
 	c.start(0, 1)
-	<-later
 	c.acceptLossAt([]int{1}, 0, 0, "n2")
 	c.winAndLosePower(0, 1)
 	c.start(1, 2)
@@ -135,5 +134,50 @@ func forgetALoss(t *testing.T, ahead uint64) error {
 func TestAVoteFromBeforeALossThatHasForgottenAnotherDoesNotOutrankALaterWinner(t *testing.T) {
 	if err := forgetALoss(t, 0); err != nil {
 		t.Error(err)
+	}
+}
+
+// Each loss begins a generation above the last. The final one knows of none of them, since n0's disk is from before.
+func TestAVoteFromLossesInQuickSuccessionDoesNotOutrankTheWinnerAfterOneThatHasForgottenThem(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.stop(c.all()...)
+	first, count := c.snapshot(0), uint32(0)
+	for range 4 {
+		c.wipe(1, 2)
+		c.start(c.all()...)
+		c.acceptLossUntilReady(1, 2)
+		for _, incarnation := range c.members[2].Stored(0).Epoch {
+			count = max(count, incarnation.Count)
+		}
+		c.stop(c.all()...)
+	}
+	c.plantLosersIn(2, paxos.Ballot{Round: uint64(count/8)<<24 + 9, Boot: 1})
+	between := c.snapshot(2)
+
+	c.setDisk(0, first)
+	c.reboot(0)
+	c.wipe(1, 2)
+	c.start(c.all()...)
+	c.acceptLossUntilReady(c.all()...)
+	c.winAndLosePower(c.all()...)
+
+	c.setDisk(2, between)
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.stop(0)
+	c.challenge(2, "contested", contested)
+}
+
+// The node repeats the replica's way of dating a generation, and this holds the two together.
+func TestALossTakesEffectOnlyOnceTheClockHasPassedItsGeneration(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.stop(1, 2)
+	c.wipe(1, 2)
+	c.start(1, 2)
+	given := time.Now()
+	c.acceptLossUntilReady(1)
+	header := c.members[1].Stored(0)
+	if ends := node.GenerationEnds(header.Epoch[header.Seat].Count); ends.Before(given) || ends.After(time.Now()) {
+		t.Errorf("the word was given at %v and has taken effect by %v, in a generation that ends at %v", given, time.Now(), ends)
 	}
 }

@@ -209,6 +209,7 @@ func (n *Node) farewell(name string) []byte {
 	if n.Unconfirmed() != nil || !n.Map().HasRemoved(name) {
 		return nil
 	}
+	n.farewells.Store(name, time.Now())
 	return append([]byte{TagMap}, n.mapMessage()...)
 }
 
@@ -259,10 +260,11 @@ func (n *Node) otherMembers() (ids []uint32) {
 }
 
 // keepLinks has the network watch the neighbours, and the strangers too while an accepted loss may wait for one.
+// A node that has left keeps a link to every member, since no map tells a loss where to find it (bypassed.go).
 func (n *Node) keepLinks() {
 	n.keeping.Lock()
 	defer n.keeping.Unlock()
-	if n.watchesStrangers.Load() {
+	if n.watchesStrangers.Load() || n.hasLeft(n.id) {
 		n.peers.Keep(n.otherMembers())
 	} else {
 		n.peers.Keep(n.neighbours())

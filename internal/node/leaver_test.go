@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,9 +41,13 @@ func TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions(t *testing.T
 	})
 }
 
-// removeWhileAMemberIsDown replaces n0 by n5 while n1 is down, and loses the other four disks. It returns with every node stopped.
-func removeWhileAMemberIsDown(t *testing.T) *cluster {
-	c := startCluster(t, 5, 1)
+// removeWhileAMemberIsDown replaces n0 by n5 while n1 is down, and loses the other four disks. n1 then learns the map.
+// It returns with every node stopped.
+func removeWhileAMemberIsDown(t *testing.T, certs string) *cluster {
+	c := newCluster(t, 5, 1)
+	c.certs = certs
+	c.start(c.all()...)
+	c.ready(c.all()...)
 	c.stop(1)
 	c.decide(0, "late", 20)
 	change := topology.Change{Remove: "n0", Add: c.newcomer()}
@@ -51,18 +56,67 @@ func removeWhileAMemberIsDown(t *testing.T) *cluster {
 	c.follow(2, 0, 2, 3, 4, 5)
 	c.stop(c.all()...)
 	c.wipe(2, 3, 4, 5)
+	c.start(0, 1)
+	c.hasMap(2, 0, 1)
+	c.stop(0, 1)
 	return c
 }
 
-// The operator copies the store as docs/members.md says.
-func TestALossKeepsWhatIsInTheStoreOfARemovedNodeThatIsGivenToIt(t *testing.T) {
-	c := removeWhileAMemberIsDown(t)
+// giveStore copies the store of one stopped node to another, as docs/members.md says.
+func (c *cluster) giveStore(from, to int) {
 	store := func(i int) string { return fmt.Sprintf("store-v4-%x-%d-n%d", [16]byte(c.layout.Cluster), i+1, i) }
-	if _, err := vfs.Clone(c.members[0].disk, c.members[2].disk, "/data/"+store(0), "/data/damaged-1."+store(2)); err != nil {
-		t.Fatal(err)
+	if _, err := vfs.Clone(c.members[from].disk, c.members[to].disk, "/data/"+store(from), "/data/damaged-1."+store(to)); err != nil {
+		c.t.Fatal(err)
 	}
+}
+
+func TestALossKeepsWhatIsInTheStoreOfARemovedNodeThatIsGivenToIt(t *testing.T) {
+	c := removeWhileAMemberIsDown(t, "")
+	c.giveStore(0, 2)
+	c.start(1, 2, 3, 4, 5)
+	c.hasMap(2, 1, 2, 3, 4, 5)
+	c.awaitEach([]int{2}, "does not name the removed node", func(m *member) bool { return slices.Equal(m.Replicas().Status().Removed, []string{"n0"}) })
+	c.acceptLossUntilReady(2, 3, 4, 5)
+	c.challenge(2, "late", 20)
+}
+
+// The others are restarted once it knows of its removal, so no link is left from its old map.
+func TestALossKeepsWhatARemovedNodeHasThatStillRuns(t *testing.T) {
+	c := removeWhileAMemberIsDown(t, "")
 	c.start(c.all()...)
 	c.hasMap(2, c.all()...)
+	c.stop(2, 3, 4, 5)
+	c.start(2, 3, 4, 5)
+	c.acceptLossUntilReady(2, 3, 4, 5)
+	c.challenge(2, "late", 20)
+}
+
+func TestALossWaitsForARemovedNodeWhoseDiskHangsUntilItIsStopped(t *testing.T) {
+	c := removeWhileAMemberIsDown(t, "")
+	mend := c.startSlowly(0)
+	c.start(1, 2, 3, 4, 5)
+	c.hasMap(2, 1, 2, 3, 4, 5)
+	c.acceptLossAt([]int{2, 3, 4, 5}, 2, 0)
+	c.keepsRefusing(2, "late0")
+	c.refuses(2, read("late0"), "which has been removed")
+	c.members[0].CutLinks()
+	mend()
+	c.acceptLossUntilReady(2, 3, 4, 5)
+}
+
+func TestWithTLSALossWaitsForTheOperatorIfARemovedNodeStillRuns(t *testing.T) {
+	c := removeWhileAMemberIsDown(t, t.TempDir())
+	c.start(c.all()...)
+	c.hasMap(2, c.all()...)
+	c.acceptLossAt([]int{2, 3, 4, 5}, 2, 1)
+	c.keepsRefusing(2, "late0")
+	c.refuses(2, read("late0"), "waits for n0, which has been removed")
+
+	c.stop(0) // to copy its files, which must not let the loss go on
+	c.keepsRefusing(2, "late0")
+	c.stop(2)
+	c.giveStore(0, 2)
+	c.start(2)
 	c.acceptLossUntilReady(2, 3, 4, 5)
 	c.challenge(2, "late", 20)
 }

@@ -32,19 +32,6 @@ func TestKnownIssueARebootNeedsAVouchAfterThreeNewcomersStoppedInOneSeat(t *test
 	known.Issue(t, broken)
 }
 
-// The map no longer has its address, and with TLS no member takes its certificate.
-func TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster(t *testing.T) {
-	c := removeWhileAMemberIsDown(t)
-	c.start(c.all()...)
-	c.hasMap(2, c.all()...)
-	c.acceptLossUntilReady(2, 3, 4, 5)
-	var broken error
-	if got := c.insist(2, propose("late0", "rival", "other")); got.Outcome == node.Won {
-		broken = errors.New("a slot was decided again, though a removed node that still runs has its decision")
-	}
-	known.Issue(t, broken)
-}
-
 // The new node claims no seat before it has copied a majority without that seat's holder.
 func TestKnownIssueAnAddWaitsForADeadNodeThatItHasToCopy(t *testing.T) {
 	c := startCluster(t, 3, 8)

@@ -85,6 +85,7 @@ type Node struct {
 	replicas      *Replicas
 	abstentions   abstentions
 	inquiries     sync.Map // the latest inquiry, by node
+	farewells     sync.Map // when a removed node was last refused a link, by name
 	damage        damage
 
 	keeping          sync.Mutex // held by keepLinks
@@ -231,6 +232,9 @@ func (n *Node) Map() *topology.Map { return n.layout.Load() }
 
 func (n *Node) peerAddress(id uint32) (string, bool) {
 	other, ok := n.Map().Node(id)
+	if !ok && id == n.id {
+		other, ok = n.cfg.Map.Node(id) // it has left, and must tell an accepted loss where to copy it from
+	}
 	if !ok {
 		return "", false
 	}

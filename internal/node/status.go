@@ -27,6 +27,8 @@ type Status struct {
 	AwaitsMap bool `json:"awaits_map,omitempty"`
 	// OutOfReach names the nodes that are out of reach of replicas which cannot vote.
 	OutOfReach []string `json:"out_of_reach,omitempty"`
+	// Removed names the nodes that have left, while a replica cannot vote. An accepted loss does without those that do not run.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // ReplicaState is what a replica is doing.
@@ -88,6 +90,9 @@ func (rs *Replicas) Status() Status {
 				status.OutOfReach = append(status.OutOfReach, rs.node.nameOf(id))
 			}
 		}
+	}
+	if status.AwaitsMap || slices.ContainsFunc(status.Replicas, func(s ReplicaStatus) bool { return s.State != Voting && s.State != Retired }) {
+		status.Removed = rs.node.Map().Removed
 	}
 	slices.Sort(status.OutOfReach)
 	status.OutOfReach = slices.Compact(status.OutOfReach)

@@ -345,6 +345,12 @@ func (g *group) explain(c census, m missing) string {
 	case g.replica.Accepting() && len(g.successorsAway()) > 0:
 		return text + "; a loss has been accepted here, and waits for " + commas(g.successorsAway()) + ", which is being removed and may have voted in this replica's seat. " +
 			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
+	case g.word != nil && len(g.word.shutOut) > 0:
+		return text + "; a loss has been accepted here, and waits for " + commas(g.word.shutOut) + ", which has been removed, but was found running and may have the last copy of a decision. " +
+			"With TLS nothing is taken from it. Stop it, or revoke its certificate. If you trust its disk, give its files to a member, as docs/members.md says. Then accept the loss again"
+	case g.word != nil && g.word.source != 0 && g.node.hasLeft(g.word.source):
+		return text + "; a loss has been accepted here, and waits to copy node " + g.node.describe(g.word.source) +
+			", which has been removed, and may have the last copy of a decision. If this lasts, stop it and accept the loss again"
 	case g.word != nil && g.word.source != 0 && g.node.isUnmapped(g.word.source):
 		return text + "; a loss has been accepted here, and waits for node " + g.node.describe(g.word.source) + ". This node's map lacks it, " +
 			"and so may be out of date: see /readyz there. If that node is gone or is no member, stop it and accept the loss again"
@@ -361,6 +367,8 @@ func (g *group) explain(c census, m missing) string {
 			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
 	case len(m.cutOff) > 0 && g.replica.Accepting():
 		return text + "; this replica cannot reach " + commas(m.cutOff) + ", and waits for as long as any other can"
+	case g.replica.Accepting() && g.tooEarly(time.Now()):
+		return text + "; a loss has been accepted here, and takes effect in a few seconds"
 	case g.replica.Accepting() && g.replica.Unclaimed() != 0:
 		return text + "; a loss has been accepted here, and waits for the new holder of the seat of " + commas(g.holderNames(g.replica.Unclaimed())) +
 			", which may hold the last copy of a decision. If this lasts, see /readyz there"

@@ -262,7 +262,7 @@ type remote struct {
 	rose    atomic.Int64           // the instant at which it last stopped being down
 	fell    atomic.Int64           // the instant at which it last stopped being up
 	used    atomic.Int64           // the instant at which either end last wanted the link
-	address atomic.Pointer[string] // as it told us, in case our map lacks it
+	address atomic.Pointer[string] // as it told us or was last reached, in case our map lacks it
 
 	bulkBroke atomic.Int64 // like broke, for the Bulk lane
 }
