@@ -88,7 +88,7 @@ ROWS = {
     62: "TestADirectoryOfAnotherFormat, TestAPeerOfAnotherProtocol",
     63: "TestProposeReadAndStatusExit, TestHungDisksLetNoThirdNodeStop, TestADiskThatHangsWhileIdle",
     64: "TestAnUpdateWaitsWhileItsPod, TestByDefaultRestoringEveryClaim, (Kubernetes itself: the pods are processes)",
-    65: "TestTheReleaseIsWholeStatic, TestThePackageHoldsAUnit, TestTheShippedProxies, TestHAProxyServesTheSound, Known:NginxKeepsAConnection, TestAWaitThatIsStillUndecided, TestHAProxyDoesNotGiveUp, Known:WaitsCanTakeEveryStream, Known:AnNginxThatIsShort, same-bytes, (systemd itself)",
+    65: "TestTheReleaseIsWholeStatic, TestThePackageHoldsAUnit, TestTheShippedProxies, TestHAProxyServesTheSound, Known:NginxKeepsAConnection, TestAWaitThatIsStillUndecided, TestHAProxyDoesNotGiveUp, Known:WaitsCanTakeEveryStream, Known:AnNginxThatIsShort, Known:WaitsThatBeginTogether, same-bytes, (systemd itself)",
     66: "winner, TestAWinnerWhoseReplyIsLost",
     67: "packages:majority up, packages-nginx:majority up, packages-haproxy:majority up, TestAFrozenOrKilledNodeCosts, TestAClientBehindABalancerLeaves, TestRequestsThatABalancerGives, TestAProbeThatABalancerGives, TestAnEndpointThatHasBecome, Known:ANewUnpinnedClient",
     68: "TestTheGoClientSaysWhatBecame, TestAMinorityGivesNoAnswer, TestARefusalIsRetried, TestAProposalThatNginxSendsAgain, TestAProxysOwnRejection",

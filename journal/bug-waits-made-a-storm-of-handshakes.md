@@ -20,4 +20,6 @@ nginx has a storm of its own, with these fixes and without them. Three nodes wer
 It seems to begin more handshakes than it can finish before the clients give their requests up. A longer `proxy_connect_timeout` did not help. With four workers no call missed promise 4.
 On busy cores, bursts of 1,000 calls that found no connection open did the same with no outage, and with four workers too.
 So did 450 waits that began together, and there the packages did worse with these fixes than before: 104 to 254 of 260 proposals failed, in place of 0 to 81. The cause of that is not known.
-`TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage`
+In six more runs of Java with each package, on three shared cores, proposals were late in all twelve. Most of them failed in two runs with the fixes, and in none without. But they also did in the one run
+that had only the three changes to Java undone, so chance plays a large part. Wherever nginx's log was read, it had given up hundreds or thousands of handshakes at its limit of 700 ms, which [two frozen nodes](bug-nginx-waited-for-two-frozen-nodes.md) need.
+`TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage`, `TestKnownIssueWaitsThatBeginTogetherPutNginxBehind`

@@ -67,6 +67,35 @@ func TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage(t *test
 	known.Race(t, broken)
 }
 
+// With no fault, and below the limit of streams. Whether the handshakes take too long depends on the machine.
+func TestKnownIssueWaitsThatBeginTogetherPutNginxBehind(t *testing.T) {
+	const waits, proposals, gap = 450, 100, 100 * time.Millisecond
+	c := startCluster(t, local.Config{})
+	address, _ := c.startProxy(t, "nginx.conf")
+	d := c.behind(t, "java", address, token)
+	d.propose("before", "v").is(t, "won", "v")
+	for i := range waits {
+		d.begin("wait", 2*patience, fmt.Sprint("never", i))
+	}
+	var calls sync.WaitGroup
+	var late atomic.Int64
+	for i := range proposals {
+		at, call := time.Now(), d.begin("propose", 10*time.Second, fmt.Sprint(i), "v", "")
+		calls.Go(func() {
+			if call.result().kind() != "won" || time.Since(at) > 2*time.Second {
+				late.Add(1)
+			}
+		})
+		time.Sleep(gap)
+	}
+	calls.Wait()
+	var broken error
+	if late.Load() > 0 {
+		broken = fmt.Errorf("the cluster is well, and %d of %d proposals are late or fail", late.Load(), proposals)
+	}
+	known.Race(t, broken)
+}
+
 // The limit is lowered, so that a few waits reach it.
 func TestKnownIssueWaitsCanTakeEveryStreamThatABalancerAllows(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
