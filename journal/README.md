@@ -253,6 +253,9 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`verdict propose` exited 0 without a win](bug-propose-exit-codes.md)
 - [Behind a balancer, clients stayed with a node that was cut off](bug-pinned-behind-a-balancer.md)
 - [Behind nginx, one bad node used up a package's retries](bug-balancer-spent-the-retries.md)
+- [Behind nginx, a package's retries stayed spent](bug-spent-retries-stayed-spent.md)
+- [After an outage a package stayed with a node that was still cut off](bug-connection-outlived-an-outage.md)
+- [One frozen node cost a package's call three seconds](bug-hedge-came-too-late.md)
 - [A batch stayed with a node that refused its calls](bug-batch-stays.md)
 - [Go never repeated a posted call](bug-posted-call-never-retried.md)
 - [A Java call outlived its timeout](bug-java-call-never-ends.md)

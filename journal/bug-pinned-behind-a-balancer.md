@@ -11,5 +11,5 @@ replaces a connection whose node is still not ready 2 s after a refusal.
 
 **Test.** `TestAClientBehindABalancerLeavesANodeThatIsCutOff`.
 
-**Cost.** In an outage, clients connect anew: Go every second or two for each balancer, the packages after 2, 4, 8 and
-then every 16 s.
+**Cost.** In an outage, clients connect anew: Go every second or two for each balancer, the packages after 2 s and
+then [every 4 s](bug-connection-outlived-an-outage.md).

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 )
 
@@ -89,4 +91,54 @@ func TestAClientLeavesTheDeadConnectionOfItsOnlyEndpoint(t *testing.T) {
 		d.propose(name+"before", "v").is(t, "won", "v")
 		d.propose(name+"after", "v").is(t, "won", "v")
 	})
+}
+
+// Each story leaves the client with no cause to hedge soon, by the rules that spare a cluster in trouble.
+func TestAFrozenNodeIsHedgedInTimeWhateverCameBefore(t *testing.T) {
+	c := startCluster(t, local.Config{Nodes: 3})
+	answer := answerWith(200, "application/octet-stream", "v")
+	for story, before := range map[string]func(*front, *driver){
+		"slow answers": func(f *front, d *driver) {
+			f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+				time.Sleep(1500 * time.Millisecond)
+				return answer(node, w, r)
+			})
+			d.read("slow")
+		},
+		"an outage": func(f *front, d *driver) {
+			f.meddle(refuse(503, "unavailable"))
+			var calling sync.WaitGroup
+			for range 100 {
+				calling.Go(func() { d.begin("read", time.Second, "lost").result() })
+			}
+			calling.Wait()
+			f.meddle(answer)
+			d.read("after")
+		},
+	} {
+		t.Run(story, func(t *testing.T) {
+			forEach(t, packages, func(t *testing.T, name string) {
+				f := c.startFront(t)
+				d := c.driver(t, name, f.environment...)
+				d.read(name).is(t, "Undecided")
+				before(f, d)
+				var frozen atomic.Pointer[time.Time]
+				var hedgedAfter atomic.Int64
+				f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+					if now := time.Now(); strings.HasSuffix(r.URL.Path, "/frozen") {
+						if frozen.CompareAndSwap(nil, &now) {
+							<-r.Context().Done()
+							return true
+						}
+						hedgedAfter.CompareAndSwap(0, int64(now.Sub(*frozen.Load())))
+					}
+					return answer(node, w, r)
+				})
+				d.read("frozen").is(t, "value", "v")
+				if after := time.Duration(hedgedAfter.Load()); after > history.Patience {
+					t.Errorf("another node was asked after %v", after)
+				}
+			})
+		})
+	}
 }

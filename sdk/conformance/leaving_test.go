@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
@@ -60,6 +61,90 @@ func TestAClientBehindABalancerLeavesANodeThatIsCutOff(t *testing.T) {
 	forEach(t, clients, func(t *testing.T, name string) {
 		drivers[name].begin("proposeMany", patience, name+"/batch", "v").result().is(t, "won", "v")
 		drivers[name].propose(name+"/alone", "v").is(t, "won", "v")
+	})
+}
+
+// In the outage the balancer has no better node to give. Afterwards the client is still connected to one that is cut off.
+func TestAClientBehindABalancerLeavesANodeThatStaysCutOffAfterALongOutage(t *testing.T) {
+	installed(t)
+	t.Parallel()
+	const outage = 20 * time.Second
+	c := &cluster{Cluster: localtest.New(t, local.Config{Nodes: 3, Groups: 4})}
+	cut := workload.Fault{Do: "isolate", Nodes: workload.Nodes{Numbers: []int{0}}}
+	rig, err := local.NewRig(c.Cluster, []workload.Fault{cut})
+	must(t, err)
+	t.Cleanup(rig.Close)
+	localtest.StartAll(t, c.Cluster)
+	var node atomic.Int64
+	balancer := endpoints(balance(t, func() string { return c.Nodes[node.Load()].Addr }))
+	drivers := map[string]*driver{}
+	for _, name := range clients {
+		drivers[name] = c.only(t, name, balancer)
+		drivers[name].propose(name, "v").is(t, "won", "v")
+	}
+	must(t, rig.Apply(t.Context(), cut))
+	back := time.Now().Add(outage)
+	time.AfterFunc(outage, func() { node.Store(1) })
+	var calling sync.WaitGroup
+	for name, d := range drivers {
+		calling.Go(func() {
+			r := d.begin("propose", outage+patience, name+"/pending", "v", "").result()
+			if late := time.Since(back); r.kind() != "won" || late > history.Settling+history.Patience {
+				t.Errorf("%s got %q, %v after the outage", name, r, late)
+			}
+		})
+	}
+	calling.Wait()
+}
+
+// An outage has spent the budget, and two of nginx's three nodes stay cut off. Each call then needs two retries.
+func TestAClientEarnsItsRetriesBackThoughABalancerGivesMostCallsToRefusingNodes(t *testing.T) {
+	const lost, owed, gap = 100, 100, 20 * time.Millisecond
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, append(f.environment, endpoints(f.servers[0].Listener.Addr().String()))...)
+		d.read(name).is(t, "Undecided")
+		var calling sync.WaitGroup
+		f.meddle(refuse(503, "unavailable"))
+		for range lost {
+			calling.Go(func() { d.begin("read", time.Second, "lost").result() })
+		}
+		calling.Wait()
+
+		type try struct {
+			count int
+			at    time.Time
+		}
+		var tries sync.Map // by path
+		var heldBack atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			before, _ := tries.LoadOrStore(r.URL.Path, try{at: time.Now()})
+			last := before.(try)
+			if strings.Contains(r.URL.Path, "owed") && time.Since(last.at) >= time.Second {
+				heldBack.Add(1)
+			}
+			if tries.Store(r.URL.Path, try{last.count + 1, time.Now()}); last.count < 2 {
+				return refuse(503, "unavailable")(node, w, r)
+			}
+			return answerWith(200, "application/octet-stream", "v")(node, w, r)
+		})
+		offer := func(kind string, calls int) {
+			for i := range calls {
+				calling.Go(func() {
+					if r := d.read(fmt.Sprint(kind, i)); r.kind() != "value" {
+						t.Errorf("got %q", r)
+					}
+				})
+				time.Sleep(gap)
+			}
+		}
+		offer("settling", int(history.Settling/gap))
+		offer("owed", owed)
+		calling.Wait()
+		if heldBack.Load() > owed/10 { // a busy machine may hold up those that are under way
+			t.Errorf("%d retries of %d calls waited a second or more", heldBack.Load(), owed)
+		}
 	})
 }
 

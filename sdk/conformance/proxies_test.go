@@ -147,6 +147,26 @@ func TestHAProxyServesTheSoundGroupsThoughNoNodeIsReady(t *testing.T) {
 	})
 }
 
+// No node is ready, so a connection goes to a backup. It may lead to a node that stays cut off, and a plain caller would keep it.
+func TestHAProxyEndsTheConnectionsToItsBackupsOnceANodeIsReady(t *testing.T) {
+	c := startCluster(t, local.Config{})
+	localtest.Apply(t, c.Cluster, "kill", 1, 2, 3, 4)
+	_, passthrough := c.startProxy(t, "haproxy.cfg")
+	time.Sleep(3 * time.Second) // for the checks
+	conn := c.dial(t, passthrough, "http/1.1")
+	localtest.Apply(t, c.Cluster, "start", 1, 2, 3, 4)
+	for ; ; time.Sleep(200 * time.Millisecond) {
+		_, _ = io.WriteString(conn, "GET /livez HTTP/1.1\r\nHost: verdict\r\n\r\n") // if it fails, so does the read
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		if os.IsTimeout(err) {
+			t.Fatal("the connection to a backup has outlived the outage")
+		} else if err != nil {
+			return
+		}
+		must(t, response.Body.Close())
+	}
+}
+
 // A package holds each wait twice, on the one connection that its proposals need too.
 func TestTheShippedProxiesLeaveStreamsForProposalsBesideHundredsOfWaits(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})

@@ -13,6 +13,7 @@ const MIN_HEDGE_DELAY = 25;
 const FIRST_LATENCY = 75; // assumed until some have been measured
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
+const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
 
 export const LIST_PATH = '/v1/decisions';
 const DEV_ENDPOINTS = '127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404';
@@ -82,6 +83,12 @@ class Pace {
   budget = RETRY_BUDGET;
   readonly #latencies = new Float64Array(64).fill(FIRST_LATENCY, 0, 1);
   #count = 1;
+  #toppedUp = -Infinity;
+
+  /** Once a second an answer makes sure of one hedge, since an outage may have left nothing. */
+  topUp(now: number): void {
+    if (this.budget < 1 && now >= this.#toppedUp + 1000) [this.budget, this.#toppedUp] = [1, now];
+  }
 
   observe(latency: number): void {
     this.#latencies[this.#count++ % this.#latencies.length] = latency;
@@ -210,7 +217,7 @@ class Call {
       this.#paid++;
     }
     this.#firstSent = Math.min(this.#firstSent, now);
-    this.#due = now + this.pace.hedgeDelay() * 2 ** this.#open.size;
+    this.#due = now + Math.min(this.pace.hedgeDelay(), node.patienceFor(this.request)) * 2 ** this.#open.size;
     this.#free = Infinity;
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;
@@ -263,8 +270,9 @@ class Call {
   #answered({node, sent}: Attempt, response: Response | undefined): void {
     this.request.answeredBy = node;
     if (sent > this.#firstSent && !this.#shed) { // one node was in trouble, and not the cluster
-      this.pace.budget = Math.min(this.pace.budget + this.#paid, RETRY_BUDGET);
+      this.pace.budget = Math.min(this.pace.budget + this.#paid + (this.#refusal ? RETRY_REWARD : 0), RETRY_BUDGET);
     }
+    this.pace.topUp(performance.now());
     if (!this.request.wait) {
       this.pace.observe(performance.now() - sent);
       for (const other of this.#open) other.node.suspect ||= other.sent < sent; // it was overtaken

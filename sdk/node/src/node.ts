@@ -7,8 +7,9 @@ import type {Binding} from './binding.js';
 const ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
 const SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
 const CONNECT_TIMEOUT = 10_000;
+const MAX_HEDGE_DELAY = 500; // leaves time to get past two frozen nodes within the promised 2 s
 const FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
-const LONGEST_REDIAL = 16_000;
+const LONGEST_REDIAL = 4000; // within the 5 s that a majority is given to settle
 export const PROBE_INTERVAL = 250;
 const PROBE_HEDGE_DELAY = 500; // doubles with each hedge
 const DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
@@ -72,6 +73,11 @@ export class Node {
 
   cost(): number {
     return (this.#inFlight + 1 + Math.random()) * (this.#distance + NEARBY);
+  }
+
+  /** How long a request may wait here for its hedge, however slow earlier calls were. */
+  patienceFor(request: Request): number {
+    return MAX_HEDGE_DELAY + this.#distance + (request.body?.length ?? 0) / SLOWEST_UPLOAD;
   }
 
   probeIfDue(): void {

@@ -24,15 +24,18 @@ from ._types import Conflict, Denied, Invalid, Unavailable, VerdictError
 _ATTEMPT_TIMEOUT = 3.0  # a running node answers within 2 s
 _SLOWEST_UPLOAD = 128_000  # bytes a second, for which an attempt is given more time
 _CONNECT_TIMEOUT = 10.0
-_FIRST_REDIAL, _LONGEST_REDIAL = 2.0, 16.0  # how long a connection is kept to a node that cannot serve
+_FIRST_REDIAL = 2.0  # how long a connection is kept to a node that cannot serve
+_LONGEST_REDIAL = 4.0  # within the 5 s that a majority is given to settle
 _PROBE_INTERVAL = 0.25  # also the longest pause before a call looks for a node again
 _PROBE_HEDGE_DELAY = 0.5  # doubles with each hedge
 _DISTANCE_PROBES = 4  # the first includes a handshake, so it says little about distance
 _NEARBY = 0.005  # differences in distance well below this do not matter
+_MAX_HEDGE_DELAY = 0.5  # leaves time to get past two frozen nodes within the promised 2 s
 _MIN_HEDGE_DELAY = 0.025
 _FIRST_LATENCY = 0.075  # assumed until some have been measured
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
+_RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
 
 _UNNAMED = "its reply names no cluster; it must be a node or proxy newer than 0.1.0, and any other proxy must pass on Verdict-Cluster"
 
@@ -97,6 +100,12 @@ class _Pace:
     def __init__(self) -> None:
         self.latencies = deque([_FIRST_LATENCY], maxlen=64)
         self.budget = _RETRY_BUDGET
+        self._topped_up = -math.inf
+
+    def top_up(self, now: float) -> None:
+        """Once a second an answer makes sure of one hedge, since an outage may have left nothing."""
+        if self.budget < 1 and now >= self._topped_up + 1:
+            self.budget, self._topped_up = 1, now
 
     def hedge_delay(self) -> float:
         return max(_MIN_HEDGE_DELAY, 2 * sorted(self.latencies)[len(self.latencies) * 9 // 10])
@@ -130,6 +139,10 @@ class _Node:
 
     def cost(self) -> float:
         return (self.in_flight + 1 + random.random()) * (self.distance + _NEARBY)
+
+    def patience_for(self, request: Request) -> float:
+        """Return how long a request may wait here for its hedge, however slow earlier calls were."""
+        return _MAX_HEDGE_DELAY + self.distance + len(request.body) / _SLOWEST_UPLOAD
 
     def send(self, request: Request, time_left: float = math.inf) -> "asyncio.Future[Response]":
         assert self._connection
@@ -307,7 +320,8 @@ class _Call:
             self._pace.budget -= 1
             self._paid += 1
         self._first_sent = min(self._first_sent, now)
-        self._due, self._free = now + self._pace.hedge_delay() * 2 ** len(self._open), math.inf
+        delay = min(self._pace.hedge_delay(), node.patience_for(self._request))
+        self._due, self._free = now + delay * 2 ** len(self._open), math.inf
         if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
             self._due = self._free = math.inf if self._open else self._due
         reply = node.send(self._request, self._deadline - now)
@@ -363,7 +377,8 @@ class _Call:
         self._request.answered_by = node
         self.answer.set_result(response)
         if sent > self._first_sent and not self._shed:  # one node was in trouble, and not the cluster
-            self._pace.budget = min(self._pace.budget + self._paid, _RETRY_BUDGET)
+            self._pace.budget = min(self._pace.budget + self._paid + (_RETRY_REWARD if self._refusal else 0), _RETRY_BUDGET)
+        self._pace.top_up(monotonic())
         if not self._request.wait:
             self._pace.latencies.append(monotonic() - sent)
             for other, other_sent in self._open.values():

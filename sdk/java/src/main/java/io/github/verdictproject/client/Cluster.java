@@ -33,6 +33,7 @@ final class Cluster {
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
   private static final double RETRY_BUDGET = 50;
   private static final double RETRY_SHARE = 0.1;
+  private static final double RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
   static final double NEVER = Double.POSITIVE_INFINITY;
   private static final long ORIGIN = System.nanoTime();
 
@@ -150,6 +151,7 @@ final class Cluster {
   private static final class Pace {
     private final double[] latencies = new double[64];
     private long count;
+    private double toppedUp = -NEVER;
     double budget = RETRY_BUDGET;
 
     Pace() {
@@ -158,6 +160,14 @@ final class Cluster {
 
     void observe(double latency) {
       latencies[(int) (count++ % latencies.length)] = latency;
+    }
+
+    /** Once a second an answer makes sure of one hedge, since an outage may have left nothing. */
+    void topUp(double now) {
+      if (budget < 1 && now >= toppedUp + 1000) {
+        budget = 1;
+        toppedUp = now;
+      }
     }
 
     double hedgeDelay() {
@@ -272,7 +282,7 @@ final class Cluster {
         pace.budget--;
         paid++;
       }
-      due = now + pace.hedgeDelay() * Math.pow(2, open.size());
+      due = now + Math.min(pace.hedgeDelay(), node.patienceFor(request)) * Math.pow(2, open.size());
       free = NEVER;
       if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
         due = free = open.isEmpty() ? due : NEVER;
@@ -341,8 +351,9 @@ final class Cluster {
     private void answered(Attempt attempt, HttpResponse<byte[]> response) {
       answeredBy = attempt.node;
       if (attempt.sent > firstSent && !shed) { // one node was in trouble, and not the cluster
-        pace.budget = Math.min(pace.budget + paid, RETRY_BUDGET);
+        pace.budget = Math.min(pace.budget + paid + (refusal != null ? RETRY_REWARD : 0), RETRY_BUDGET);
       }
+      pace.topUp(now());
       if (request.hold() == 0) {
         pace.observe(now() - attempt.sent);
         open.forEach(other -> other.node.suspect |= other.sent < attempt.sent); // it was overtaken

@@ -32,8 +32,9 @@ final class Node {
   private static final long ATTEMPT_TIMEOUT = 3000; // a running node answers within 2 s
   private static final long CONNECT_TIMEOUT = 10_000; // a new JVM that is short of processor time needs seconds
   private static final long SLOWEST_UPLOAD = 128; // bytes a millisecond, for which an attempt is given more time
+  private static final double MAX_HEDGE_DELAY = 500; // leaves time to get past two frozen nodes within the promised 2 s
   private static final double FIRST_REDIAL = 2000; // how long a connection is kept to a node that cannot serve
-  private static final double LONGEST_REDIAL = 16_000;
+  private static final double LONGEST_REDIAL = 4000; // within the 5 s that a majority is given to settle
   static final long PROBE_INTERVAL = 250;
   private static final long PROBE_HEDGE_DELAY = 500; // doubles with each hedge
   private static final int DISTANCE_PROBES = 4; // the first includes a handshake, so it says little about distance
@@ -73,6 +74,11 @@ final class Node {
 
   double cost() {
     return (inFlight + 1 + Math.random()) * (distance + NEARBY);
+  }
+
+  /** How long a request may wait here for its hedge, however slow earlier calls were. */
+  double patienceFor(Request request) {
+    return MAX_HEDGE_DELAY + distance + (request.body == null ? 0 : request.body.length / SLOWEST_UPLOAD);
   }
 
   boolean usable() {

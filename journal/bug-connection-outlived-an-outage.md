@@ -1,0 +1,13 @@
+# After an outage a package stayed with a node that was still cut off
+
+**Found by** a tester of the clients.
+
+**How it showed.** Behind HAProxy in TCP mode, a partition of 18 s healed for three nodes of five. A client whose connection led to one of the others got no answer for 16 s more.
+
+**Cause.** The time for which a package [keeps a connection to a refusing node](bug-pinned-behind-a-balancer.md) had doubled up to 16 s, and HAProxy left the connections that it had given to its backups.
+
+**Fix.** That time ends at 4 s. The shipped HAProxy closes those connections once a node is ready, which serves other callers too. The same run then missed nothing.
+
+**Tests.** `TestAClientBehindABalancerLeavesANodeThatStaysCutOffAfterALongOutage`, `TestHAProxyEndsTheConnectionsToItsBackupsOnceANodeIsReady`.
+
+**Cost.** In a long outage the packages connect four times as often. When it ends, calls that are under way at a backup are cut short, and have to be sent again.
