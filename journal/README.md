@@ -135,6 +135,10 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
 - [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
 - [A removal still ended early, in three ways](bug-a-removal-ended-early-in-three-ways.md)
+- [A removal took a late report for absence, and a missing replica for a full copy](bug-a-removal-misread-two-reports.md)
+- [An heir of 0.1.0 ends a removal early](bug-an-heir-of-0.1.0-ends-a-removal-early.md)
+- [A removal waits for an heir that is dead too](bug-a-removal-waits-for-a-dead-heir.md)
+- [With TLS a removed node passes nothing on](bug-removed-node-passes-nothing-on-with-tls.md)
 - [A removal never ended while a member's disk hung](bug-a-removal-waited-for-a-hung-disk.md)
 - [A newcomer counted a hung disk towards its claim](bug-a-claim-counted-a-hung-disk.md)
 - [A removal and an add waited for each other](bug-a-removal-and-an-add-waited-for-each-other.md)

@@ -235,11 +235,12 @@ func TestTheMessagesOfEveryReleaseAreReadAndWrittenAsTheyWere(t *testing.T) {
 	})
 }
 
-// Node 1 runs alone on its recorded data, and is sent the bytes that its peer and a client sent then.
+// Node 1 runs on its recorded data, alone once it has met a majority, and is sent the bytes that its peer and a client sent then.
 func TestANodeAnswersThePeersAndClientsOfEveryRelease(t *testing.T) {
 	forEachRelease(t, func(c *cluster, r recording) {
 		n := c.Nodes[0]
-		c.do("start", 0)
+		c.startAll()
+		c.do("kill", 1, 2)
 		c.expect(0, read(r.Decisions[0].Slot), http.StatusOK, string(r.Decisions[0].Value))
 
 		var forwarded, rpcs, calls int

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -85,22 +84,12 @@ func TestARollingUpgradeAndItsRollbackRefuseNobody(t *testing.T) {
 	c.expectExport(tr)
 }
 
-// A release is the commit that recorded its fixture.
 func TestEveryReleaseIsUpgradedToThisSourceUnderLoad(t *testing.T) {
 	fixtures, _ := filepath.Glob("testdata/releases/*.zip")
 	next := buildRelease(t, 0, 0)
 	for _, fixture := range fixtures {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			commit, err := exec.Command("git", "log", "-1", "--format=%H", "--", fixture).Output()
-			if err != nil || len(commit) == 0 {
-				t.Skip("it needs the repository's history:", err)
-			}
-			dir := t.TempDir()
-			build := exec.Command("sh", "-ec", `git -C .. archive $0 | tar -xC "$1"; go -C "$1" build -trimpath ./cmd/verdict`, strings.TrimSpace(string(commit)), dir)
-			if out, err := build.CombinedOutput(); err != nil {
-				t.Fatalf("%v: %s", err, out)
-			}
-			c := startClusterOf(t, local.Config{Groups: 20, Binary: dir + "/verdict"})
+			c := startClusterOf(t, local.Config{Groups: 20, Binary: buildRecorded(t, fixture)})
 			tr := c.startTraffic(answeredWithin)
 			for i := range c.Nodes {
 				c.expectThePresentClientIsServed()

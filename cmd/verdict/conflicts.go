@@ -65,8 +65,8 @@ and withdraw the slot's others. Without --yes it only shows what it would do.
 This cannot be undone. Whoever was told a withdrawn decision may have acted on it:
 put that right in your own records first.
 
-Every node of the slot must be up, so that none goes on giving a withdrawn decision.
-If an empty disk or another node has taken one's place, never run its old disk again.
+Every node of the slot must be up and vote, so that none goes on giving a withdrawn decision.
+If an empty disk or another node has taken one's place, be sure that the old one has stopped.
 
 Exit codes:
   0  every slot is settled, durably on a majority of its replicas

@@ -41,6 +41,7 @@ type member struct {
 	metrics    *prometheus.Registry
 	file       *topology.Map // its cluster file, if it is no founder
 	dial       func(address string) (net.Conn, error)
+	listener   net.Listener
 }
 
 // newCluster describes a cluster, and starts none of its nodes.
@@ -104,7 +105,7 @@ func (c *cluster) start(nodes ...int) {
 		file := cmp.Or(m.file, c.layout)
 		self, _ := file.NodeNamed("n" + strconv.Itoa(i))
 		listener, err := net.Listen("tcp", self.PeerAddress())
-		if m.metrics = prometheus.NewRegistry(); err == nil {
+		if m.metrics, m.listener = prometheus.NewRegistry(), listener; err == nil {
 			m.Node, err = node.Start(node.Config{
 				Map: file, Name: self.Name, Dir: "/data", PeerListener: listener, FS: m.fs, CounterDir: m.counterDir, TrustDisk: m.trustDisk,
 				Metrics: m.metrics, Dial: m.dial, Guard: c.guard(self.Name),

@@ -5,12 +5,10 @@ package node_test
 import (
 	"errors"
 	"fmt"
+	"net"
+	"sync/atomic"
 	"testing"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -51,39 +49,35 @@ func TestKnownIssueADecisionThatSurvivesOnlyAsAVoteIsNoConflict(t *testing.T) {
 	known.Race(t, broken)
 }
 
-// An empty disk confirms the conflict in the place of n0. Then the machine of n0 is back, not rebooted, and reaches nobody.
+// n0's machine is cut off, and runs all the while. An empty disk confirms the conflict in its place.
 func TestKnownIssueAMachineThatWasStoodInForGivesAWithdrawnDecision(t *testing.T) {
-	c := split(t, 2)
-	machine := *c.members[0]
-	c.setDisk(0, c.snapshot(0)) // a copy shows the others its decision, and leaves the machine unaware
-	c.reboot(0)
-	c.members[0].trustDisk = true
-	c.start(0)
-	c.awaitConflicts(2, c.all()...)
-	c.stop(0)
-	c.setDisk(0, vfs.NewCrashableMem())
-	c.reboot(0)
-	c.members[0].trustDisk = false
-	c.start(0)
-	c.ready(c.all()...)
-	c.eventually(func() error {
-		_, err := c.members[1].Records().Settle(t.Context(), "twice/0", func(p paxos.Proposal) bool { return p.Key == "second" })
-		return err
-	})
-	c.expect(1, read("twice/0"), node.Decided, "other")
-
-	c.stop(c.all()...)
-	*c.members[0] = machine
-	c.start(0)
-	var broken error
-	for end := time.Now().Add(10 * time.Second); broken == nil && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
-		if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
-			broken = errors.New("the slot is settled, and n0 gives the withdrawn decision")
+	c := newCluster(t, 3, 2)
+	machine := c.members[0]
+	var cut atomic.Bool
+	machine.dial = func(address string) (net.Conn, error) {
+		if cut.Load() {
+			return nil, net.ErrClosed
 		}
+		return net.Dial("tcp", address)
+	}
+	c.start(c.all()...)
+	c.ready(c.all()...)
+	c.decideTwice(1, func() {
+		cut.Store(true)
+		machine.listener.Close() // its open links end as the others stop
+	})
+	defer func() { c.stop(0); c.members[0] = machine }() // so that both are stopped, however the test ends
+	c.settleWithAStandIn()
+
+	c.stop(0)
+	c.members[0] = machine
+	var broken error
+	if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
+		broken = errors.New("the slot is settled, and n0 gives the withdrawn decision")
 	}
 	known.Issue(t, broken)
 
-	c.start(1, 2)
+	cut.Store(false)
 	c.eventually(func() error {
 		if got := c.do(0, read("twice/0")); got.Value != "other" {
 			return fmt.Errorf("n0 has its peers again, and says %+v", got)

@@ -2,9 +2,11 @@ package node_test
 
 import (
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
@@ -14,6 +16,12 @@ import (
 // that is trusted, has nodes 1 and 2 decide them for "other". Node 0 is left stopped.
 func split(t *testing.T, slots int) *cluster {
 	c := startCluster(t, 3, 2)
+	c.decideTwice(slots, func() { c.stop(0) })
+	return c
+}
+
+// decideTwice is split, with another way for node 0 to go.
+func (c *cluster) decideTwice(slots int, leave func()) {
 	c.decide(0, "once/", 50)
 	for group := range uint32(2) {
 		c.eventually(func() error { // until the others have stored that they joined
@@ -28,7 +36,8 @@ func split(t *testing.T, slots int) *cluster {
 	c.decide(0, "twice/", slots)
 	c.challenge(0, "twice/", slots)
 	c.decide(0, "later/", 1) // its flush stores the decisions, for which nothing else waits
-	c.stop(0, 1)
+	leave()
+	c.stop(1)
 	c.setDisk(1, before)
 	c.reboot(1)
 	c.members[1].trustDisk = true
@@ -36,7 +45,6 @@ func split(t *testing.T, slots int) *cluster {
 	c.ready(1, 2)
 	each("twice/", slots, func(slot string) { c.expect(1, propose(slot, "second", "other"), node.Won, "other") })
 	c.decide(1, "later still/", 1)
-	return c
 }
 
 // awaitConflicts asks for no slot, and waits until the nodes' disks hold so many conflicts.
@@ -176,4 +184,87 @@ func TestASlotIsNotSettledWhileAReplicaDoesNotKnowOfTheConflict(t *testing.T) {
 	if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
 		t.Errorf("n0 gives the withdrawn decision: %+v", got)
 	}
+}
+
+// emptyAfterConflict has a copy of n0's disk show the others its decision, which leaves its machine unaware. It then
+// gives n0 a spare machine with an empty disk, and does not start that.
+func (c *cluster) emptyAfterConflict() {
+	disk := c.snapshot(0)
+	c.members[0] = &member{counterDir: c.t.TempDir(), trustDisk: true}
+	c.setDisk(0, disk)
+	c.start(0)
+	c.awaitConflicts(1, c.all()...)
+	c.stop(0)
+	c.wipe(0)
+	c.reboot(0)
+	c.members[0].trustDisk = false
+}
+
+func (c *cluster) keepSecond() error {
+	_, err := c.members[1].Records().Settle(c.t.Context(), "twice/0", func(p paxos.Proposal) bool { return p.Key == "second" })
+	return err
+}
+
+// settleWithAStandIn withdraws the decision that n0's machine holds, on the word of an empty disk.
+func (c *cluster) settleWithAStandIn() {
+	c.emptyAfterConflict()
+	c.start(0)
+	c.eventually(c.keepSecond)
+	c.expect(1, read("twice/0"), node.Decided, "other")
+}
+
+// n0's machine starts again, not rebooted. It reaches nobody at first, and later everybody.
+func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testing.T) {
+	c := split(t, 1)
+	machine := c.members[0]
+	c.settleWithAStandIn()
+	c.stop(c.all()...)
+	c.members[0] = machine
+	c.start(0)
+	ask := func() node.Result {
+		retry, got := c.do(0, propose("twice/0", "first", "twice/0")), c.do(0, read("twice/0"))
+		if retry.Value == "twice/0" || got.Value == "twice/0" {
+			t.Fatalf("the slot is settled, and n0 gives the withdrawn decision: %+v, %+v", retry, got)
+		}
+		return got
+	}
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		ask()
+	}
+	c.start(1, 2)
+	c.eventually(func() error {
+		if got := ask(); got.Value != "other" {
+			return fmt.Errorf("n0 has its peers again, and says %+v", got)
+		}
+		return nil
+	})
+}
+
+// The empty disk cannot copy n2, so it has not claimed the seat. No peer would tell n0's machine that it is fenced.
+func TestASlotIsNotSettledOnTheWordOfADiskThatDoesNotVote(t *testing.T) {
+	c := split(t, 1)
+	c.emptyAfterConflict()
+	c.stop(2)
+	for i, other := range map[int]int{0: 2, 2: 0} {
+		c.members[i].dial = func(address string) (net.Conn, error) {
+			if address == c.layout.Nodes[other].PeerAddress() {
+				return nil, net.ErrClosed
+			}
+			return net.Dial("tcp", address)
+		}
+	}
+	c.start(0, 2)
+	c.eventually(func() error {
+		err := c.keepSecond()
+		if err == nil {
+			t.Fatal("the slot was settled")
+		} else if strings.Contains(err.Error(), "n0 does not vote yet") {
+			return nil
+		}
+		return err
+	})
+	c.stop(2)
+	c.members[2].dial = nil
+	c.start(2)
+	c.eventually(c.keepSecond)
 }

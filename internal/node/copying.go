@@ -367,7 +367,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if !g.replica.Copies(m.Seat) {
 		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
 		// not start a fetch, which would never end: no pull goes there now.
-		g.replica.Receive(m)
+		g.deliver(m)
 		return
 	}
 	c, repair, now := &g.copying, g.host.repair, time.Now()
@@ -378,7 +378,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	if g.word != nil {
 		g.holdLoss(now) // the page may end the catch-up, and the epoch may have changed since the last tick
 	}
-	g.replica.Receive(g.withoutUnfit(m, now))
+	g.deliver(g.withoutUnfit(m, now))
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
 		g.host.flusher.backlog.Add(entries * writeOverhead)

@@ -135,3 +135,9 @@ var MapSlot, GenerationEnds = mapSlot, generationEnds
 func (n *Node) LossHasCopied(id, other uint32) bool {
 	return n.replicas.eachGroup(func(g *group) bool { return g.id == id && g.copiedSinceClaims(other) }) > 0
 }
+
+// Lacks reports whether the node tells a removal that it may lack a decision of a leaving node.
+func (n *Node) Lacks() bool { return n.lagReports(n.ctx, n.id)[n.id].lacks }
+
+// HasStore reports whether the store is open.
+func (n *Node) HasStore() bool { return n.replicas.host.Load() != nil }

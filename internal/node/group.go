@@ -33,6 +33,8 @@ type group struct {
 	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
 	epoch    replica.Epoch
 	newEpoch bool
+	// met is the seats whose epochs the replica has seen since it started, its own included.
+	met paxos.Seats
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -45,7 +47,7 @@ type group struct {
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 	return &group{
-		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch,
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, met: paxos.Seats(0).With(r.Header().Seat),
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
 	}
 }
@@ -181,7 +183,7 @@ func (g *group) take(out *OutputBatch, req *replicaRequest, from Asker) {
 
 func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
 	switch {
-	case !g.canRunRound() && !g.replica.Knows(req.Slot):
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.metMajority() && g.replica.Knows(req.Slot):
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
@@ -200,11 +202,22 @@ func (rs *Replicas) askIfDecided(out *OutputBatch, group uint32, req *replicaReq
 		return false
 	}
 	defer g.leave(out)
-	known := g.replica.Knows(req.Slot)
+	known := g.metMajority() && g.replica.Knows(req.Slot)
 	if known {
 		g.ask(req, from)
 	}
 	return known
+}
+
+// metMajority reports whether the replica may tell the decisions that it knows. While it was stopped, another disk may
+// have taken its seat, and an operator have withdrawn one of them. That disk's claim is then on a majority of the other
+// seats (RecordReader.Settle), so any majority's epochs include it, and end this replica's vote.
+func (g *group) metMajority() bool { return g.met.Len() >= paxos.Majority(g.epoch.Size()) }
+
+// deliver hands a message to the replica, whose records must be in memory.
+func (g *group) deliver(m *replica.Message) {
+	g.replica.Receive(m)
+	g.met = g.met.With(m.Seat)
 }
 
 // canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a

@@ -78,6 +78,9 @@ func (n *Node) ChangeMembers(ctx context.Context, change topology.Change, propos
 				return Progress{}, err
 			}
 		}
+		if err := n.checkHeirs(ctx, next, change.Remove); err != nil {
+			return Progress{}, err
+		}
 		proposing()
 		n.log.Info("proposing a change of the map", append(change.LogFields(), "version", next.Version)...)
 		if err := n.proposeMap(ctx, next); err != nil {

@@ -125,3 +125,15 @@ func TestKnownIssueALossWaitsForHeirsThatHaveEachOthersAddresses(t *testing.T) {
 	}
 	known.Issue(t, broken)
 }
+
+func TestKnownIssueARemovalWaitsForAnHeirThatIsDeadToo(t *testing.T) {
+	c, change, heir, at := removeWithADeadHeir(t, 7)
+	time.Sleep(2 * (history.Settling + history.Patience))
+	var broken error
+	if c.members[at].Map().Moving() {
+		broken = errors.New("five nodes of seven are up, and the removal of a dead one does not end")
+		c.start(heir)
+		c.changeUntil(at, change, done)
+	}
+	known.Issue(t, broken)
+}

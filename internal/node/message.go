@@ -170,7 +170,7 @@ func (g *group) receive(out *OutputBatch, m *replica.Message) {
 		l.needed = m.Kind != replica.Decided && g.neededForMajority()
 		l.start(out, g.host.records)
 	default:
-		g.replica.Receive(m)
+		g.deliver(m)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
@@ -138,12 +137,19 @@ func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after strin
 // copy it, and returns the nodes that have not confirmed it.
 //
 // A replica answers for a decided slot without asking the others. So first every replica must have stored the
-// conflict: one that then misses the settlement refuses the slot, and does not give a withdrawn decision.
+// conflict: one that then misses the settlement refuses the slot, and does not give a withdrawn decision. And every
+// seat must have a voter. An empty disk stores the conflict too, but only its claim fences the disk that it stands in for.
 func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos.Proposal) bool) (unconfirmed []string, err error) {
 	var record paxos.Record
-	for _, got := range rd.askHolders(ctx, rd.node.Map().Locate(slot).Group, topicRecord, []byte(slot)) {
-		if _, held, err := decodeHolding(got.body, got.err); err == nil {
+	var voters paxos.Seats
+	layout := rd.node.Map()
+	group := layout.Locate(slot).Group
+	for _, got := range rd.askHolders(ctx, group, topicRecord, []byte(slot)) {
+		if state, held, err := decodeHolding(got.body, got.err); err == nil {
 			record = record.Merge(held)
+			if seat, seated := layout.SeatOf(group, got.from); seated && state == Voting {
+				voters = voters.With(seat)
+			}
 		}
 	}
 	decisions := record.Decisions()
@@ -154,7 +160,13 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 	if record.Conflicted() {
 		if _, unaware := rd.tellHolders(ctx, slot, record); len(unaware) > 0 {
 			return unaware, fmt.Errorf("%s did not confirm the conflict, and could go on giving a withdrawn decision; "+
-				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it, and in either case never run its old disk again; for one that is being removed, let the change end", strings.Join(unaware, ", "))
+				"start or reconnect every node of the slot, on an empty disk if its own is lost, or replace it, and in either case be sure that the old one has stopped; for one that is being removed, let the change end", strings.Join(unaware, ", "))
+		}
+		for i, seat := range layout.Groups[group] {
+			if name := rd.nameOf(seat.Node); !voters.Has(paxos.Seat(i)) {
+				return []string{name}, fmt.Errorf("%s does not vote yet, so an earlier disk in its seat could return and give a withdrawn decision; "+
+					"let it catch up, as 'verdict status' shows, and settle again", name)
+			}
 		}
 	}
 	// A settlement that is made already is sent again, so the call is safe to repeat.
@@ -186,25 +198,8 @@ func (rd *RecordReader) tellHolders(ctx context.Context, slot string, record pax
 	return confirmed, unconfirmed
 }
 
-// rpcAnswer is one node's answer to an RPC.
-type rpcAnswer struct {
-	from uint32
-	body []byte
-	err  error
-}
-
 func (rd *RecordReader) askHolders(ctx context.Context, group uint32, topic string, question []byte) []rpcAnswer {
-	holders := rd.holders(group)
-	answers := make([]rpcAnswer, len(holders))
-	var asking sync.WaitGroup
-	for i, id := range holders {
-		asking.Go(func() {
-			body, err := rd.node.rpc.ask(ctx, id, topic, question)
-			answers[i] = rpcAnswer{id, body, err}
-		})
-	}
-	asking.Wait()
-	return answers
+	return rd.node.rpc.askEach(ctx, rd.holders(group), topic, question)
 }
 
 func (rd *RecordReader) answerConflicts(question []byte) ([]byte, error) {

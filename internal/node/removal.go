@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -18,7 +20,8 @@ import (
 //
 // It does not end early. A member is able to copy if its disk works and it has a link to the heir. It knows both at
 // first hand, and neither depends on who votes, or on a page that a slow link holds up. One bad moment, such as a
-// restart, a slow flush or a link that is being dialled, ends nothing.
+// restart, a slow flush or a link that is being dialled, ends nothing. Nor does a report that is late: a member whose
+// link is up counts as able until it says otherwise.
 //
 // It does not wait for ever. A member that is able to copy needs nobody but the heir, whether it votes or not. An heir
 // that cannot serve it is named as silent or faulty, and can be replaced. If no member reaches the leaving node, its disk is out
@@ -65,17 +68,39 @@ func (n *Node) lagging(ctx context.Context, layout *topology.Map) (names []strin
 	leaverIsUp := false
 	for _, id := range asked {
 		leaverIsUp = leaverIsUp || reports[id].reachesLeaver
-		if rep, answered := reports[id]; !answered || rep.version < layout.Version || rep.lacks {
+		if rep := reports[id]; rep.version < layout.Version || rep.lacks {
 			names = append(names, n.nameOf(id))
-			able = able || rep.reachesHeir && !rep.faulty
+			able = able || (rep.reachesHeir || rep.late) && !rep.faulty
 		}
 	}
 	slices.Sort(names)
-	return names, able && (leaverIsUp || len(n.answering(ctx, slices.Sorted(maps.Keys(leavers)))) > 0)
+	return names, able && (leaverIsUp || len(n.lagReports(ctx, slices.Sorted(maps.Keys(leavers))...)) > 0)
 }
 
-// lagReport is what a node says to a removal.
+// checkHeirs refuses to remove a node that is up if an heir of its seats runs 0.1.0, which would end the removal without the wait.
+func (n *Node) checkHeirs(ctx context.Context, next *topology.Map, name string) error {
+	leaver, _ := next.NodeNamed(name)
+	var heirs []uint32
+	for id, groups := range next.Awaited() {
+		if slices.ContainsFunc(groups, func(group uint32) bool { return slices.Contains(leaversOf(next, group), leaver.ID) }) {
+			heirs = append(heirs, id)
+		}
+	}
+	slices.Sort(heirs)
+	heirs = slices.DeleteFunc(heirs, func(id uint32) bool { _, member := n.Map().Node(id); return !member })
+	reports := n.lagReports(ctx, heirs...)
+	if i := slices.IndexFunc(heirs, func(id uint32) bool { return reports[id].older }); i >= 0 && !n.isDown(ctx, next, name) {
+		return fmt.Errorf("%w: %s runs 0.1.0, and would end the removal before the others have the last decisions of %s; upgrade it first",
+			topology.ErrMistaken, n.nameOf(heirs[i]), name)
+	}
+	return nil
+}
+
+// lagReport is what a node says to a removal, or why it says nothing though it is in reach.
 type lagReport struct {
+	late  bool // its link is up, and its answer has not come
+	older bool // it runs 0.1.0, and does not know the question
+
 	version       uint32 // of the map that the rest goes by
 	lacks         bool   // it may lack a decision of a leaving node
 	reachesHeir   bool   // it has a link to an heir that it has yet to copy
@@ -87,12 +112,14 @@ func (n *Node) answerLagging([]byte) ([]byte, error) {
 	layout, h := n.Map(), n.replicas.host.Load()
 	rep := lagReport{version: layout.Version, lacks: h == nil, faulty: n.abstains(n.id)}
 	rep.reachesLeaver = slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool { return other.Leaving && n.reaches(other.ID) })
-	n.replicas.eachGroup(func(g *group) bool {
-		for _, heir := range g.uncopiedHeirs(layout) {
+	for id, seats := range layout.Groups {
+		if !slices.ContainsFunc(seats, func(seat topology.Seat) bool { return seat.Node == n.id }) {
+			continue
+		}
+		for _, heir := range uncopiedHeirs(layout, uint32(id), h.group(uint32(id))) {
 			rep.lacks, rep.reachesHeir = true, rep.reachesHeir || n.reaches(heir)
 		}
-		return false
-	})
+	}
 	if h != nil && rep.lacks {
 		h.repair.wake()
 	}
@@ -100,36 +127,51 @@ func (n *Node) answerLagging([]byte) ([]byte, error) {
 	return wire.AppendBool(wire.AppendBool(wire.AppendBool(b, rep.reachesHeir), rep.reachesLeaver), rep.faulty), nil
 }
 
-// lagReports returns the reports of those of the nodes that answer. Version 0.1.0 does not.
+// lagReports returns the reports of those of the nodes that are in reach.
 func (n *Node) lagReports(ctx context.Context, nodes ...uint32) map[uint32]lagReport {
 	n.announce(nodes...)
 	reports := map[uint32]lagReport{}
-	for id, answer := range n.rpc.AskAll(ctx, nodes, topicLagging) {
-		r := wire.NewReader(answer)
-		if rep := (lagReport{r.Uint32(), r.Bool(), r.Bool(), r.Bool(), r.Bool()}); r.Finish() == nil {
-			reports[id] = rep
+	for _, got := range n.rpc.askEach(ctx, nodes, topicLagging, nil) {
+		r := wire.NewReader(got.body)
+		rep := lagReport{version: r.Uint32(), lacks: r.Bool(), reachesHeir: r.Bool(), reachesLeaver: r.Bool(), faulty: r.Bool()}
+		switch {
+		case got.err == nil && r.Finish() == nil:
+			reports[got.from] = rep
+		case !errors.Is(got.err, errSilent):
+			reports[got.from] = lagReport{older: true}
+		case n.peers.Connected(got.from):
+			reports[got.from] = lagReport{late: true, faulty: n.abstains(got.from)}
 		}
 	}
 	return reports
 }
 
-// uncopiedHeirs returns the heirs of leaving nodes whose decisions the disk may lack. For a voter a majority does as
-// well as the heir. One that does not vote may have forgotten, and so is no part of a majority.
-func (g *group) uncopiedHeirs(layout *topology.Map) (heirs []uint32) {
-	header := g.replica.Header()
-	g.noteHandOver(&header.Epoch, time.Now())
-	recent := func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(g.copying.handedOver) }
-	for i, seat := range layout.Groups[g.id] {
-		moved := paxos.Seat(i)
-		if !handsOverForGood(layout, g.id, seat) || moved == header.Seat || g.replica.Retired() {
-			continue
-		}
-		copied := recent(moved, g.syncedWith(moved)) || g.replica.Voting() && g.syncedWithMajority(recent)
-		if !copied || header.Epoch[moved].Term < seat.Term {
+// uncopiedHeirs returns the heirs of leaving nodes whose decisions the disk may lack. That is all of them until the
+// group's replica runs, which is some time after the node has learned a map that seats it.
+func uncopiedHeirs(layout *topology.Map, id uint32, g *group) (heirs []uint32) {
+	for i, seat := range layout.Groups[id] {
+		if handsOverForGood(layout, id, seat) && !g.hasCopied(paxos.Seat(i), seat.Term) {
 			heirs = append(heirs, seat.Node)
 		}
 	}
 	return heirs
+}
+
+// hasCopied reports whether the replica needs nothing more from the heir of a seat. For a voter a majority does as
+// well as the heir. One that does not vote may have forgotten, and so is no part of a majority.
+func (g *group) hasCopied(moved paxos.Seat, term uint32) bool {
+	if !g.enter() {
+		return false
+	}
+	defer g.mu.Unlock()
+	header := g.replica.Header()
+	if moved == header.Seat || g.replica.Retired() {
+		return true
+	}
+	g.noteHandOver(&header.Epoch, time.Now())
+	recent := func(_ paxos.Seat, at time.Time) bool { return !at.IsZero() && !at.Before(g.copying.handedOver) }
+	copied := recent(moved, g.syncedWith(moved)) || g.replica.Voting() && g.syncedWithMajority(recent)
+	return copied && header.Epoch[moved].Term >= term
 }
 
 // absence is how long an heir has found all the members that lag to be unable to copy.

@@ -1,7 +1,9 @@
 package node_test
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -163,4 +165,111 @@ func TestANewNodeWhoseStoreNeverOpensIsNamedAndCanBeRemoved(t *testing.T) {
 	c.hasMap(1, 3)
 	c.changeUntil(0, add, func(p node.Progress) bool { return slices.Contains(p.Faulty, "n3") })
 	c.changeUntil(0, topology.Change{Remove: "n3"}, done)
+}
+
+// A queue builds up on the member's link, so slowly that the link stays up. Its answers then take longer than an RPC waits.
+func TestARemovalWaitsForAMemberWhoseAnswersAreLate(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		holders, heir := w.beginHandOver()
+		holdsAll, card := w.lagBehind(holders[1], holders[0], true), &w.cards[holders[1]]
+		w.start(heir)
+		w.changeUntil(holders[2], topology.Change{Remove: fmt.Sprint("n", holders[0])}, lagging(holders[1]))
+		for step := range time.Duration(200) {
+			card.delay.Store(int64(min(step*20*time.Millisecond, 1600*time.Millisecond)))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if w.members[heir].Answers(uint32(holders[1] + 1)) {
+			t.Fatal("the member's answers are not late")
+		}
+		if !w.members[heir].Map().Moving() {
+			holdsAll()
+		}
+		card.delay.Store(0)
+		w.hasMap(2, heir)
+		holdsAll()
+	})
+}
+
+// The member's disk was lost, and by its cluster file it has no seat. It believes a map before it has stored it, and
+// starts the replicas only then.
+func TestARemovalWaitsForAMemberWhoseReplicaHasYetToStart(t *testing.T) {
+	c := startCluster(t, 7, 1)
+	seats := c.layout.Groups[0]
+	remove := func(seat int) topology.Change { return topology.Change{Remove: fmt.Sprint("n", seats[seat].Node-1)} }
+	at := int(seats[2].Node) - 1
+	c.decide(at, "slot/", 20)
+	c.changeUntil(at, remove(0), done)
+	c.hasMap(2, at)
+	late := int(c.members[at].Map().Groups[0][0].Node) - 1
+	others := slices.DeleteFunc(c.all(), func(i int) bool { return i == late || i == int(seats[0].Node)-1 })
+	c.stop(c.all()...)
+	c.wipe(late)
+	stall := c.stallable(late)
+	c.start(late)
+	c.awaitEach([]int{late}, "has no store", func(m *member) bool { return m.HasStore() })
+	mend := stall()
+	defer mend()
+	c.start(others...)
+	c.hasMap(2, late)
+	c.changeUntil(at, remove(1), func(p node.Progress) bool {
+		if p.Done {
+			t.Fatal("the removal has ended, and took a member without a replica for one that has every decision")
+		}
+		return lagging(late)(p) && c.members[late].Map().Version == 3 && c.members[late].Lacks()
+	})
+	mend()
+	c.changeUntil(at, remove(1), done)
+	c.challenge(late, "slot/", 20)
+}
+
+// The map does not know who is down. With seven nodes, another can take the seat; with six, it takes a new one.
+func TestARemovalWhoseHeirIsDeadTooNamesItAndEndsOnceThatIsRemovedOrReplaced(t *testing.T) {
+	for _, size := range []int{6, 7} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			c, first, heir, at := removeWithADeadHeir(t, size)
+			second := topology.Change{Remove: fmt.Sprint("n", heir)}
+			if size == 6 {
+				second.Add = c.newcomer()
+			}
+			c.changeUntil(at, second, begun)
+			if size == 6 {
+				c.join(size, at)
+			}
+			c.changeUntil(at, second, done)
+			c.changeUntil(at, first, done)
+			c.challenge(at, "slot/", 20)
+		})
+	}
+}
+
+// removeWithADeadHeir stops two nodes and begins to remove one, whose seats go to the other among others.
+func removeWithADeadHeir(t *testing.T, size int) (c *cluster, change topology.Change, heir, at int) {
+	c, change = startCluster(t, size, 8), topology.Change{Remove: "n0"}
+	c.decide(0, "slot/", 20)
+	next, err := c.layout.Begin(change)
+	if err != nil {
+		t.Fatal(err)
+	}
+	heir = int(slices.Max(slices.Collect(maps.Keys(next.Arrivals())))) - 1
+	at = 1 + heir%(size-1)
+	c.stop(0, heir)
+	c.changeUntil(at, change, func(p node.Progress) bool { return slices.Contains(p.Silent, fmt.Sprint("n", heir)) })
+	c.decide(at, "meanwhile/", 20)
+	return c, change, heir, at
+}
+
+// A node of 0.1.0 answers the question about lag with an error.
+func TestANodeThatIsUpIsNotRemovedWhileAnHeirRunsTheFirstRelease(t *testing.T) {
+	c := startCluster(t, 6, 1)
+	heir := slices.IndexFunc(c.layout.Nodes, func(n topology.Node) bool { _, seated := c.layout.SeatOf(0, n.ID); return !seated })
+	leaver, at := (heir+1)%6, (heir+2)%6
+	c.members[heir].RPC().Handle("lagging", func([]byte) ([]byte, error) { return nil, errors.New("it cannot answer") })
+	c.awaitAnswer(heir, at)
+	c.awaitAnswer(leaver, at)
+	change := topology.Change{Remove: fmt.Sprint("n", leaver)}
+	if _, err := c.members[at].ChangeMembers(t.Context(), change, func() {}); !errors.Is(err, topology.ErrMistaken) {
+		t.Fatalf("the removal was not refused: %v", err)
+	}
+	c.stop(leaver)
+	c.changeUntil(at, change, done)
 }

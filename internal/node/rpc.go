@@ -91,19 +91,32 @@ func (rpc *RPC) AskAll(ctx context.Context, nodes []uint32, topic string) map[ui
 }
 
 func (rpc *RPC) askAll(ctx context.Context, nodes []uint32, topic string, question []byte) map[uint32][]byte {
-	var mu sync.Mutex
+	answers := map[uint32][]byte{}
+	for _, got := range rpc.askEach(ctx, nodes, topic, question) {
+		if got.err == nil {
+			answers[got.from] = got.body
+		}
+	}
+	return answers
+}
+
+// rpcAnswer is one node's answer to an RPC.
+type rpcAnswer struct {
+	from uint32
+	body []byte
+	err  error
+}
+
+// askEach returns each node's answer or failure, in the order of the nodes.
+func (rpc *RPC) askEach(ctx context.Context, nodes []uint32, topic string, question []byte) []rpcAnswer {
 	var asking sync.WaitGroup
-	answers, places := map[uint32][]byte{}, make(chan struct{}, maxAsked)
-	for _, id := range nodes {
+	answers, places := make([]rpcAnswer, len(nodes)), make(chan struct{}, maxAsked)
+	for i, id := range nodes {
 		places <- struct{}{}
 		asking.Go(func() {
-			answer, err := rpc.ask(ctx, id, topic, question)
+			body, err := rpc.ask(ctx, id, topic, question)
 			<-places
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[id] = answer
-			}
+			answers[i] = rpcAnswer{id, body, err}
 		})
 	}
 	asking.Wait()

@@ -35,6 +35,7 @@ type wired struct {
 
 type card struct {
 	in, out  line
+	delay    atomic.Int64 // of what it sends, on top of the distance
 	listener atomic.Pointer[pipeListener]
 }
 
@@ -149,7 +150,7 @@ func (w *wired) pump(src io.Reader, dst net.Conn, from, to *card) {
 			}
 			from.out.carry(size)
 			to.in.carry(size)
-			underway <- segment{slices.Clone(buffer[:size]), time.Now().Add(time.Duration(w.distance.Load()))}
+			underway <- segment{slices.Clone(buffer[:size]), time.Now().Add(time.Duration(w.distance.Load() + from.delay.Load()))}
 		}
 	})
 	w.pumps.Go(func() {
