@@ -184,6 +184,8 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A directory that was renamed during a downgrade started as behind](bug-renamed-during-a-downgrade.md)
 - [A disk that was emptied during a downgrade is behind again](bug-emptied-during-a-downgrade.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
+- [Replaced disks passed for current when they came back](bug-replaced-disks-came-back.md)
+- [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)
 - [Headers that were completed at once outran the watch on memory](bug-parsers-outran-the-watch.md)

@@ -5,7 +5,7 @@
 **How it showed.** A node went back to 0.1.0, lost its disk there, caught up, and was upgraded again. It counted as behind. With a second node of five emptied
 and a third down, the group refused, though three whole disks were up. That breaks promise 4.
 
-**Cause.** 0.1.0 does not move the lasting counter, which still has the count of the lost disk. The new disk has made fewer flushes.
+**Cause.** 0.1.0 does not move the lasting counter, which still names the lost disk as the last that voted.
 
 **Why it is open.** The counter could be ignored for a store that 0.1.0 wrote last. But a backup from before the upgrade is such a store too, and
 also has fewer flushes than the counter. Put back block for block, with the rollback counter that it had, only the lasting counter shows that it is old.

@@ -120,7 +120,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 
 func (st *stager) stageHeader(g *Group, header replica.Header) {
 	g.staged.saved = &savedHeader{header, st.store.position.flushes}
-	st.store.dir.lasting.noteHeader(header, replica.Current)
+	st.store.dir.lasting.noteHeader(header)
 	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 }
 

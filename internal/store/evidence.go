@@ -70,9 +70,9 @@ func judge(p position, blank bool, counter *rollbackCounter) finding {
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
-	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadGroups))
+	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadAccounted), s.use(s.loadGroups))
 	f := judge(s.position, len(s.groups) == 0, counter)
-	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
+	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, &s.accounted, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
 	}
 	return f, err
@@ -93,6 +93,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	found := p.stamp
 	p.lineage = rand.Uint64()
 	s.ancestry.begin(p.lineage, found)
+	s.dir.lasting.account(&s.accounted, found)
 	p.judged = stamp{}
 	if counter.found != nil {
 		p.judged = counter.found.stamp
@@ -110,6 +111,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	s.noteOwnLineage()
 	err := s.write(func(st *stager) {
 		set(st.batch, ancestryKey, s.ancestry.append(nil))
+		set(st.batch, accountedKey, s.accounted.append(nil))
 		for _, g := range s.groups {
 			st.chunk(g) // so that the journal can start afresh
 			st.storeRebuiltSetHash(g)

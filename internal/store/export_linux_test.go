@@ -59,11 +59,13 @@ func TruncatingFreesReserve(dir string) bool {
 // RecallAncestry returns what puts back, in a later lineage, the keys that release 0.1.0 leaves as they are.
 func (s *Store) RecallAncestry() func(later *Store) error {
 	ancestry, marked := s.ancestry.append(nil), walOrder.AppendUint64(nil, s.position.lineage)
+	accounted := s.accounted.append(nil)
 	return func(later *Store) error {
 		later.writing.Lock()
 		defer later.writing.Unlock()
 		return later.write(func(st *stager) {
 			set(st.batch, ancestryKey, ancestry)
+			set(st.batch, accountedKey, accounted)
 			set(st.batch, markedKey, marked)
 		})
 	}

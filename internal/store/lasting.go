@@ -15,12 +15,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
 // The lasting counter is a second rollback counter, on the machine's own disk, so that it outlasts a reboot. It shows
 // that an empty data directory is not a new node's, as when a volume was not mounted, and that one which was put back
-// block for block is old. It is written in the background, so it may lag and can never show a store to be current.
-// But it is never ahead of the store, and honest counts only rise, so one that is out of date does no harm.
+// block for block is old. Its count is written in the background, so it may lag and can never show a store to be current.
+//
+// It names the last lineage that may have voted, or the last of all until one has. Two rules keep it so:
+//
+//   - A lineage syncs its name there before it commits a header that lets it vote.
+//   - Until then it leaves the name of an earlier voter alone.
+//
+// A store that does not descend from the commit named is behind, at whatever path. The counter is never ahead of its
+// store, and a store is judged only once by each value (accounted), so one that is out of date does no harm.
 
 // lastingPause is the least time between two writes of the lasting counter.
 const lastingPause = 50 * time.Millisecond
@@ -50,10 +58,10 @@ type lastingCounter struct {
 	found map[string]*counterValue // by path
 	own   counterValue
 	log   *slog.Logger
+	voted bool // guarded by store.writing
 
 	flushes          atomic.Uint64
-	voted            atomic.Bool
-	moved, stop, end chan struct{} // nil until begin
+	moved, stop, end chan struct{} // stop is nil unless follow runs
 }
 
 // readLastingCounter writes no counter, so an Open that fails leaves no sign that the node has run.
@@ -85,21 +93,20 @@ func readLastingCounter(opts Options) (*lastingCounter, error) {
 }
 
 // signOfLoss says what shows that a store lacks commits, if anything does.
-func (c *lastingCounter) signOfLoss(p position, lastMarked uint64, past *ancestry, blank bool) string {
+func (c *lastingCounter) signOfLoss(p position, lastMarked uint64, past *ancestry, known *accounted, blank bool) string {
 	for _, path := range c.paths {
 		found := c.found[path]
 		if found == nil {
 			continue
 		}
-		// A copy that was started in another directory says nothing against this one, unless it came to vote.
-		// Nor does this store's own past under another name, in a counter that some later start did not use.
 		// Release 0.1.0 keeps neither this counter nor the ancestry, so the lineage before a downgrade counts as the same.
 		here, same := found.dataDir == c.own.dataDir, found.lineage == p.lineage || found.lineage == lastMarked
 		switch short := (here || same) && p.flushes < found.flushes; {
 		case blank && (short || !here):
 			return fmt.Sprintf("it is empty, and %s shows that this node has run before: check --data, and that its volume is mounted", path)
-		case !here && !same && found.boot == hasVoted && !past.includes(found.stamp):
-			return fmt.Sprintf("%s shows that this node has since voted in another directory: check --data", path)
+		case past.includes(found.stamp) || known.includes(found.stamp):
+		case !same && found.isVoter():
+			return fmt.Sprintf("%s shows that this node has since voted in another directory or on another disk: check --data, and which volume is mounted", path)
 		case short:
 			return fmt.Sprintf("it ends at flush %d, and %s says %d", p.flushes, path, found.flushes)
 		}
@@ -107,13 +114,84 @@ func (c *lastingCounter) signOfLoss(p position, lastMarked uint64, past *ancestr
 	return ""
 }
 
-// begin makes the first commit of a lineage durable in the counter, which then follows the store until Close.
+// accounted holds values of lasting counters that are no news to a store, and that its ancestry lacks or may come to
+// drop. Each is of the store's own past, or was stored in the same commit as the doubt that it raised.
+type accounted struct {
+	places uint64 // hashOf the paths of the counters at the last Open
+	ancestry
+}
+
+// account notes the counters by which Open has judged a store that ends at last.
+func (c *lastingCounter) account(known *accounted, last stamp) {
+	note := func(value stamp) {
+		if !known.includes(value) {
+			known.begin(0, value)
+		}
+	}
+	for _, path := range c.paths {
+		if found := c.found[path]; found != nil && (found.lineage != last.lineage || found.flushes > last.flushes) {
+			note(found.stamp)
+		}
+	}
+	if places := hashOf(strings.Join(c.paths, "\x00")); places != known.places {
+		known.places = places
+		note(last) // a counter that is now out of sight may come back after any number of starts
+	}
+}
+
+func (a *accounted) append(b []byte) []byte { return a.ancestry.append(wire.AppendWord(b, a.places)) }
+
+func (a *accounted) decode(b []byte) error {
+	if len(b) < 8 {
+		return wire.ErrMalformed
+	}
+	r := wire.NewReader(b[:8])
+	a.places = r.Word()
+	return a.ancestry.decode(b[8:])
+}
+
+func (s *Store) loadAccounted() error { return s.get(accountedKey, s.accounted.decode) }
+
+// open has the counter follow a store that Open has judged.
+func (c *lastingCounter) open(s *Store) {
+	for _, g := range s.groups {
+		c.voted = c.voted || mayVote(g.Saved())
+	}
+	for _, found := range c.found { // a voter that has given up its seats is still followed
+		c.voted = c.voted || found.isVoter() && s.ancestry.includes(found.stamp) && s.doubts.behindAt <= found.flushes
+	}
+	c.begin(s.position.stamp)
+}
+
+func mayVote(h replica.Header, evidence replica.Standing) bool {
+	return h.Joined && max(h.Standing, evidence) != replica.Behind
+}
+
+func (m *counterValue) isVoter() bool { return m != nil && m.boot == hasVoted }
+
+// noteHeader precedes the commit of a header. It waits for the counter's disk at most once in a lineage.
+func (c *lastingCounter) noteHeader(h replica.Header) {
+	if c != nil && !c.voted && mayVote(h, replica.Current) {
+		c.close()
+		c.voted = true
+		c.begin(stamp{c.own.lineage, c.flushes.Load()})
+	}
+}
+
+// begin makes a commit durable in the counter, which then follows the store until close.
 // A node runs on without one, since nothing is ever trusted for its sake.
 func (c *lastingCounter) begin(at stamp) {
 	c.own.stamp = at
+	c.flushes.Store(at.flushes)
+	if c.voted {
+		c.own.boot = hasVoted
+	}
 	var files []vfs.File
 	var failure error
 	for _, path := range c.paths {
+		if !c.voted && c.found[path].isVoter() {
+			continue
+		}
 		file, err := c.create(path)
 		if failure = errors.Join(failure, err); err == nil {
 			files = append(files, file)
@@ -123,7 +201,6 @@ func (c *lastingCounter) begin(at stamp) {
 		c.warn(failure)
 		return
 	}
-	c.flushes.Store(at.flushes)
 	c.moved, c.stop, c.end = make(chan struct{}, 1), make(chan struct{}), make(chan struct{})
 	go c.follow(files)
 }
@@ -143,18 +220,8 @@ func (c *lastingCounter) create(path string) (vfs.File, error) {
 }
 
 func (c *lastingCounter) write(file vfs.File) error {
-	if c.voted.Load() {
-		c.own.boot = hasVoted
-	}
 	_, err := file.WriteAt(c.own.append(nil), 0)
 	return err
-}
-
-// noteHeader is told of each header that is found or saved, and of the evidence about it.
-func (c *lastingCounter) noteHeader(h replica.Header, evidence replica.Standing) {
-	if c != nil && h.Joined && max(h.Standing, evidence) != replica.Behind {
-		c.voted.Store(true)
-	}
 }
 
 func (c *lastingCounter) warn(err error) {
@@ -198,5 +265,6 @@ func (c *lastingCounter) close() {
 	if c != nil && c.stop != nil {
 		close(c.stop)
 		<-c.end
+		c.stop = nil
 	}
 }

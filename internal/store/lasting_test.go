@@ -101,3 +101,105 @@ func TestThereIsAStateDirectoryWithOrWithoutAHome(t *testing.T) {
 		t.Errorf("with XDG_STATE_HOME: %v", dirs)
 	}
 }
+
+// boot starts the node on a disk after a reboot, which has ended its rollback counter.
+func (n *node) boot(t *testing.T, disk *vfs.MemFS) *node {
+	n.opts.CounterDir = t.TempDir()
+	return n.swap(disk).open()
+}
+
+// work makes more commits than a new disk has in these tests.
+func (n *node) work() *node {
+	for i := 100; i < 130; i++ {
+		n.merge(0, decision(i))
+	}
+	return n
+}
+
+// manyStarts is more than an ancestry keeps.
+const manyStarts = 70
+
+func TestAnOldDiskIsBehindOnceAnotherHasVotedAtItsPath(t *testing.T) {
+	n := lastingNode(t).work()
+	old := n.backup()
+	n.boot(t, vfs.NewCrashableMem()).join(0)
+	current := n.backup()
+	n.boot(t, old).expectEvidence(0, replica.Behind)
+	n.boot(t, n.backup()).expectEvidence(0, replica.Behind)
+	n.boot(t, current).expectEvidence(0, replica.Unknown)
+}
+
+func TestStartsThatNeverVoteLeaveTheLastVoterInTheLastingCounter(t *testing.T) {
+	for _, dir := range []string{dataDir, "/mistyped"} {
+		n := lastingNode(t)
+		old := n.backup()
+		n.crash().open().decide(10, 11)
+		current := n.backup()
+
+		n.opts.Dir = dir
+		n.boot(t, vfs.NewCrashableMem()).work()
+		n.boot(t, n.backup()).expectEvidence(0, replica.Behind)
+		n.opts.Dir = dataDir
+		n.boot(t, vfs.NewCrashableMem())
+		n.boot(t, old).expectEvidence(0, replica.Behind)
+		n.boot(t, vfs.NewCrashableMem()).work()
+		n.boot(t, current).expectEvidence(0, replica.Unknown)
+	}
+}
+
+func TestTheLastingCounterNamesAVoterBeforeItCanVote(t *testing.T) {
+	n := lastingNode(t).work()
+	old := n.backup()
+	paths, _ := filepath.Glob(n.opts.StateDirs[0] + "/*")
+	n.boot(t, vfs.NewCrashableMem()).decide(0, 1) // so that a write in the background would have to pause
+	n.join(0)
+	atVote, err := os.ReadFile(paths[0])
+	must(t, err)
+	n.stop()
+	must(t, os.WriteFile(paths[0], atVote, 0o600)) // as if the node had been killed
+	n.boot(t, old).expectEvidence(0, replica.Behind)
+}
+
+func TestADiskThatWasReplacedWhileOneLastingCounterWasOutOfSightIsNotBehindAgain(t *testing.T) {
+	n := newNodeIn(t, t.TempDir())
+	both := []string{t.TempDir(), t.TempDir()}
+	n.opts.StateDirs = both
+	n.open().join(0)
+	old := n.work().backup()
+	n.opts.StateDirs = both[1:]
+	n.boot(t, vfs.NewCrashableMem()).join(0)
+	current := n.backup()
+	n.opts.StateDirs = both
+	n.boot(t, old).expectEvidence(0, replica.Behind)
+	n.boot(t, current).expectEvidence(0, replica.Unknown)
+}
+
+func TestALastingCounterThatIsOlderThanTheAncestryRaisesNoDoubt(t *testing.T) {
+	for _, why := range []string{"out of sight", "not written"} {
+		n := lastingNode(t)
+		n.stop()
+		dirs := n.opts.StateDirs
+		paths, _ := filepath.Glob(dirs[0] + "/*")
+		stale, err := os.ReadFile(paths[0])
+		must(t, err)
+		if why == "out of sight" {
+			n.opts.StateDirs = []string{t.TempDir()}
+		}
+		for range manyStarts {
+			n.open().stop()
+			must(t, os.WriteFile(paths[0], stale, 0o600))
+		}
+		n.opts.StateDirs = dirs
+		n.open().expectEvidence(0, replica.Current)
+	}
+}
+
+func TestTheLastingCounterFollowsAVoterThatHasGivenUpItsSeats(t *testing.T) {
+	n := lastingNode(t)
+	must(t, n.Group(0).Discard())
+	for range manyStarts {
+		n.crash().open().expectEvidence(1, replica.Current)
+	}
+	old := n.backup()
+	n.work().boot(t, old).expectEvidence(1, replica.Behind)
+}

@@ -83,10 +83,7 @@ func Open(opts Options) (*Store, error) {
 		return nil, errors.Join(err, counter.Close(), lock.Close())
 	}
 	s.lock = lock
-	for _, g := range s.groups {
-		dir.lasting.noteHeader(g.Saved())
-	}
-	dir.lasting.begin(s.position.stamp)
+	dir.lasting.open(s)
 	s.deletes.release()
 	s.fuse.waitForRoom(s.closing)
 	return s, nil

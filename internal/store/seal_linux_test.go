@@ -428,3 +428,22 @@ func TestASnapshotOfLVMIsToldFromItsVolumeOnTheSameDisk(t *testing.T) {
 		t.Error("a copy of the volume on another disk is taken for the original")
 	}
 }
+
+func TestAnUpgradeThatIsKilledBeforeItWritesTheLastingCounterRaisesNoDoubt(t *testing.T) {
+	m := newMachine(t, t.TempDir())
+	m.stop()
+	state := []string{t.TempDir()}
+	m.opts.StateDirs = state
+	restore := m.open().RecallAncestry()
+	m.stop()
+	paths, _ := filepath.Glob(state[0] + "/*")
+	before, err := os.ReadFile(paths[0])
+	must(t, err)
+	m.opts.StateDirs = nil // as in release 0.1.0
+	must(t, restore(m.open().Store))
+	m.stop()
+	m.opts.StateDirs = state
+	m.open().stop()
+	must(t, os.WriteFile(paths[0], before, 0o600))
+	m.open().expectEvidence(0, replica.Current)
+}

@@ -79,8 +79,9 @@ type Store struct {
 	salvager *salvager // nil unless a salvage has begun and not ended
 
 	// These are fixed once Open has returned.
-	doubts   doubts
-	ancestry ancestry
+	doubts    doubts
+	ancestry  ancestry
+	accounted accounted
 	// lastMarked is the last lineage that Open found which was not one of release 0.1.0.
 	lastMarked uint64
 
@@ -151,6 +152,7 @@ const FormatVersion = 4
 // The first byte of a key. Numbers in keys are big-endian, so that they sort.
 const (
 	ancestrySpace = 'a' //              -> the last commit of each earlier lineage
+	countersSpace = 'b' //              -> values of lasting counters that are accounted for
 	conflictSpace = 'c' // group, slot  -> nothing; the slot's record is Conflicted
 	markedSpace   = 'e' //              -> the last lineage whose logs have end markers
 	flushedSpace  = 'f' //              -> the identities of files that are flushed
@@ -169,6 +171,7 @@ const (
 const groupKeyLen = 1 + 4
 
 var (
+	accountedKey = []byte{countersSpace}
 	ancestryKey  = []byte{ancestrySpace}
 	inventoryKey = []byte{flushedSpace}
 	markedKey    = []byte{markedSpace}

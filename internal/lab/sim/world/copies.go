@@ -56,6 +56,10 @@ func (a action) emptyAll() {
 	if !lasting && topology.FoundingPeriod > time.Minute || !a.goBeyond() {
 		return
 	}
+	if lasting && hook.Random("old disks").IntN(2) == 0 {
+		a.bringOldDisksBack(all)
+		return
+	}
 	for !lasting && a.founding.MayFound(time.Now()) {
 		time.Sleep(time.Second)
 	}
@@ -64,6 +68,39 @@ func (a action) emptyAll() {
 		for _, m := range all {
 			a.world.reboot(m, a.r.IntN(2) == 0)
 			m.data.root, m.counter.root = newDirectory(), newDirectory()
+		}
+	})
+}
+
+// bringOldDisksBack gives each machine in turn an empty disk, and later reboots them all on their old ones, perhaps
+// after a start with no volume. Only the lasting counters show those to be old.
+func (a action) bringOldDisksBack(all []*machine) {
+	old, bare := map[*machine]*inode{}, a.r.IntN(2) == 0
+	a.say(all, "old-disks-return", "after an empty start:", bare)
+	a.restoreService(all)
+	a.awaitAllBut(nil, func(*machine) {})
+	for _, m := range all {
+		a.killAll([]*machine{m})
+		m.harm, old[m], m.data.root = m.harm.and(harm{lossy: true}), m.data.root, newDirectory()
+		a.strike("wipe", m)
+		a.startAll(all)
+		a.awaitAllBut(nil, func(*machine) {})
+	}
+	a.crowd(5, time.Second, a.propose)
+	time.Sleep(2 * time.Second)
+	a.refuseUntilPutRight(func() {
+		if bare {
+			for _, m := range all {
+				m.data.root = newDirectory()
+			}
+			a.strike("wipe", all...)
+			a.startAll(all)
+			a.awaitOpen(all)
+			a.killAll(all)
+		}
+		for _, m := range all {
+			a.world.reboot(m, a.r.IntN(2) == 0)
+			m.data.root, m.counter.root = old[m], newDirectory()
 		}
 	})
 }
