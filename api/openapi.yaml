@@ -405,7 +405,7 @@ paths:
     post:
       operationId: settle
       summary: Keep one of a slot's conflicting decisions, and withdraw the others
-      description: It cannot be undone, and is safe to repeat. A slot that is not in conflict is never changed. Every replica of the slot must be in reach.
+      description: It cannot be undone, and is safe to repeat. A slot that is not in conflict is never changed. Every replica of the slot must be in reach, and every member once a seat of the slot has moved.
       requestBody:
         required: true
         content:

@@ -66,6 +66,7 @@ This cannot be undone. Whoever was told a withdrawn decision may have acted on i
 put that right in your own records first.
 
 Every node of the slot must be up and vote, so that none goes on giving a withdrawn decision.
+Once a seat of the slot has moved, every other member must be up too, or be removed.
 If an empty disk or another node has taken one's place, be sure that the old one has stopped.
 
 Exit codes:

@@ -217,7 +217,10 @@ func (g *group) metMajority() bool { return g.met.Len() >= paxos.Majority(g.epoc
 // deliver hands a message to the replica, whose records must be in memory.
 func (g *group) deliver(m *replica.Message) {
 	g.replica.Receive(m)
-	g.met = g.met.With(m.Seat)
+	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
+	if !g.met.Has(m.Seat) && int(m.Seat) < g.epoch.Size() && g.replica.Header().Epoch[m.Seat].Holder == m.From {
+		g.met = g.met.With(m.Seat)
+	}
 }
 
 // canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a

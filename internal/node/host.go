@@ -161,6 +161,8 @@ type host struct {
 	// spareSalvaged has an *atomic.Bool for each such group that an accepted loss has asked for, if there are damaged
 	// files. It is set once the store has all that those hold of the group.
 	spareSalvaged sync.Map
+	// storedVersion is that of the last map which this host has stored.
+	storedVersion atomic.Uint32
 	// filtered is closed once the store's filter is filled.
 	filtered chan struct{}
 	// damaged is set if there were damaged files when the store opened.

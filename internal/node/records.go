@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -139,6 +140,7 @@ func (rd *RecordReader) Conflicts(ctx context.Context, group uint32, after strin
 // A replica answers for a decided slot without asking the others. So first every replica must have stored the
 // conflict: one that then misses the settlement refuses the slot, and does not give a withdrawn decision. And every
 // seat must have a voter. An empty disk stores the conflict too, but only its claim fences the disk that it stands in for.
+// Nor may any other node still run a replica by an older map.
 func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos.Proposal) bool) (unconfirmed []string, err error) {
 	var record paxos.Record
 	var voters paxos.Seats
@@ -168,12 +170,55 @@ func (rd *RecordReader) Settle(ctx context.Context, slot string, keep func(paxos
 					"let it catch up, as 'verdict status' shows, and settle again", name)
 			}
 		}
+		if names := rd.awaitFormerHolders(ctx, layout, slot); len(names) > 0 {
+			return names, fmt.Errorf("%s may hold the slot by another version of the map, and could go on giving a withdrawn decision; "+
+				"start or reconnect every member, or remove or replace one that is lost, and be sure that it has stopped", strings.Join(names, ", "))
+		}
 	}
 	// A settlement that is made already is sent again, so the call is safe to repeat.
 	if record, _ = record.Settle(decisions[i]); record.Dispute == "" || record.Proposal != decisions[i] {
 		return nil, ErrNoConflict
 	}
 	return rd.spreadSettlement(ctx, slot, record)
+}
+
+// awaitFormerHolders gives the nodes in reach time to follow the map. It names those that may still hold the slot by another.
+func (rd *RecordReader) awaitFormerHolders(ctx context.Context, layout *topology.Map, slot string) (names []string) {
+	began := time.Now()
+	ids := rd.mayHoldByAnotherMap(ctx, layout, slot)
+	for len(ids) > 0 && !slices.ContainsFunc(ids, func(id uint32) bool { return !rd.node.up(id) }) &&
+		rd.node.Map() == layout && time.Since(began) < rpcTimeout && sleep(ctx, settlePoll) {
+		ids = rd.mayHoldByAnotherMap(ctx, layout, slot)
+	}
+	for _, id := range ids {
+		names = append(names, rd.node.describe(id))
+	}
+	return names
+}
+
+// mayHoldByAnotherMap returns the holders that have a later map, which may name more holders, and the other nodes
+// that do not say that they have this map and no replica. A map does not tell who held a seat before. So once any seat
+// of the group has moved, every member is asked, and every removed node that is connected.
+func (rd *RecordReader) mayHoldByAnotherMap(ctx context.Context, layout *topology.Map, slot string) (ids []uint32) {
+	n, group := rd.node, layout.Locate(slot).Group
+	holders, others := rd.holders(group), []uint32{n.id}
+	if slices.ContainsFunc(layout.Groups[group], func(seat topology.Seat) bool { return seat.Term > 0 }) {
+		others = slices.Concat(others, n.otherMembers(), n.unmapped())
+	}
+	others = slices.DeleteFunc(others, func(id uint32) bool { return slices.Contains(holders, id) })
+	reports := n.survey(ctx, slices.Concat(holders, others)...)
+	for _, id := range holders {
+		if rep, answered := reports[id]; !answered || rep.version > layout.Version {
+			ids = append(ids, id)
+		}
+	}
+	for _, got := range n.rpc.askEach(ctx, others, topicRecord, []byte(slot)) {
+		rep, answered := reports[got.from]
+		if vacated := got.err != nil && got.err.Error() == errNoReplica.Error(); !vacated || !answered || rep.version != layout.Version {
+			ids = append(ids, got.from)
+		}
+	}
+	return ids
 }
 
 func (rd *RecordReader) spreadSettlement(ctx context.Context, slot string, settled paxos.Record) (unconfirmed []string, err error) {
@@ -219,10 +264,17 @@ func (rd *RecordReader) answerSettle(question []byte) ([]byte, error) {
 
 // The rest of this file is the answering side, on this node's own replicas. All of it waits for the disk.
 
-// record returns what the group's replica holds for a slot, and the replica's state.
+// record returns what the group's replica holds for a slot, and the replica's state. It returns errNoReplica only
+// if the node has stored its map, so that a restart would not bring the replica back.
 func (rs *Replicas) record(group uint32, slot string) (record paxos.Record, state ReplicaState, err error) {
-	g := rs.group(group)
-	if g == nil {
+	h := rs.host.Load()
+	g := h.group(group)
+	switch {
+	case h == nil:
+		return record, "", errors.New("its store is not open")
+	case g == nil && h.storedVersion.Load() < rs.node.Map().Version:
+		return record, "", errors.New("it has yet to store the map")
+	case g == nil:
 		return record, "", errNoReplica
 	}
 	look := func() {

@@ -82,17 +82,16 @@ func (h *host) seating(layout *topology.Map, group uint32) (cfg replica.Config, 
 
 // followMap stores each new map, and starts and stops replicas to match it.
 func (h *host) followMap(ctx context.Context) {
-	stored := uint32(0)
 	defer func() {
-		if layout := h.node.Map(); layout.Version > stored && h.node.ctx.Err() != nil {
+		if layout := h.node.Map(); layout.Version > h.storedVersion.Load() && h.node.ctx.Err() != nil {
 			_ = h.store.SetMeta(storedMap, layout.Marshal()) // if that fails, the stop is like a crash
 		}
 	}()
 	for {
 		layout, err := h.node.Map(), error(nil)
-		if layout.Version > stored {
+		if layout.Version > h.storedVersion.Load() {
 			if err = h.store.SetMeta(storedMap, layout.Marshal()); err == nil {
-				stored = layout.Version
+				h.storedVersion.Store(layout.Version)
 			}
 		}
 		if err == nil {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
@@ -43,7 +44,9 @@ func (a *ancestry) decode(b []byte) error {
 	return r.Finish()
 }
 
-func (s *Store) loadAncestry() error { return s.get(ancestryKey, s.ancestry.decode) }
+func (s *Store) loadAncestry() error {
+	return cmp.Or(s.get(ancestryKey, s.ancestry.decode), s.get(partingsKey, s.partings.decode))
+}
 
 func (s stamp) append(b []byte) []byte {
 	return wire.AppendUint(wire.AppendWord(b, s.lineage), s.flushes)

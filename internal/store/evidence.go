@@ -46,7 +46,10 @@ type finding struct {
 // judge compares a store with the rollback counter. It calls an empty store new only if no counter shows that the
 // node has run before, in whatever directory. That matters because new stores form their groups from scratch, and
 // would decide every slot again.
-func judge(p position, blank bool, counter *rollbackCounter) finding {
+//
+// A counter that names a commit of the store's own past was out of use for a while. It shows neither that the store is
+// old nor that it is current, since it missed the later commits.
+func judge(p position, blank bool, descendsFrom func(stamp) bool, counter *rollbackCounter) finding {
 	found := counter.found
 	reached := found == nil || p.judged == found.stamp || p.lineage == found.lineage && p.flushes >= found.flushes
 	switch {
@@ -64,14 +67,21 @@ func judge(p position, blank bool, counter *rollbackCounter) finding {
 		return finding{replica.Behind, "it is empty, and was not before"}
 	case p.lineage == found.lineage:
 		return finding{replica.Behind, fmt.Sprintf("it ends at flush %d of %d", p.flushes, found.flushes)}
+	case descendsFrom(found.stamp):
+		return finding{replica.Unknown, "its rollback counter is one that it had stopped using"}
 	}
 	return finding{replica.Behind, "it is not the copy that this node last ran on"}
+}
+
+// descendsFrom reports whether a commit is in an earlier lineage of the store.
+func (s *Store) descendsFrom(commit stamp) bool {
+	return s.ancestry.includes(commit) || s.partings.includes(commit)
 }
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadAccounted), s.use(s.loadGroups))
-	f := judge(s.position, len(s.groups) == 0, counter)
+	f := judge(s.position, len(s.groups) == 0, s.descendsFrom, counter)
 	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, &s.accounted, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
 	}
@@ -98,6 +108,9 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if counter.found != nil {
 		p.judged = counter.found.stamp
 	}
+	if p.judged.lineage != found.lineage {
+		s.partings.begin(p.lineage, found)
+	}
 	switch f.standing {
 	case replica.Unknown:
 		p.doubts.unknownAt = p.flushes + 1
@@ -116,6 +129,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 			st.chunk(g) // so that the journal can start afresh
 			st.storeRebuiltSetHash(g)
 		}
+		set(st.batch, partingsKey, s.partings.append(nil))
 	})
 	if err != nil {
 		return err

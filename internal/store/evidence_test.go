@@ -87,6 +87,41 @@ func TestAfterARebootOnlyASyncedCounterCounts(t *testing.T) {
 	n.open().expectEvidence(0, replica.Behind) // a lesser doubt does not replace it
 }
 
+func TestACounterThatIsTakenIntoUseAgainIsNoEvidence(t *testing.T) {
+	for _, starts := range []int{1, 70} { // more than the ancestry keeps
+		n := workingNode(t)
+		first := n.opts.CounterDir
+		n.opts.CounterDir = t.TempDir()
+		for range starts {
+			n.crash().open()
+		}
+		n.join(0)
+		n.decide(10, 11)
+
+		n.opts.CounterDir = first
+		n.crash().open().expectEvidence(0, replica.Unknown)
+		n.crash().open().expectEvidence(0, replica.Unknown) // although the rollback counter matches now
+		n.join(0)
+		n.crash().open().expectEvidence(0, replica.Current)
+	}
+}
+
+func TestACounterThatIsTakenIntoUseAgainStillExposesACopyThatLacksItsCommit(t *testing.T) {
+	n := workingNode(t)
+	old := n.backup()
+	n.decide(10, 11)
+
+	first := n.opts.CounterDir
+	n.opts.CounterDir = t.TempDir()
+	n.swap(old).open().expectEvidence(0, replica.Unknown)
+	n.join(0)
+	for i := 10; i < 20; i++ { // so that it has more flushes than the first counter names
+		n.decide(i, i+1)
+	}
+	n.opts.CounterDir = first
+	n.crash().open().expectEvidence(0, replica.Behind)
+}
+
 // readCounter returns the path and the contents of the rollback counter.
 func (n *node) readCounter() (string, []byte) {
 	counters, err := filepath.Glob(filepath.Join(n.opts.CounterDir, "*.mark"))

@@ -84,6 +84,9 @@ type Store struct {
 	accounted accounted
 	// lastMarked is the last lineage that Open found which was not one of release 0.1.0.
 	lastMarked uint64
+	// partings are the lineages of the ancestry whose rollback counter the next Open did not find. That counter may
+	// come back after more starts than the ancestry keeps.
+	partings ancestry
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
@@ -161,6 +164,7 @@ const (
 	logSpace      = 'l' // group, seq   -> the changes up to seq
 	metaSpace     = 'm' // name         -> value
 	slotListSpace = 'n' // group, seq   -> the slots that are new up to seq
+	partingsSpace = 'o' //              -> the last commit of each lineage whose rollback counter went out of use
 	positionSpace = 'p' //              -> position
 	setHashSpace  = 'q' // group        -> a point, and the iblt.SetHash of the records there
 	recordSpace   = 'r' // group, slot  -> paxos.Record
@@ -175,6 +179,7 @@ var (
 	ancestryKey  = []byte{ancestrySpace}
 	inventoryKey = []byte{flushedSpace}
 	markedKey    = []byte{markedSpace}
+	partingsKey  = []byte{partingsSpace}
 	positionKey  = []byte{positionSpace}
 	tallyKey     = []byte{tallySpace}
 )
