@@ -23,6 +23,8 @@ const (
 	// refusalTimeout is how long a stream through a load balancer is kept while its node only refuses calls. A node
 	// that is cut off from its peers still answers pings, and another stream may reach another node.
 	refusalTimeout = time.Second
+	// maxHastyDrops is how many such streams in a row are given up at their first refusal. More suggest an outage.
+	maxHastyDrops = 8
 	// maxRoundTrip is more than any distance on earth explains.
 	maxRoundTrip = 400 * time.Millisecond
 
@@ -48,6 +50,8 @@ type connection struct {
 	failedAt time.Time
 
 	refusingSince time.Time // zero if the node has reached a majority for a call since it last refused one
+	served        bool      // the node has reached a majority for a call on this stream
+	hastyDrops    int       // since a node last did
 
 	wanted    bool // by some call, since the last ping was due
 	wantedAt  time.Time
@@ -163,6 +167,11 @@ func (l *link) received(conn stream.Caller, replies []stream.Reply, err error) b
 	for _, reply := range replies {
 		l.deliver(reply, now)
 	}
+	if !l.refusingSince.IsZero() && !l.served && l.inFlight == 0 && l.hastyDrops < maxHastyDrops && l.mayBeBalancer() {
+		l.hastyDrops++
+		l.drop(errRefused)
+		return false
+	}
 	l.drain(now)
 	l.refreshMap(replies[0].MapVersion, now)
 	return true
@@ -182,7 +191,7 @@ func (l *link) replace(conn stream.Caller) {
 	}
 	l.setState(conn, l.dialling)
 	l.pending, l.inFlight = map[uint64]*attempt{}, 0
-	l.silent, l.pinging, l.probing, l.refusingSince = false, false, false, time.Time{}
+	l.silent, l.pinging, l.probing, l.served, l.refusingSince = false, false, false, false, time.Time{}
 }
 
 // noteFault records why a dial or a stream failed. It keeps only the error's text, so that errors.Is cannot
@@ -220,7 +229,7 @@ func (l *link) keepAlive(conn stream.Caller) {
 	case now.Sub(l.wantedAt) >= idleTimeout && len(l.queue) == 0 && (l.silent || !inUse):
 		l.replace(nil)
 		return
-	case inUse && !l.pinging:
+	case (inUse || l.mayBeBalancer()) && !l.pinging: // behind a balancer, the next call may have no other stream to go to
 		l.pinging, l.pingedAt, l.heardAt = true, now, now
 		l.request(stream.Ping, func(_ stream.Reply, took time.Duration) {
 			l.pings.add(took)

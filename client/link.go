@@ -213,7 +213,7 @@ func (l *link) deliver(reply stream.Reply, now time.Time) {
 // noteReach records what a call's outcome says about the node's reach. Only Won and Undecided take a majority.
 func (l *link) noteReach(outcome stream.Outcome, now time.Time) {
 	if outcome == stream.Won || outcome == stream.Undecided {
-		l.refusingSince = time.Time{}
+		l.refusingSince, l.served, l.hastyDrops = time.Time{}, true, 0
 	} else if outcome == stream.Unavailable && l.refusingSince.IsZero() {
 		l.refusingSince = now
 	}

@@ -178,6 +178,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Calls were given up early, or ended late](bug-one-deadline.md)
 - [Groups without a majority held up the others](bug-hung-groups-took-every-place.md)
 - [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
+- [A cut during a partial partition costs an answer](bug-cut-during-a-partial-partition.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 - [A copy passed for a current disk](bug-a-copy-was-current.md)
 - [A backup that was written over a killed node's files passed for current](bug-restored-in-place.md)
@@ -262,6 +263,12 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Behind nginx, a package's retries stayed spent](bug-spent-retries-stayed-spent.md)
 - [After an outage a package stayed with a node that was still cut off](bug-connection-outlived-an-outage.md)
 - [One frozen node cost a package's call three seconds](bug-hedge-came-too-late.md)
+- [Behind nginx, a Go client was slow to leave a bad node](bug-go-was-slow-to-leave-a-bad-node.md)
+- [nginx prefers the nodes that are cut off](bug-nginx-prefers-cut-off-nodes.md)
+- [HAProxy stays behind after a restart of the nodes](bug-haproxy-stays-behind.md)
+- [The hedges of a large batch fill a slow uplink](bug-hedges-fill-an-uplink.md)
+- [Python's `once` had two spellings for one name](bug-python-once-had-two-spellings.md)
+- [Python's `once` recorded a cancellation as a failure](bug-python-once-recorded-a-cancellation.md)
 - [A batch stayed with a node that refused its calls](bug-batch-stays.md)
 - [Go never repeated a posted call](bug-posted-call-never-retried.md)
 - [A Java call outlived its timeout](bug-java-call-never-ends.md)

@@ -11,3 +11,5 @@
 **Test.** `TestAClientEarnsItsRetriesBackThoughABalancerGivesMostCallsToRefusingNodes`.
 
 **Cost.** A cluster that answers some calls after a `503` gets up to two more attempts for each of those.
+
+**What remains** is [nginx's own choice of node](bug-nginx-prefers-cut-off-nodes.md).

@@ -5,7 +5,10 @@ package conformance
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,9 +31,17 @@ func TestKnownIssueAProxyThatMergesSlashesGivesANameTwoWinners(t *testing.T) {
 
 // The nginx of these tests has one worker. Whether that falls behind depends on the machine.
 func TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage(t *testing.T) {
+	staysBehind(t, "nginx.conf", "pause", "resume")
+}
+
+func TestKnownIssueAnHAProxyThatIsShortOfProcessorStaysBehindAfterARestart(t *testing.T) {
+	staysBehind(t, "haproxy.cfg", "kill", "start")
+}
+
+func staysBehind(t *testing.T, file, fault, cure string) {
 	const outage, grace, watched, gap = 5 * time.Second, 5 * time.Second, 3 * time.Second, 10 * time.Millisecond
 	c := startCluster(t, local.Config{})
-	address, _ := c.startProxy(t, "nginx.conf")
+	address, _ := c.startProxy(t, file)
 	var drivers []*driver
 	for _, name := range []string{"asyncio", "node", "java"} {
 		d := c.behind(t, name, address, token)
@@ -53,9 +64,9 @@ func TestKnownIssueAnNginxThatIsShortOfProcessorStaysBehindAfterAnOutage(t *test
 			}
 		}
 	}
-	localtest.Apply(t, c.Cluster, "pause", 0, 1, 2)
+	localtest.Apply(t, c.Cluster, fault, 0, 1, 2)
 	proposeFor(outage, false)
-	localtest.Apply(t, c.Cluster, "resume", 0, 1, 2)
+	localtest.Apply(t, c.Cluster, cure, 0, 1, 2)
 	proposeFor(grace, false)
 	before := sent
 	proposeFor(watched, true)
@@ -145,4 +156,85 @@ func TestKnownIssueNginxKeepsAConnectionToAFrozenNodeForTenSeconds(t *testing.T)
 		broken = errors.New("nginx has used a connection that was idle for five seconds")
 	}
 	known.Race(t, broken) // a machine that stalls may let the ten seconds pass
+}
+
+// Those two refuse at once, so they have the fewest connections and get most of the tries.
+func TestKnownIssueNginxPrefersTheNodesThatAreCutOff(t *testing.T) {
+	const rate, seconds = 100, 10
+	c, f, address := startNginxBeforeAFront(t)
+	d := c.behind(t, "node", address, token)
+	d.propose("before", "v").is(t, "won", "v")
+	f.meddlesWithProbes.Store(true)
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		if node == 2 {
+			time.Sleep(20 * time.Millisecond) // a round
+			return false
+		}
+		return refuse(503, "unavailable")(node, w, r)
+	})
+	var calls sync.WaitGroup
+	var late atomic.Int64
+	for i := range rate * seconds {
+		at, call := time.Now(), d.begin("propose", 5*time.Second, fmt.Sprint(i), "v", "")
+		calls.Go(func() {
+			if won := call.result().kind() == "won"; i >= 5*rate && (!won || time.Since(at) > 2*time.Second) {
+				late.Add(1)
+			}
+		})
+		time.Sleep(time.Second / rate)
+	}
+	calls.Wait()
+	var broken error
+	if late.Load() > 0 {
+		broken = fmt.Errorf("one of nginx's nodes has a majority, and %d of %d proposals are late or fail", late.Load(), rate*(seconds-5))
+	}
+	known.Race(t, broken)
+}
+
+// One copy would take four seconds. The link is shared by all of the client's connections.
+func TestKnownIssueTheHedgesOfALargeBatchFillASlowUplink(t *testing.T) {
+	const calls, size, perByte = 700, 1000, 4 * time.Microsecond
+	c := startCluster(t, local.Config{Nodes: 3})
+	var uplink sync.Mutex
+	var addresses []string
+	for _, node := range c.Nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		t.Cleanup(func() { listener.Close() })
+		addresses = append(addresses, listener.Addr().String())
+		go func() {
+			for near, err := listener.Accept(); err == nil; near, err = listener.Accept() {
+				far, err := net.Dial("tcp", node.Addr)
+				if err != nil {
+					near.Close()
+					continue
+				}
+				go func() {
+					defer near.Close()
+					_, _ = io.Copy(near, far) // either way, the connection has ended
+				}()
+				go func() {
+					defer far.Close()
+					part := make([]byte, 8<<10)
+					for n, err := near.Read(part); err == nil; n, err = near.Read(part) {
+						uplink.Lock()
+						time.Sleep(time.Duration(n) * perByte)
+						uplink.Unlock()
+						far.Write(part[:n])
+					}
+				}()
+			}
+		}()
+	}
+	d := c.driver(t, "python", endpoints(addresses...))
+	d.propose("before", "v").is(t, "won", "v")
+	var batch []string
+	for i := range calls {
+		batch = append(batch, fmt.Sprint(i), strings.Repeat("v", size))
+	}
+	var broken error
+	if r := d.begin("proposeMany", 10*time.Second, batch...).all()[0]; r.kind() != "won" {
+		broken = fmt.Errorf("the cluster is well, and after ten seconds the batch has %s", r.kind())
+	}
+	known.Race(t, broken)
 }

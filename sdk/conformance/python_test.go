@@ -20,3 +20,38 @@ with verdict.Client() as client:
 func TestAPythonClientWorksOnBothSidesOfAFork(t *testing.T) {
 	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", forking)
 }
+
+// Since Python 3.11 such a name is formatted as "Job.CLOSE", and is still equal to its value.
+func TestPythonsOnceRefusesANameThatHasTwoSpellings(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import enum
+class Job(str, enum.Enum):
+    CLOSE = "close"
+    def __format__(self, _): return "Job.CLOSE"
+class Plain(str): pass
+with verdict.Client() as client:
+    assert client.once(Plain("close"), "", lambda fence: "first").ran
+    assert not client.once("close", "", lambda fence: "second").ran
+    try:
+        raise SystemExit(f"it gave {client.once(Job.CLOSE, '', lambda fence: 'third')}")
+    except verdict.Invalid:
+        pass
+`)
+}
+
+func TestPythonsOnceRecordsNoFailureOfAnActionWhoseTaskWasCancelled(t *testing.T) {
+	startCluster(t, local.Config{Nodes: 3}).runProgram(t, "python", `
+import asyncio, contextlib
+async def main():
+    async with verdict.AsyncClient() as client:
+        async def action(fence):
+            asyncio.current_task().cancel()
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.sleep(30)
+            raise ValueError("no receipt")
+        with contextlib.suppress(verdict.Abandon):
+            await asyncio.create_task(client.once("pay", "", action))
+        assert (await client.once("pay", "", lambda fence: "paid", take_over=1)).ran
+asyncio.run(main())
+`)
+}

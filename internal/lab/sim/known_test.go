@@ -14,9 +14,17 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/sim/overlay"
 )
 
-// The product is as shipped, and only the draw of faults is bent. Any change to the code changes which seeds fail.
 func TestKnownIssueFailingLinksOnSlowDisksCostAnAnswer(t *testing.T) {
-	draw, err := plant.Load("testdata/draws/failing-links-on-slow-disks.diff")
+	missesPromiseFour(t, "failing-links-on-slow-disks")
+}
+
+func TestKnownIssueACutDuringAPartialPartitionCostsAnAnswer(t *testing.T) {
+	missesPromiseFour(t, "one-way-cuts")
+}
+
+// The product is as shipped, and only the draw of faults is bent. Any change to the code changes which seeds fail.
+func missesPromiseFour(t *testing.T, faults string) {
+	draw, err := plant.Load("testdata/draws/" + faults + ".diff")
 	if err != nil {
 		t.Fatal(err)
 	}

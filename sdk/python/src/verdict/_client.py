@@ -213,12 +213,14 @@ class AsyncClient:
         """
         once = Once(self, name, to_bytes(request), action, take_over, timeout)
         if fence := await once.claim():
+            cancellations = getattr(asyncio.current_task(), "cancelling", lambda: 0)  # Python 3.10 does not count them
+            before = cancellations()
             try:
                 result: object = action(fence)
                 while inspect.isawaitable(result):
                     result = await result
             except Exception as error:
-                once.raised(error)
+                once.raised(error, cancellations() > before)
             else:
                 once.returned(result)
             await asyncio.shield(once.record())

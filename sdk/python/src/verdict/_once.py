@@ -27,6 +27,8 @@ class Once:
     def __init__(self, client: "AsyncClient", name: str, request: bytes, action: object, take_over: int | None, timeout: float) -> None:
         if not isinstance(name, str) or not 1 <= len(name.encode(errors="replace")) <= _MAX_NAME:
             raise Invalid(f"the name must be text of 1 to {_MAX_NAME} bytes")
+        if f"{name}" != name:  # to choose either could run the action again, since 0.1.0 took the first and other callers the second
+            raise Invalid(f"the name prints as {f'{name}'!r} and equals {str.__str__(name)!r}; give the one that you mean as a plain str")
         if take_over is not None and (type(take_over) is not int or take_over < 1):  # True is an int too
             raise Invalid("take_over must be the fence of a run in progress, which is at least 1")
         self._client, self._name, self._can_run = client, name, callable(action)
@@ -78,11 +80,11 @@ class Once:
         if len(self._own_result) > _MAX_BODY:
             raise Abandon("the action succeeded, but its result is too large to record")
 
-    def raised(self, error: Exception) -> None:
+    def raised(self, error: Exception, cancelled: bool = False) -> None:
         """Take note of the action's failure, or abandon the run if the action was only cut short."""
         if isinstance(error, Abandon):
             raise error
-        if _leaves_doubt(error, {id(self._callers_error)}):
+        if cancelled or _leaves_doubt(error, {id(self._callers_error)}):
             raise Abandon(f"the action was cut short, and may have taken effect: {error!r}") from error
         self._own_error = error
 
