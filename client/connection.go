@@ -24,7 +24,7 @@ const (
 	// that is cut off from its peers still answers pings, and another stream may reach another node.
 	refusalTimeout = time.Second
 	// maxHastyDrops is how many such streams in a row are given up at their first refusal. More suggest an outage.
-	maxHastyDrops = 8
+	maxHastyDrops = 16
 	// maxRoundTrip is more than any distance on earth explains.
 	maxRoundTrip = 400 * time.Millisecond
 
