@@ -26,7 +26,7 @@ ROWS = {
     1: "same, Known:AMajorityPutBack, Known:ANodeResumed, Known:NewMachines, TestAnEditedFileWithANewChecksum",
     2: "proposed",
     3: "same, linearizable",
-    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:SlowDisks, Known:ADiskThatWasEmptied, Known:ALateNodeDrops",
+    4: "owed, owed-impaired, Known:AMajorityWaitsAfterReboots, Known:RebootedNodesWait, Known:FailingLinks, Known:ACutDuringAPartial, Known:ARestartBesideSlow, Known:SlowDisks, Known:ADiskThatWasEmptied, Known:ALateNodeDrops",
     5: "minority",
     6: "replays:replays, TestNoMethodReportsAViolationThatDoesNotReplay, TestAnEndingIsSearchedAsItIsReplayed, TestEveryMessageAndEventHasATrace",
     7: "peak-kill.all:majority up, TestFortyRivalsOverAllNodes, (a thousand rivals)",

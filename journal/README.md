@@ -172,12 +172,14 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Closing a Python client in a signal handler hung](bug-python-close-in-signal-handler.md)
 - [A group that waited after reboots did not say why](bug-waiting-after-reboots.md)
 - [The status counted replicas that could not vote](bug-status-counted-hung-disks.md)
+- [A new node's status had `null` for its replicas](bug-status-had-no-list.md)
 - [A node with slow flushes never caught up under load](bug-slow-flushes-starved-a-catch-up.md)
 - [A node that woke from a freeze passed for a full copy](bug-frozen-node-passed-for-a-full-copy.md)
 - [A replica dropped requests that only it could answer](bug-dropped-prepare.md)
 - [Calls were given up early, or ended late](bug-one-deadline.md)
 - [Groups without a majority held up the others](bug-hung-groups-took-every-place.md)
 - [A failing link on slow disks costs an answer](bug-failing-links-on-slow-disks.md)
+- [A restart beside slow disks costs an answer](bug-restart-beside-slow-disks.md)
 - [A cut during a partial partition costs an answer](bug-cut-during-a-partial-partition.md)
 - [A catch-up slept after its disk had hung](bug-catch-up-slept.md)
 - [A copy passed for a current disk](bug-a-copy-was-current.md)

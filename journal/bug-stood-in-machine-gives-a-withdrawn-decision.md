@@ -12,7 +12,7 @@ The node on the first machine then started again, not rebooted and cut off, and 
 so the old disk learns of it before it may answer, and stops voting. No clock is involved.
 
 **Tests.** `TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts`, `TestASlotIsNotSettledOnTheWordOfADiskThatDoesNotVote`.
-`TestANodeAnswersThePeersAndClientsOfEveryRelease` started one node alone. It now starts all three and kills two, and checks the same.
+`TestANodeAnswersThePeersAndClientsOfEveryRelease` asked a node that had started alone. It now inspects that node, and asks it once it has met the others.
 
 **Cost.** A node that starts in a minority refuses the decisions that it knows, as the contract allows and as a rebooted one did already. Any other does so for one round trip after its links are up, before it is ready, or passes the call on. `settle` waits for a catch-up.
 

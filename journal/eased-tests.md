@@ -56,6 +56,10 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | `TestALossKeepsWhatARemovedNewcomerHasThatNeverClaimed`, `1b6b1bd` | A loss does without an heir that has never run, [which is unsafe](bug-accepted-loss-left-a-seat-two-holders.md). | As strict: it fails if the removed node's records are not copied, or only their first page. |
 | `TestAVoteFromBeforeAnEarlierLossDoesNotOutrankALaterWinner`, `1b6b1bd` | The same. | It still fails without generations. **Narrower:** the old votes lie on a member of five, and not on a removed newcomer of three. Neither form needs the clock that orders two losses, which has [a test of its own](bug-two-losses-shared-a-generation.md). |
 | The planted bug `loss-counts-an-earlier-copy`, `1e1163b` | Its one line is a bug by itself: a new generation makes the copy anew too. | **Weaker:** see below. |
+| `TestANodeAnswersThePeersAndClientsOfEveryRelease`, `0af47e5` | A node that starts alone tells its decisions, [which was unsafe](bug-stood-in-machine-gives-a-withdrawn-decision.md). | **Weaker:** it no longer showed that the node votes and has the decision from its recorded data alone. It does again. |
+| The same commit's test of a machine that was stood in for | The withdrawn decision. | **Weaker:** it asked for 3 s in place of 10. That is undone. |
+| The simulator's `empty-all`, `3274318` | Nothing. | **Weaker:** a new fault took its place in half of its seeds. That now follows it. |
+| `TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster` and the helpers near it, `2239cba` | The loss, and ten seconds between two losses. | Stricter. |
 
 The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
 the earlier `1a9fcf9`, and fails without that. None of them showed that an old holder waits for its own heir that is down, and `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown` now does.

@@ -19,11 +19,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/lab/local"
 	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 	"github.com/verdict-project/verdict/internal/lab/workload"
+	"github.com/verdict-project/verdict/internal/node"
 )
 
 // Slots are kept for ever, so each release must open the data of every earlier one, and talk to it.
@@ -235,10 +237,29 @@ func TestTheMessagesOfEveryReleaseAreReadAndWrittenAsTheyWere(t *testing.T) {
 	})
 }
 
+// awaitOwnDecision waits until the first node, with no peer to copy from, votes and holds a decision.
+func (c *cluster) awaitOwnDecision(slot string, value []byte) {
+	operator := &admin.Client{Addresses: []string{c.Nodes[0].Addr}, Timeout: 5 * time.Second}
+	holds := func(h admin.Holding) bool {
+		return h.Node == c.Nodes[0].Name && h.State == node.Voting && h.Decided && h.Proposal.Value == string(value)
+	}
+	for end := time.Now().Add(30 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		found, err := operator.Inspect(c.t.Context(), slot)
+		if err == nil && slices.ContainsFunc(found.Replicas, holds) {
+			return
+		} else if time.Now().After(end) {
+			c.t.Fatalf("alone, the node has %+v: %v", found, err)
+		}
+	}
+}
+
 // Node 1 runs on its recorded data, alone once it has met a majority, and is sent the bytes that its peer and a client sent then.
 func TestANodeAnswersThePeersAndClientsOfEveryRelease(t *testing.T) {
 	forEachRelease(t, func(c *cluster, r recording) {
 		n := c.Nodes[0]
+		c.do("start", 0)
+		c.awaitOwnDecision(r.Decisions[0].Slot, r.Decisions[0].Value)
+		c.do("stop", 0)
 		c.startAll()
 		c.do("kill", 1, 2)
 		c.expect(0, read(r.Decisions[0].Slot), http.StatusOK, string(r.Decisions[0].Value))

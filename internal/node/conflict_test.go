@@ -228,7 +228,7 @@ func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testin
 		}
 		return got
 	}
-	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+	for end := time.Now().Add(10 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
 		ask()
 	}
 	c.start(1, 2)

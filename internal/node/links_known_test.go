@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -115,4 +116,37 @@ func TestKnownIssueACatchUpStaysWithASourceWhoseReadsAreSlow(t *testing.T) {
 		}
 	})
 	known.Issue(t, slow)
+}
+
+// Each start changes the epoch, and the others' messages then wait for up to two more flushes.
+func TestKnownIssueARestartBesideSlowDisksCostsAnAnswer(t *testing.T) {
+	const rate, seconds = 150, 21
+	c, majority := &wired{cluster: startCluster(t, 5, 1)}, []int{0, 1, 2}
+	var slow atomic.Bool
+	defer slow.Store(false)
+	c.stop(0, 1, 2)
+	for _, i := range majority {
+		c.members[i].fs = errorfs.Wrap(c.members[i].fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == errorfs.OpFileSyncData && slow.Load() {
+				time.Sleep(250 * time.Millisecond)
+			}
+			return nil
+		}))
+	}
+	c.cluster.start(majority...)
+	c.ready(c.all()...)
+	c.stop(3)
+	slow.Store(true)
+	time.Sleep(history.Settling)
+	calls := c.offer(rate, seconds*time.Second, majority, values(8))
+	for range seconds / 3 {
+		time.Sleep(3 * time.Second)
+		c.stop(4)
+		c.cluster.start(4)
+	}
+	var refused error
+	if got := calls(); got.answered < rate*seconds {
+		refused = fmt.Errorf("a majority is up all along: %v", got)
+	}
+	known.Race(t, refused)
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -576,5 +577,18 @@ func TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll(t *test
 			})
 			c.challenge(2, "s", 20)
 		})
+	}
+}
+
+// So it is for a moment at a new node, whose status a script may be watching.
+func TestTheStatusOfANodeWithoutReplicasHasAnEmptyList(t *testing.T) {
+	c, empty := startCluster(t, 4, 1), 0
+	for _, m := range c.members {
+		if text, _ := json.Marshal(m.Replicas().Status()); strings.Contains(string(text), `"replicas":[]`) {
+			empty++
+		}
+	}
+	if empty != 1 {
+		t.Errorf("one node has no seat, and %d have an empty list", empty)
 	}
 }

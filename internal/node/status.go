@@ -70,7 +70,7 @@ type ReplicaStatus struct {
 
 // Status describes the node's replicas.
 func (rs *Replicas) Status() Status {
-	status := Status{Node: rs.node.cfg.Name, DiskFull: rs.noRoom.Load()}
+	status := Status{Node: rs.node.cfg.Name, Replicas: []ReplicaStatus{}, DiskFull: rs.noRoom.Load()}
 	h := rs.host.Load()
 	if h != nil {
 		status.Copied, status.DiskFull, status.DiskHung = h.repair.copied.Load(), h.full(), h.hung()

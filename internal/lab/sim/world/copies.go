@@ -56,10 +56,6 @@ func (a action) emptyAll() {
 	if !lasting && topology.FoundingPeriod > time.Minute || !a.goBeyond() {
 		return
 	}
-	if lasting && hook.Random("old disks").IntN(2) == 0 {
-		a.bringOldDisksBack(all)
-		return
-	}
 	for !lasting && a.founding.MayFound(time.Now()) {
 		time.Sleep(time.Second)
 	}
@@ -70,6 +66,9 @@ func (a action) emptyAll() {
 			m.data.root, m.counter.root = newDirectory(), newDirectory()
 		}
 	})
+	if lasting && hook.Random("old disks").IntN(2) == 0 {
+		a.bringOldDisksBack(all)
+	}
 }
 
 // bringOldDisksBack gives each machine in turn an empty disk, and later reboots them all on their old ones, perhaps
