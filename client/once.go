@@ -4,10 +4,8 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"crypto/tls"
 	"errors"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"os/exec"
@@ -228,8 +226,8 @@ func leavesDoubt(err error) bool {
 	if exit, ok := err.(*exec.ExitError); ok && (exit.ExitCode() < 0 || exit.ExitCode() > 128 && exit.ExitCode() < 160) {
 		return true // a signal ended a program; a shell says so with 128 and its number
 	}
-	if request, ok := err.(*url.Error); ok && mayHaveBeenSent(request) {
-		return true // for a context that has ended net/http gives only the cause, which may be any error
+	if request, ok := err.(*url.Error); ok && request.Op != "parse" {
+		return true // net/http reports only its last try, and for a context that has ended only the cause, which may be any error
 	}
 	if timeout, ok := err.(interface{ Timeout() bool }); ok && timeout.Timeout() {
 		return true
@@ -242,12 +240,6 @@ func leavesDoubt(err error) bool {
 		return slices.ContainsFunc(joined.Unwrap(), leavesDoubt)
 	}
 	return leavesDoubt(errors.Unwrap(err))
-}
-
-func mayHaveBeenSent(request *url.Error) bool {
-	socket, _ := errors.AsType[*net.OpError](request)
-	_, untrusted := errors.AsType[*tls.CertificateVerificationError](request)
-	return request.Op != "parse" && !untrusted && (socket == nil || socket.Op != "dial")
 }
 
 func abandoned(cause error) error {

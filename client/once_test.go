@@ -240,10 +240,14 @@ func TestARequestThatWasCancelledWithACauseIsNoFailure(t *testing.T) {
 	if err := run(callers, func(ctx context.Context) error { leave(slow); return context.Cause(ctx) }); !errors.Is(err, client.ErrAbandoned) {
 		t.Errorf("the caller's context: %v", err)
 	}
-	for _, unsent := range []string{"http://127.0.0.1:1", "::"} {
-		if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, unsent) }); !errors.As(err, new(*client.FailedError)) {
-			t.Errorf("a request to %s was never sent, and is no failure: %v", unsent, err)
-		}
+	// Only the last try is reported, so a refused connection does not show that nothing was sent.
+	paid := httptest.NewServer(http.RedirectHandler("http://127.0.0.1:1/receipt", http.StatusSeeOther))
+	defer paid.Close()
+	if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, paid.URL) }); !errors.Is(err, client.ErrAbandoned) {
+		t.Errorf("a redirect to a host that is down: %v", err)
+	}
+	if err := run(within(t, patience), func(ctx context.Context) error { return pay(ctx, "::") }); !errors.As(err, new(*client.FailedError)) {
+		t.Errorf("a request that could not be made is no failure: %v", err)
 	}
 }
 

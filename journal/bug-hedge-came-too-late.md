@@ -9,6 +9,8 @@
 **Fix.** As in Go, the delay is at most half a second more than the round trip, and here the upload too. Once a second, an answer leaves the budget enough for one hedge.
 The longest of those calls now takes 0.5 s, and with two frozen 1.5 s.
 
-**Test.** `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`.
+At first that bound always held. Another tester had forty clients fill one link, and the hedges halved what got through. So slow answers lift the bound for 3 s, and 30 calls a second get through, of 31 before.
 
-**Cost.** A cluster whose calls all take over half a second gets hedges for a tenth of them, and one more a second.
+**Tests.** `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, which since then waits promise 4's five seconds after the slow answer, and `TestCallsThatAreAllSlowAreNotHedged`.
+
+**Cost.** A client that calls a slow cluster less often than every 3 s hedges each call. A spent budget allows one more hedge a second.

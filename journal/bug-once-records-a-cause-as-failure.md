@@ -6,11 +6,11 @@
 
 **Cause.** `net/http` then returns only the cause, which may be any error. The end of the caller's context was known already, whatever its cause.
 
-**Fix.** An error of `http.Client` abandons the run, unless it shows that the address was bad, or that no connection was made or trusted.
+**Fix.** An error of `http.Client` abandons the run. At first a refused connection did not. Another tester had the bank pay and then die, or redirect to a host that was down, and `net/http` reported only its second try.
 
 **Test.** `TestARequestThatWasCancelledWithACauseIsNoFailure`.
 
-**Cost.** In Go, a request that fails in any other way, as on a broken connection, now needs a takeover.
+**Cost.** In Go, a request that fails in any other way, even on a connection that was refused, now needs a takeover.
 
 ## What remains
 

@@ -10,4 +10,5 @@
 
 **Test.** `TestPythonsOnceRecordsNoFailureOfAnActionWhoseTaskWasCancelled`.
 
-**Cost.** Such a run needs a takeover. Python 3.10 keeps no count of cancellations, so there nothing has changed.
+**Cost.** Such a run needs a takeover. In Python 3.11 so does one whose `TaskGroup` fails, as another tester found: the group cancels its own task, and never takes that back.
+To run every action in a task of its own would tell the two apart, but break actions that keep state by their task. Python 3.10 keeps no count of cancellations, so there nothing has changed.

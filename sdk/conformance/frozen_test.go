@@ -104,6 +104,9 @@ func TestAFrozenNodeIsHedgedInTimeWhateverCameBefore(t *testing.T) {
 				return answer(node, w, r)
 			})
 			d.read("slow")
+			time.Sleep(history.Settling)
+			f.meddle(answer)
+			d.read("after")
 		},
 		"an outage": func(f *front, d *driver) {
 			f.meddle(refuse(503, "unavailable"))
@@ -141,4 +144,30 @@ func TestAFrozenNodeIsHedgedInTimeWhateverCameBefore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Calls are slow because a link is full, and each hedge would make them slower.
+func TestCallsThatAreAllSlowAreNotHedged(t *testing.T) {
+	const calls = 5
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, f.environment...)
+		d.read(name).is(t, "Undecided")
+		var attempts atomic.Int64
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if strings.HasSuffix(r.URL.Path, "/later") {
+				attempts.Add(1)
+			}
+			time.Sleep(time.Second)
+			return answerWith(200, "application/octet-stream", "v")(node, w, r)
+		})
+		d.read("first").is(t, "value", "v")
+		for range calls {
+			d.read("later").is(t, "value", "v")
+		}
+		if attempts.Load() > calls+2 { // a busy machine may hold one up
+			t.Errorf("%d calls made %d attempts", calls, attempts.Load())
+		}
+	})
 }

@@ -11,6 +11,7 @@ import {type Credentials, Node, PROBE_INTERVAL, type Request, type Response, UNN
 // Times are in milliseconds.
 const MIN_HEDGE_DELAY = 25;
 const FIRST_LATENCY = 75; // assumed until some have been measured
+const SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
 const RETRY_BUDGET = 50;
 const RETRY_SHARE = 0.1;
 const RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
@@ -84,6 +85,8 @@ class Pace {
   readonly #latencies = new Float64Array(64).fill(FIRST_LATENCY, 0, 1);
   #count = 1;
   #toppedUp = -Infinity;
+  #slowest = 0;
+  #slowUntil = 0;
 
   /** Once a second an answer makes sure of one hedge, since an outage may have left nothing. */
   topUp(now: number): void {
@@ -92,11 +95,15 @@ class Pace {
 
   observe(latency: number): void {
     this.#latencies[this.#count++ % this.#latencies.length] = latency;
+    const now = performance.now();
+    if (latency >= this.#slowest || now >= this.#slowUntil) [this.#slowest, this.#slowUntil] = [latency, now + SLOWNESS_LASTS];
   }
 
-  hedgeDelay(): number {
+  /** Only calls that were slow just now take the delay beyond `patience`. */
+  hedgeDelay(patience: number): number {
     const sorted = this.#latencies.slice(0, this.#count).sort();
-    return Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!);
+    const most = patience + (performance.now() < this.#slowUntil ? 2 * this.#slowest : 0);
+    return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[Math.floor(sorted.length * 0.9)]!), most);
   }
 }
 
@@ -217,7 +224,7 @@ class Call {
       this.#paid++;
     }
     this.#firstSent = Math.min(this.#firstSent, now);
-    this.#due = now + Math.min(this.pace.hedgeDelay(), node.patienceFor(this.request)) * 2 ** this.#open.size;
+    this.#due = now + this.pace.hedgeDelay(node.patienceFor(this.request)) * 2 ** this.#open.size;
     this.#free = Infinity;
     // Silence says nothing about a node that holds a wait, so two nodes hold it.
     if (this.request.wait) this.#due = this.#free = this.#open.size ? Infinity : this.#due;

@@ -33,6 +33,7 @@ _NEARBY = 0.005  # differences in distance well below this do not matter
 _MAX_HEDGE_DELAY = 0.5  # leaves time to get past two frozen nodes within the promised 2 s
 _MIN_HEDGE_DELAY = 0.025
 _FIRST_LATENCY = 0.075  # assumed until some have been measured
+_SLOWNESS_LASTS = 3.0  # for which slow answers show that the cluster is slow
 _RETRY_BUDGET = 50.0
 _RETRY_SHARE = 0.1
 _RETRY_REWARD = 2  # earned by a call that was refused and then answered, or a spent budget would stay so
@@ -98,17 +99,25 @@ class _Pace:
     """The recent latencies and the retry budget of one kind of request."""
 
     def __init__(self) -> None:
-        self.latencies = deque([_FIRST_LATENCY], maxlen=64)
+        self._latencies = deque([_FIRST_LATENCY], maxlen=64)
         self.budget = _RETRY_BUDGET
-        self._topped_up = -math.inf
+        self._topped_up = self._slow_until = -math.inf
+        self._slowest = 0.0
+
+    def observe(self, latency: float) -> None:
+        self._latencies.append(latency)
+        if latency >= self._slowest or monotonic() >= self._slow_until:
+            self._slowest, self._slow_until = latency, monotonic() + _SLOWNESS_LASTS
 
     def top_up(self, now: float) -> None:
         """Once a second an answer makes sure of one hedge, since an outage may have left nothing."""
         if self.budget < 1 and now >= self._topped_up + 1:
             self.budget, self._topped_up = 1, now
 
-    def hedge_delay(self) -> float:
-        return max(_MIN_HEDGE_DELAY, 2 * sorted(self.latencies)[len(self.latencies) * 9 // 10])
+    def hedge_delay(self, patience: float) -> float:
+        """Only calls that were slow just now take the delay beyond `patience`."""
+        most = patience + (2 * self._slowest if monotonic() < self._slow_until else 0)
+        return min(max(_MIN_HEDGE_DELAY, 2 * sorted(self._latencies)[len(self._latencies) * 9 // 10]), most)
 
 
 class _Node:
@@ -320,7 +329,7 @@ class _Call:
             self._pace.budget -= 1
             self._paid += 1
         self._first_sent = min(self._first_sent, now)
-        delay = min(self._pace.hedge_delay(), node.patience_for(self._request))
+        delay = self._pace.hedge_delay(node.patience_for(self._request))
         self._due, self._free = now + delay * 2 ** len(self._open), math.inf
         if self._request.wait:  # silence says nothing about a node that holds a wait, so two nodes hold it
             self._due = self._free = math.inf if self._open else self._due
@@ -380,7 +389,7 @@ class _Call:
             self._pace.budget = min(self._pace.budget + self._paid + (_RETRY_REWARD if self._refusal else 0), _RETRY_BUDGET)
         self._pace.top_up(monotonic())
         if not self._request.wait:
-            self._pace.latencies.append(monotonic() - sent)
+            self._pace.observe(monotonic() - sent)
             for other, other_sent in self._open.values():
                 other.suspect |= other_sent < sent  # it was overtaken
 

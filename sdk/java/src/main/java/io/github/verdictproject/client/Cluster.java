@@ -31,6 +31,7 @@ final class Cluster {
   // Times are in milliseconds.
   private static final double MIN_HEDGE_DELAY = 25;
   private static final double FIRST_LATENCY = 75; // assumed until some have been measured
+  private static final double SLOWNESS_LASTS = 3000; // for which slow answers show that the cluster is slow
   private static final double RETRY_BUDGET = 50;
   private static final double RETRY_SHARE = 0.1;
   private static final double RETRY_REWARD = 2; // earned by a call that was refused and then answered, or a spent budget would stay so
@@ -152,6 +153,8 @@ final class Cluster {
     private final double[] latencies = new double[64];
     private long count;
     private double toppedUp = -NEVER;
+    private double slowest;
+    private double slowUntil = -NEVER;
     double budget = RETRY_BUDGET;
 
     Pace() {
@@ -160,6 +163,10 @@ final class Cluster {
 
     void observe(double latency) {
       latencies[(int) (count++ % latencies.length)] = latency;
+      if (latency >= slowest || now() >= slowUntil) {
+        slowest = latency;
+        slowUntil = now() + SLOWNESS_LASTS;
+      }
     }
 
     /** Once a second an answer makes sure of one hedge, since an outage may have left nothing. */
@@ -170,10 +177,12 @@ final class Cluster {
       }
     }
 
-    double hedgeDelay() {
+    /** Only calls that were slow just now take the delay beyond {@code patience}. */
+    double hedgeDelay(double patience) {
       double[] sorted = Arrays.copyOf(latencies, (int) Math.min(count, latencies.length));
       Arrays.sort(sorted);
-      return Math.max(MIN_HEDGE_DELAY, 2 * sorted[sorted.length * 9 / 10]);
+      double most = patience + (now() < slowUntil ? 2 * slowest : 0);
+      return Math.min(Math.max(MIN_HEDGE_DELAY, 2 * sorted[sorted.length * 9 / 10]), most);
     }
   }
 
@@ -282,7 +291,7 @@ final class Cluster {
         pace.budget--;
         paid++;
       }
-      due = now + Math.min(pace.hedgeDelay(), node.patienceFor(request)) * Math.pow(2, open.size());
+      due = now + pace.hedgeDelay(node.patienceFor(request)) * Math.pow(2, open.size());
       free = NEVER;
       if (request.hold() > 0) { // silence says nothing about a node that holds a wait, so two nodes hold it
         due = free = open.isEmpty() ? due : NEVER;
