@@ -313,3 +313,38 @@ func TestAnOddTokenFileLetsNoCallOutliveItsTimeout(t *testing.T) {
 		c.driver(t, name, c.credential("marked")).propose(name, "v").is(t, "won", "v")
 	})
 }
+
+// Some of its groups have stopped, so the node refuses one call and is not ready. It serves the others.
+func TestAConnectionToANodeThatIsNotReadyIsKeptWhileAnAnswerArrives(t *testing.T) {
+	const parts, gap = 60, 100 * time.Millisecond
+	c := startCluster(t, local.Config{Nodes: 3})
+	forEach(t, packages, func(t *testing.T, name string) {
+		f := c.startFront(t)
+		d := c.driver(t, name, append(f.environment, endpoints(f.servers[0].Listener.Addr().String()))...)
+		d.read(name).is(t, "Undecided")
+		f.unready.Store(true)
+		var cut atomic.Bool
+		refuseOnce := first(refuse(503, "unavailable"))
+		f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+			if refuseOnce(node, w, r) {
+				return true
+			}
+			w.Header().Set("Content-Type", "application/octet-stream")
+			w.Header().Set("Verdict-Cluster", r.Header.Get("Verdict-Cluster"))
+			w.Header().Set("Verdict-Length", fmt.Sprint(parts))
+			for range parts {
+				time.Sleep(gap / 2)
+				io.WriteString(w, "v")
+				if w.(http.Flusher).Flush(); r.Context().Err() != nil {
+					cut.Store(true)
+				}
+				time.Sleep(gap / 2)
+			}
+			return true
+		})
+		d.read("long").is(t, "value", strings.Repeat("v", parts))
+		if cut.Load() {
+			t.Error("the client cut its answer short")
+		}
+	})
+}

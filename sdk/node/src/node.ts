@@ -54,6 +54,8 @@ export class Node {
   #probes = 0;
   /** When part of any reply last arrived. */
   #heardAt = -Infinity;
+  /** The streams that have brought part of a reply, and not yet all. */
+  readonly #arriving = new Set<unknown>();
   #probedAt = 0;
   #nextProbe = 0;
   #redialAt = Infinity;
@@ -126,7 +128,7 @@ export class Node {
     if (response.status === 200) {
       this.#redialAt = Infinity;
       this.#redialAfter = FIRST_REDIAL;
-    } else if (now >= this.#redialAt) { // behind a load balancer, another connection may reach another node
+    } else if (now >= this.#redialAt && !this.#arriving.size) { // behind a load balancer, another connection may reach another node
       this.#redialAfter = Math.min(2 * this.#redialAfter, LONGEST_REDIAL);
       this.#fail(new Error('the node goes on refusing calls'));
       return this.close();
@@ -168,6 +170,7 @@ export class Node {
       if (!open) return;
       open = false;
       this.#inFlight -= load;
+      this.#arriving.delete(stream);
       clearTimeout(timer);
       if (!stream?.readableEnded) stream?.close(http2.constants.NGHTTP2_CANCEL);
     };
@@ -199,7 +202,9 @@ export class Node {
       stream.on('response', () => (this.#heardAt = performance.now()));
       stream.on('data', () => { // the timeout is for silence, so a long reply may take its time
         silentSince = this.#heardAt = request.heardAt = performance.now();
-        if (open) timer.refresh();
+        if (!open) return;
+        timer.refresh();
+        this.#arriving.add(stream);
       });
       if (request.body) stream.end(request.body);
     } catch (error) {

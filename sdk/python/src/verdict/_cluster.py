@@ -205,7 +205,8 @@ class _Node:
                 raise ConnectionError(f"status {response.status}, and {_UNNAMED}")
             if response.status == 200:
                 self._redial_at, self._redial_after = math.inf, _FIRST_REDIAL
-            elif monotonic() >= self._redial_at:  # behind a load balancer, another connection may reach another node
+            elif monotonic() >= self._redial_at and not self._connection.is_receiving():
+                # Behind a load balancer, another connection may reach another node.
                 self._redial_after = min(2 * self._redial_after, _LONGEST_REDIAL)
                 raise ConnectionError("the node goes on refusing calls")
             self.up, self.suspect = True, response.status != 200

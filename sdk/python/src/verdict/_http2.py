@@ -84,6 +84,10 @@ class Connection(asyncio.Protocol):
         self._flush_soon()
         return stream.done
 
+    def is_receiving(self) -> bool:
+        """Say whether some reply has arrived in part."""
+        return any(stream.response.body and not stream.done.done() for stream in self._open.values())
+
     def _watch(self, stream: _Stream, timeout: float) -> None:
         if (left := stream.heard_at + timeout - self._loop.time()) > 0:
             stream.timer = self._loop.call_later(left, self._watch, stream, timeout)

@@ -165,7 +165,8 @@ final class Node {
       HttpClient sound = hungUp ? http : null; // each that is dropped keeps a thread and descriptors until it is collected
       close(); // the JDK replaces a connection that breaks, but not one that is silent
       http = sound;
-    } else if (now() >= redialAt) { // behind a load balancer, another connection may reach another node
+    } else if (now() >= redialAt && exchanges.stream().noneMatch(exchange -> exchange.arriving)) {
+      // Behind a load balancer, another connection may reach another node.
       redialAfter = Math.min(2 * redialAfter, LONGEST_REDIAL);
       close();
     } else if (!up && !unreachable) { // the HttpClient itself may have died
@@ -296,6 +297,7 @@ final class Node {
     boolean silentAlone; // it timed out, but the connection works: a balancer may have given just this request to a frozen node
     private final Runnable heard;
     private volatile double heardAt = now();
+    volatile boolean arriving; // part of the response has come
 
     Exchange(Runnable heard) {
       this.heard = heard;
@@ -307,6 +309,7 @@ final class Node {
       return BodySubscribers.mapping(BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(some -> {
         bytes.writeBytes(some);
         lastHeardAt = heardAt = now();
+        arriving = true;
         heard.run();
       })), done -> bytes.toByteArray());
     }
