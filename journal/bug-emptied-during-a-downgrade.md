@@ -11,6 +11,8 @@ and a third down, the group refused, though three whole disks were up. That brea
 also has fewer flushes than the counter. Put back block for block, with the rollback counter that it had, only the lasting counter shows that it is old.
 Promise 1 comes first.
 
-**Test.** `TestKnownIssueADiskThatWasEmptiedDuringADowngradeIsBehindAgain`, which imitates 0.1.0.
+A tester of the counters found a sibling: a directory that was moved with `cp -a` under 0.1.0. That release leaves the seal and its record alone, so the upgrade takes it for a copy, as it must a restored backup.
+
+**Tests.** `TestKnownIssueADiskThatWasEmptiedDuringADowngradeIsBehindAgain` and `TestKnownIssueADirectoryThatWasMovedDuringADowngradeIsBehindAgain`, which imitate 0.1.0.
 
 **Cost.** Nothing was changed. The lasting counter costs such a node one catch-up at its upgrade, and its groups a vote meanwhile. That was not timed.

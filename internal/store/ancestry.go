@@ -29,6 +29,18 @@ func (a *ancestry) begin(lineage uint64, found stamp) {
 	a.lineage = lineage
 }
 
+// keptCounters bounds the commits that a store remembers because a counter which is out of sight may name them.
+const keptCounters = 1024
+
+// note is for lists of such commits. It makes this one the last to be dropped.
+func (a *ancestry) note(commit stamp) {
+	if i := slices.IndexFunc(a.earlier, func(last stamp) bool { return last.lineage == commit.lineage }); i >= 0 {
+		commit.flushes = max(commit.flushes, a.earlier[i].flushes)
+		a.earlier = slices.Delete(a.earlier, i, i+1)
+	}
+	a.earlier = append(a.earlier[max(0, len(a.earlier)+1-keptCounters):], commit)
+}
+
 func (a *ancestry) append(b []byte) []byte {
 	for _, last := range a.earlier {
 		b = last.append(b)
@@ -46,6 +58,18 @@ func (a *ancestry) decode(b []byte) error {
 
 func (s *Store) loadAncestry() error {
 	return cmp.Or(s.get(ancestryKey, s.ancestry.decode), s.get(partingsKey, s.partings.decode))
+}
+
+// loadDowngrade finds the last commit before a run of release 0.1.0, which no ancestry has. Counters may name it.
+func (s *Store) loadDowngrade() error {
+	return s.get(ownCommitKey, func(b []byte) error {
+		r := wire.NewReader(b)
+		if last := readStamp(&r); last.lineage != s.position.lineage {
+			s.partings.note(last)
+			s.accounted.note(last)
+		}
+		return r.Finish()
+	})
 }
 
 func (s stamp) append(b []byte) []byte {

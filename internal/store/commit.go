@@ -68,6 +68,7 @@ func (s *Store) write(fill func(*stager)) error {
 		st := &s.stager
 		st.store, st.batch = s, s.db.NewBatch()
 		defer st.batch.Close()
+		set(st.batch, ownCommitKey, s.position.stamp.append(st.value[:0]))
 		fill(st)
 		st.stageInventory()
 		st.stageSeal()

@@ -80,7 +80,7 @@ func (s *Store) descendsFrom(commit stamp) bool {
 
 // inspect loads the database, checks that it is whole, and judges it.
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
-	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadAccounted), s.use(s.loadGroups))
+	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadAccounted), s.use(s.loadDowngrade), s.use(s.loadGroups))
 	f := judge(s.position, len(s.groups) == 0, s.descendsFrom, counter)
 	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, &s.accounted, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
@@ -109,7 +109,7 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 		p.judged = counter.found.stamp
 	}
 	if p.judged.lineage != found.lineage {
-		s.partings.begin(p.lineage, found)
+		s.partings.note(found)
 	}
 	switch f.standing {
 	case replica.Unknown:

@@ -59,7 +59,7 @@ func TruncatingFreesReserve(dir string) bool {
 // RecallAncestry returns what puts back, in a later lineage, the keys that release 0.1.0 leaves as they are.
 func (s *Store) RecallAncestry() func(later *Store) error {
 	ancestry, marked := s.ancestry.append(nil), walOrder.AppendUint64(nil, s.position.lineage)
-	accounted := s.accounted.append(nil)
+	accounted, partings, own := s.accounted.append(nil), s.partings.append(nil), s.position.stamp.append(nil)
 	return func(later *Store) error {
 		later.writing.Lock()
 		defer later.writing.Unlock()
@@ -67,6 +67,8 @@ func (s *Store) RecallAncestry() func(later *Store) error {
 			set(st.batch, ancestryKey, ancestry)
 			set(st.batch, accountedKey, accounted)
 			set(st.batch, markedKey, marked)
+			set(st.batch, partingsKey, partings)
+			set(st.batch, ownCommitKey, own)
 		})
 	}
 }

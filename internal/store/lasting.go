@@ -123,19 +123,18 @@ type accounted struct {
 
 // account notes the counters by which Open has judged a store that ends at last.
 func (c *lastingCounter) account(known *accounted, last stamp) {
-	note := func(value stamp) {
-		if !known.includes(value) {
-			known.begin(0, value)
-		}
-	}
+	places := hashOf(strings.Join(c.paths, "\x00"))
+	parted := places != known.places
+	known.places = places
 	for _, path := range c.paths {
-		if found := c.found[path]; found != nil && (found.lineage != last.lineage || found.flushes > last.flushes) {
-			note(found.stamp)
+		found := c.found[path]
+		parted = parted || found == nil || found.lineage != last.lineage // a path may lead to another file than it did
+		if found != nil && (found.lineage != last.lineage || found.flushes > last.flushes) {
+			known.note(found.stamp)
 		}
 	}
-	if places := hashOf(strings.Join(c.paths, "\x00")); places != known.places {
-		known.places = places
-		note(last) // a counter that is now out of sight may come back after any number of starts
+	if parted {
+		known.note(last) // a counter that is now out of sight may come back after more starts than the ancestry keeps
 	}
 }
 

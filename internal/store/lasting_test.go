@@ -194,6 +194,47 @@ func TestALastingCounterThatIsOlderThanTheAncestryRaisesNoDoubt(t *testing.T) {
 	}
 }
 
+// runWithoutTheMount starts the node many times while its state directory leads elsewhere. Unless kept, what it
+// writes there is lost each time.
+func (n *node) runWithoutTheMount(starts int, kept bool) *node {
+	n.stop()
+	dir := n.opts.StateDirs[0]
+	must(n.t, os.Rename(dir, dir+".real"))
+	for range starts {
+		n.open().stop()
+		if !kept {
+			must(n.t, os.RemoveAll(dir))
+		}
+	}
+	must(n.t, os.RemoveAll(dir))
+	must(n.t, os.Rename(dir+".real", dir))
+	return n
+}
+
+func TestALastingCounterWhoseMountWasMissingRaisesNoDoubt(t *testing.T) {
+	for _, kept := range []bool{true, false} {
+		lastingNode(t).runWithoutTheMount(manyStarts, kept).open().expectEvidence(0, replica.Current)
+	}
+}
+
+func TestALastingCounterWhoseMountWasMissingStillExposesAnOldCopy(t *testing.T) {
+	n := lastingNode(t)
+	old := n.backup()
+	n.work().swap(old)
+	n.opts.CounterDir = t.TempDir()
+	n.runWithoutTheMount(manyStarts, true).open().expectEvidence(0, replica.Behind)
+}
+
+func TestARollbackCounterThatComesBackAfterManyRebootsIsNoEvidence(t *testing.T) {
+	n := lastingNode(t)
+	first := n.opts.CounterDir
+	for range manyStarts {
+		n.boot(t, n.backup())
+	}
+	n.opts.CounterDir = first
+	n.crash().open().expectEvidence(0, replica.Unknown)
+}
+
 func TestTheLastingCounterFollowsAVoterThatHasGivenUpItsSeats(t *testing.T) {
 	n := lastingNode(t)
 	must(t, n.Group(0).Discard())

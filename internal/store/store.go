@@ -170,6 +170,7 @@ const (
 	recordSpace   = 'r' // group, slot  -> paxos.Record
 	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
 	tallySpace    = 't' //              -> sum of every commit's token
+	ownSpace      = 'u' //              -> the last commit that release 0.1.0 did not make
 )
 
 const groupKeyLen = 1 + 4
@@ -179,6 +180,7 @@ var (
 	ancestryKey  = []byte{ancestrySpace}
 	inventoryKey = []byte{flushedSpace}
 	markedKey    = []byte{markedSpace}
+	ownCommitKey = []byte{ownSpace}
 	partingsKey  = []byte{partingsSpace}
 	positionKey  = []byte{positionSpace}
 	tallyKey     = []byte{tallySpace}
