@@ -131,6 +131,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Two losses within seconds could invert their ballots](bug-losses-ran-ahead-of-the-clock.md)
 - [`accept-loss` took a late page for a recent copy](bug-accepted-loss-believed-a-late-page.md)
 - [`accept-loss` overlooked a removed node that still ran](bug-accepted-loss-overlooked-a-removed-node.md)
+- [A prompt second `accept-loss` left the loss held](bug-a-prompt-second-word-left-a-loss-held.md)
 - [A removal could take the last spare copy of a decision with it](bug-a-removal-took-the-last-copy.md)
 - [A removal did not wait for a member that had rebooted](bug-a-removal-overlooked-a-rebooted-member.md)
 - [A removal ended before a member had heard that the heir votes](bug-a-removal-believed-an-old-page.md)
@@ -281,6 +282,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [Clients believed a node whose certificate was revoked](bug-clients-believed-a-revoked-node.md)
 - [A replica could give a withdrawn decision after `settle`](bug-withdrawn-decision-after-settle.md)
 - [A machine that was stood in for gives a withdrawn decision](bug-stood-in-machine-gives-a-withdrawn-decision.md)
+- [An empty disk vouched for a machine that was stood in for](bug-an-empty-disk-vouched-for-a-stood-in-machine.md)
 - [`settle` overlooked a member that held the slot by an older map](bug-settle-overlooked-a-former-holder.md)
 - [Going back to an earlier rollback counter marked sound disks as behind](bug-a-counter-directory-used-again.md)
 - [A counter that had been out of sight marked sound disks as behind](bug-a-counter-out-of-sight.md)

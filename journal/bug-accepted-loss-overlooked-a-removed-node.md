@@ -18,5 +18,10 @@
 
 **Cost.** A removed node that is left running keeps a link to each member, or with TLS is refused by each four times a second. It holds a loss up until it has been copied or stopped.
 
-**What no protocol can mend.** A removed node that is stopped or cut off looks like one that is gone for good, which is why most are removed. The loss does without it, on the operator's word and by name.
-One that runs 0.1.0 does not dial, and counts as stopped.
+## What remains
+
+- A removed node that is stopped or cut off looks like one that is gone for good, which is why most are removed. No protocol can mend that, short of a loss that never ends.
+  The loss does without it, on the operator's word and by name: `TestKnownIssueALossDoesWithoutARemovedNodeThatIsStopped`.
+- One that runs 0.1.0 does not dial, and so counts as stopped: `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`. A tester of the fix found that the command promised otherwise.
+  The members would have to dial it, but the disks that knew its address may be the lost ones, and the map keeps only its name. A map that kept addresses would be a new format, and was not built.
+  Nor would a link be enough: if an old cluster file has led to one, that release does not answer for a seat that it has left, and the loss waits until it is stopped.

@@ -90,7 +90,8 @@ func overrule(cmd *cobra.Command, nodes *endpoints, verb string, others []string
 		others = status.OutOfReach
 		cmd.PrintErrln(describeLoss(others))
 		if len(status.Removed) > 0 {
-			cmd.PrintErrf("It will do WITHOUT these removed nodes, unless they are running: %s. If you still have their disks, start them first.\n", strings.Join(status.Removed, ", "))
+			cmd.PrintErrf("It will do WITHOUT these removed nodes, unless they are running and in reach: %s. One that runs 0.1.0 is never copied.\n"+
+				"If you still have their disks, start them first, on this release and with a cluster file that still names them.\n", strings.Join(status.Removed, ", "))
 		}
 		if status.AwaitsMap {
 			cmd.PrintErrln("No node has sent it the map, so it will believe its cluster file. That must be as 'verdict node map' printed it, but for addresses.")

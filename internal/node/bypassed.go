@@ -46,8 +46,9 @@ type lossCopy struct {
 	after       replica.Cursor
 	// asked is when the present page was last asked for, or zero. It may answer the first pull, and so is as old as that.
 	asked, firstAsked time.Time
-	latest            bool     // no later map had been decided when the word was last given
-	shutOut           []string // removed nodes that have been refused a link since then, or just before
+	latest            bool      // no later map had been decided when the word was last given
+	shutOut           []string  // removed nodes that have been refused a link since then, or just before the first word
+	repeated          time.Time // when the word was last given, or zero if that was the first
 }
 
 // marks reports whether a page answers any of the loss's pulls.
@@ -58,6 +59,8 @@ func (w *lossCopy) marks(m *replica.Message) bool { return m.Pull.Boot-w.boot <=
 func (g *group) acceptLoss(named, formers paxos.Seats, unmapped, silent []uint32, latest bool) {
 	if g.word == nil {
 		g.word = &lossCopy{copied: map[uint32]time.Time{}, boot: rand.Uint64()}
+	} else {
+		g.word.repeated = time.Now()
 	}
 	g.word.unmapped, g.word.latest, g.word.shutOut = slices.Clone(unmapped), latest, nil
 	g.word.owed = slices.DeleteFunc(g.uncopied(), func(id uint32) bool { return !g.node.up(id) || slices.Contains(silent, id) })
@@ -88,10 +91,10 @@ func (n *Node) isUnmapped(id uint32) bool {
 	return !member && (n.cfg.Guard == nil || !n.hasLeft(id))
 }
 
-// shutOut names the removed nodes that still run, as their attempts to connect with TLS show.
-func (n *Node) shutOut(now time.Time) (names []string) {
+// shutOut names the removed nodes that still run, as their attempts to connect with TLS show. Only an attempt after since counts.
+func (n *Node) shutOut(since, now time.Time) (names []string) {
 	for name, at := range n.farewells.Range {
-		if now.Sub(at.(time.Time)) < unreachableAfter {
+		if at := at.(time.Time); at.After(since) && now.Sub(at) < unreachableAfter {
 			names = append(names, name.(string))
 		}
 	}
@@ -128,12 +131,13 @@ func (g *group) holdLoss(now time.Time) {
 		w.unmapped = append(slices.DeleteFunc(w.unmapped, gone), g.node.unmapped()...)
 		slices.Sort(w.unmapped)
 		w.unmapped = slices.Compact(w.unmapped)
-		w.shutOut = slices.Compact(slices.Sorted(slices.Values(append(w.shutOut, g.node.shutOut(now)...))))
+		w.shutOut = slices.Compact(slices.Sorted(slices.Values(append(w.shutOut, g.node.shutOut(w.repeated, now)...))))
+		mayRun := g.node.shutOut(time.Time{}, now) // if it was stopped just before the word was repeated, time will show
 		sources := slices.DeleteFunc(g.uncopied(), gone)
 		if !slices.Contains(sources, w.source) {
 			w.source, w.after, w.asked = append(sources, 0)[0], "", time.Time{}
 		}
-		if w.source != 0 || len(w.shutOut)+len(g.otherMajority())+len(g.successorsAway())+len(g.unasked()) > 0 || g.tooEarly(now) {
+		if w.source != 0 || len(w.shutOut)+len(mayRun)+len(g.otherMajority())+len(g.successorsAway())+len(g.unasked()) > 0 || g.tooEarly(now) {
 			heirs[own] = math.MaxUint32
 		}
 	}

@@ -268,3 +268,33 @@ func TestASlotIsNotSettledOnTheWordOfADiskThatDoesNotVote(t *testing.T) {
 	c.start(2)
 	c.eventually(c.keepSecond)
 }
+
+// n0's machine starts again, and meets only a disk of n1 that knows nothing of the stand-in.
+func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testing.T) {
+	for _, disk := range []string{"empty", "fenced"} {
+		t.Run(disk, func(t *testing.T) {
+			c := startCluster(t, 3, 2)
+			c.decide(1, "early/", 20)
+			c.stop(1)
+			earlier := c.members[1]
+			c.members[1] = &member{counterDir: t.TempDir()}
+			c.wipe(1)
+			c.start(1)
+			c.ready(1)
+			c.decideTwice(1, func() { c.stop(0) })
+			machine := c.members[0]
+			c.settleWithAStandIn()
+			c.stop(c.all()...)
+			c.members[0], c.members[1] = machine, earlier
+			if disk == "empty" {
+				c.wipe(1)
+			}
+			c.start(0, 1)
+			for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+				if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
+					t.Fatalf("the slot is settled, and n0 gives the withdrawn decision: %+v", got)
+				}
+			}
+		})
+	}
+}

@@ -33,8 +33,9 @@ type group struct {
 	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
 	epoch    replica.Epoch
 	newEpoch bool
-	// met is the seats whose epochs the replica has seen since it started, its own included.
-	met paxos.Seats
+	// met is the seats whose holders have shown the replica their epochs since it started, and metVoters those that did so
+	// as voters. Both include its own.
+	met, metVoters paxos.Seats
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -46,8 +47,9 @@ type group struct {
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
+	own := paxos.Seats(0).With(r.Header().Seat)
 	return &group{
-		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, met: paxos.Seats(0).With(r.Header().Seat),
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, met: own, metVoters: own,
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
 	}
 }
@@ -183,7 +185,7 @@ func (g *group) take(out *OutputBatch, req *replicaRequest, from Asker) {
 
 func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
 	switch {
-	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.metMajority() && g.replica.Knows(req.Slot):
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.mayTell(req.Slot) && g.replica.Knows(req.Slot):
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
@@ -202,25 +204,50 @@ func (rs *Replicas) askIfDecided(out *OutputBatch, group uint32, req *replicaReq
 		return false
 	}
 	defer g.leave(out)
-	known := g.metMajority() && g.replica.Knows(req.Slot)
+	known := g.mayTell(req.Slot) && g.replica.Knows(req.Slot)
 	if known {
 		g.ask(req, from)
 	}
 	return known
 }
 
-// metMajority reports whether the replica may tell the decisions that it knows. While it was stopped, another disk may
-// have taken its seat, and an operator have withdrawn one of them. That disk's claim is then on a majority of the other
-// seats (RecordReader.Settle), so any majority's epochs include it, and end this replica's vote.
-func (g *group) metMajority() bool { return g.met.Len() >= paxos.Majority(g.epoch.Size()) }
+// mayTell reports whether the replica may tell a slot's decision, if it knows that. While it was stopped, another disk may
+// have taken its seat, and an operator have withdrawn the decision. That disk's claim is then on a majority of the other
+// seats (RecordReader.Settle), so the epochs of any majority of voters include it, and end this replica's vote. A disk that is
+// empty or behind may have forgotten the claim. A catch-up that has ended has seen such a majority, or had an operator's word.
+//
+// For a map's slot any holders will do: a loss must find the next map, though only this disk is left to have it.
+func (g *group) mayTell(slot string) bool {
+	majority := paxos.Majority(g.epoch.Size())
+	return g.metVoters.Len() >= majority || !g.replica.CatchingUp() || isMapSlot(slot) && g.met.Len() >= majority
+}
 
 // deliver hands a message to the replica, whose records must be in memory.
 func (g *group) deliver(m *replica.Message) {
 	g.replica.Receive(m)
-	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
-	if !g.met.Has(m.Seat) && int(m.Seat) < g.epoch.Size() && g.replica.Header().Epoch[m.Seat].Holder == m.From {
-		g.met = g.met.With(m.Seat)
+	if g.metVoters.Has(m.Seat) || int(m.Seat) >= g.epoch.Size() {
+		return
 	}
+	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
+	present := g.replica.Header().Epoch[m.Seat]
+	if present.Holder != m.From {
+		return
+	}
+	g.met = g.met.With(m.Seat)
+	if sentByVoter(m) && m.Epoch[m.Seat] == present {
+		g.metVoters = g.metVoters.With(m.Seat)
+	}
+}
+
+// sentByVoter reports whether a message shows that its sender took itself for a voter.
+func sentByVoter(m *replica.Message) bool {
+	switch m.Kind {
+	case replica.Page:
+		return m.Page.Joined && m.Page.Standing == replica.Current
+	case replica.Prepare, replica.Accept, replica.Promise, replica.Accepted:
+		return true
+	}
+	return false
 }
 
 // canRunRound reports whether this replica's links and disk would let a round finish. A slow disk does not delay a

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -119,6 +120,21 @@ func TestWithTLSALossWaitsForTheOperatorIfARemovedNodeStillRuns(t *testing.T) {
 	c.start(2)
 	c.acceptLossUntilReady(2, 3, 4, 5)
 	c.challenge(2, "late", 20)
+}
+
+func TestWithTLSALossGoesOnIfTheWordIsRepeatedJustAfterTheRemovedNodeIsStopped(t *testing.T) {
+	c := removeWhileAMemberIsDown(t, t.TempDir())
+	c.start(c.all()...)
+	c.hasMap(2, c.all()...)
+	c.acceptLossAt([]int{2, 3, 4, 5}, 2, 1)
+	c.refuses(2, read("late0"), "waits for n0, which has been removed")
+	c.acceptLossAt([]int{2, 3, 4, 5}, 2, 1) // while it still runs
+	c.keepsRefusing(2, "late0")
+
+	c.stop(0)
+	time.Sleep(time.Second) // its last attempts to connect have ended, and are still recent
+	c.acceptLossAt([]int{2, 3, 4, 5}, 2, 1)
+	c.ready(2, 3, 4, 5)
 }
 
 // A new holder does not copy the old one before its claim, and so never hears of a loss that is accepted there.

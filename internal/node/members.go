@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -26,7 +27,11 @@ const settlePoll = 200 * time.Millisecond
 
 // mapSlot names the slot that decides a version. No client can name it, as it
 // starts with a control character.
-func mapSlot(version uint32) string { return fmt.Sprint("\x00map/", version) }
+func mapSlot(version uint32) string { return fmt.Sprint(mapSlotPrefix, version) }
+
+const mapSlotPrefix = "\x00map/"
+
+func isMapSlot(slot string) bool { return strings.HasPrefix(slot, mapSlotPrefix) }
 
 // Progress is how far a change of members has come.
 type Progress struct {
