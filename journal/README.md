@@ -189,6 +189,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [A disk that was emptied during a downgrade is behind again](bug-emptied-during-a-downgrade.md)
 - [Empty disks founded a cluster that had run](bug-empty-disks-founded-again.md)
 - [Replaced disks passed for current when they came back](bug-replaced-disks-came-back.md)
+- [A lasting counter that could not be written gave only a warning](bug-unwritable-counter-only-warned.md)
 - [A start on an empty directory erased the lasting counter](bug-empty-start-erased-the-lasting-counter.md)
 - [What no node can tell](what-no-node-can-tell.md)
 - [A stranger took a node to 3 GiB](bug-stranger-takes-memory.md)

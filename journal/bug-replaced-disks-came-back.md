@@ -18,5 +18,4 @@ So a store records the values that it was judged by, in the same commit as the f
 
 **Cost.** The first commit that lets a new or behind store vote waits for two syncs of each counter, so a machine's own disk that hangs then stops that node.
 One more key in the store, which 0.1.0 ignores. [A disk that was emptied during a downgrade](bug-emptied-during-a-downgrade.md) is now always behind once, whatever its count.
-A counter that cannot be written still gives only a warning, and then shows nothing against the disk that it names: `TestKnownIssueAReplacedDiskPassesWhereNoLastingCounterCanBeWritten`.
-To refuse to start would stop, at its upgrade, every node that ran 0.1.0 with nowhere else to write.
+[A counter that cannot be written](bug-unwritable-counter-only-warned.md) has an entry of its own.

@@ -62,8 +62,7 @@ func TestKnownIssueAReplacedDiskPassesWhereNoLastingCounterCanBeWritten(t *testi
 	n.opts.StateDirs = []string{file + "/impossible"}
 	n.open().join(0)
 	old := n.backup()
-	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
-	n.join(0)
+	n.boot(t, vfs.NewCrashableMem()).join(0) // after a reboot nothing tells this from a first start
 	n.decide(0, 10)
 
 	var broken error

@@ -59,6 +59,8 @@ type lastingCounter struct {
 	own   counterValue
 	log   *slog.Logger
 	voted bool // guarded by store.writing
+	// wanted is set if there are places for a counter, even if none is fit.
+	wanted bool
 
 	flushes          atomic.Uint64
 	moved, stop, end chan struct{} // stop is nil unless follow runs
@@ -70,7 +72,7 @@ func readLastingCounter(opts Options) (*lastingCounter, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &lastingCounter{found: map[string]*counterValue{}, own: counterValue{format: FormatVersion, dataDir: hashOf(dataDir)}, log: opts.Logger}
+	c := &lastingCounter{found: map[string]*counterValue{}, own: counterValue{format: FormatVersion, dataDir: hashOf(dataDir)}, log: opts.Logger, wanted: len(opts.StateDirs) > 0}
 	for _, dir := range opts.StateDirs {
 		if checkApart(dataDir, dir) != nil {
 			continue
@@ -86,7 +88,7 @@ func readLastingCounter(opts Options) (*lastingCounter, error) {
 		}
 		c.paths, c.found[path] = append(c.paths, path), decodeCounter(b)
 	}
-	if len(opts.StateDirs) > 0 && len(c.paths) == 0 {
+	if c.wanted && len(c.paths) == 0 {
 		c.warn(fmt.Errorf("%v is inside the data directory, or open to other users", opts.StateDirs))
 	}
 	return c, nil
@@ -162,6 +164,23 @@ func (c *lastingCounter) open(s *Store) {
 	c.begin(s.position.stamp)
 }
 
+// checkRecordable refuses a store that is behind, if no counter could name it once it votes. The disk that it replaces
+// would pass for current after a reboot. Any other store may run without a counter.
+func (c *lastingCounter) checkRecordable(s *Store) error {
+	if c.voted || s.doubts.behindAt == 0 || c.stop != nil || !c.wanted {
+		return nil
+	}
+	for _, path := range c.paths {
+		if !c.found[path].isVoter() {
+			continue // begin has failed to write it
+		}
+		if file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil {
+			return file.Close()
+		}
+	}
+	return errors.New("it replaces an earlier disk, and this node cannot note that outside the data directory; set XDG_STATE_HOME to a writable directory that lasts")
+}
+
 func mayVote(h replica.Header, evidence replica.Standing) bool {
 	return h.Joined && max(h.Standing, evidence) != replica.Behind
 }
@@ -178,7 +197,7 @@ func (c *lastingCounter) noteHeader(h replica.Header) {
 }
 
 // begin makes a commit durable in the counter, which then follows the store until close.
-// A node runs on without one, since nothing is ever trusted for its sake.
+// A node runs on without one, but see checkRecordable.
 func (c *lastingCounter) begin(at stamp) {
 	c.own.stamp = at
 	c.flushes.Store(at.flushes)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -243,4 +244,23 @@ func TestTheLastingCounterFollowsAVoterThatHasGivenUpItsSeats(t *testing.T) {
 	}
 	old := n.backup()
 	n.work().boot(t, old).expectEvidence(1, replica.Behind)
+}
+
+// It would come to vote unrecorded, and after a reboot the disk that it replaces would pass for current.
+func TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{file + "/impossible"}
+	n.open().join(0)
+	old := n.crash().open().backup()
+	n.swap(vfs.NewCrashableMem())
+	for range 2 {
+		if err := n.tryOpen(); err == nil || !strings.Contains(err.Error(), "XDG_STATE_HOME") {
+			t.Fatalf("it opens with %v", err)
+		}
+	}
+	must(t, os.Remove(file))
+	n.open().join(0)
+	n.boot(t, old).expectEvidence(0, replica.Behind)
 }

@@ -86,6 +86,9 @@ func Open(opts Options) (*Store, error) {
 	dir.lasting.open(s)
 	s.deletes.release()
 	s.fuse.waitForRoom(s.closing)
+	if err := dir.lasting.checkRecordable(s); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", opts.Dir, err), s.Close())
+	}
 	return s, nil
 }
 

@@ -1,0 +1,16 @@
+# A lasting counter that could not be written gave only a warning
+
+**Found by** the author of [the fix for replaced disks](bug-replaced-disks-came-back.md), by reading.
+
+**How it showed.** Such a node voted on a new disk. After a reboot, the old one passed for sound.
+
+**Cause.** Nothing had recorded the new voter.
+
+**Fix.** A store that is behind does not open unless a counter can be written. **Test.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`.
+
+**Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set.
+
+## What remains
+
+A node that has never had a counter, and gets its empty disk at a reboot, opens like a new one: `TestKnownIssueAReplacedDiskPassesWhereNoLastingCounterCanBeWritten`.
+To refuse that too would refuse every first start on such a machine, and was not done. A counter that fails between the start and the first vote still only warns.
