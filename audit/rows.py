@@ -90,7 +90,7 @@ ROWS = {
     64: "TestAnUpdateWaitsWhileItsPod, TestByDefaultRestoringEveryClaim, (Kubernetes itself: the pods are processes)",
     65: "TestTheReleaseIsWholeStatic, TestThePackageHoldsAUnit, TestTheShippedProxies, TestHAProxyServesTheSound, Known:NginxKeepsAConnection, TestAWaitThatIsStillUndecided, TestHAProxyDoesNotGiveUp, Known:WaitsCanTakeEveryStream, Known:AnNginxThatIsShort, Known:WaitsThatBeginTogether, Known:AnHAProxyThatIsShort, Known:NginxPrefersTheNodes, same-bytes, (systemd itself)",
     66: "winner, TestAWinnerWhoseReplyIsLost",
-    67: "packages:majority up, packages-nginx:majority up, packages-haproxy:majority up, TestAFrozenOrKilledNodeCosts, TestAClientBehindABalancerLeaves, TestRequestsThatABalancerGives, TestAProbeThatABalancerGives, TestAnEndpointThatHasBecome, TestAFrozenNodeIsHedged, TestAClientEarnsItsRetries, Known:ANewUnpinnedClient, Known:TheHedgesOfALargeBatch",
+    67: "packages:majority up, packages-nginx:majority up, packages-haproxy:majority up, TestAFrozenOrKilledNodeCosts, TestAClientBehindABalancerLeaves, TestRequestsThatABalancerGives, TestAProbeThatABalancerGives, TestAnEndpointThatHasBecome, TestAFrozenNodeIsHedged, TestAClientEarnsItsRetries, Known:ANewUnpinnedClient, Known:TheHedgesOfALargeBatch, Known:AFrozenNodeIsHedgedLate",
     68: "TestTheGoClientSaysWhatBecame, TestAMinorityGivesNoAnswer, TestARefusalIsRetried, TestAProposalThatNginxSendsAgain, TestAProxysOwnRejection",
     69: "TestNoAnswerComesFromAnotherCluster, TestOnlyAWholeReply, TestANodeThatTheAuthorityDidNot, TestProcessesWithOneStale, TestSilenceDoesNotLeave, TestALeftOverClusterIsNotChosen, Known:AnUnpinnedClient",
     70: "TestAwkwardNames, TestAnNginxThatCleansPaths",

@@ -11,6 +11,13 @@ The longest of those calls now takes 0.5 s, and with two frozen 1.5 s.
 
 At first that bound always held. Another tester had forty clients fill one link, and the hedges halved what got through. So slow answers lift the bound for 3 s, and 30 calls a second get through, of 31 before.
 
-**Tests.** `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, which since then waits promise 4's five seconds after the slow answer, and `TestCallsThatAreAllSlowAreNotHedged`.
+**Tests.** `TestAFrozenNodeIsHedgedInTimeAfterEarlierTrouble`, `TestCallsThatAreAllSlowAreNotHedged`.
 
 **Cost.** A client that calls a slow cluster less often than every 3 s hedges each call. A spent budget allows one more hedge a second.
+
+Behind nginx on one busy core, the first form fell into [a storm](bug-waits-made-a-storm-of-handshakes.md#what-remains) in 10 runs of 17, and the older packages in none of 13. Later, on busier cores, the present form and the older packages both did.
+
+## What remains
+
+A client whose answers were slow just now still hedges late, as it did before. With flushes of 200 ms and two nodes frozen, 11 of 240 calls took up to 3.4 s.
+`TestKnownIssueAFrozenNodeIsHedgedLateJustAfterASlowAnswer`

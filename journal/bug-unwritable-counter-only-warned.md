@@ -6,7 +6,9 @@
 
 **Cause.** Nothing had recorded the new voter.
 
-**Fix.** A store that is behind does not open unless a counter can be written. **Test.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`.
+**Fix.** A store that is behind does not open unless a counter can be written. At first the refusal came after the rollback counter had moved, and a tester showed that the real disk was then refused too.
+
+**Tests.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`, `TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent`.
 
 **Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set.
 

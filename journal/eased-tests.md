@@ -60,6 +60,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | The same commit's test of a machine that was stood in for | The withdrawn decision. | **Weaker:** it asked for 3 s in place of 10. That is undone. |
 | The simulator's `empty-all`, `3274318` | Nothing. | **Weaker:** a new fault took its place in half of its seeds. That now follows it. |
 | `TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster` and the helpers near it, `2239cba` | The loss, and ten seconds between two losses. | Stricter. |
+| `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, `2b7107f` | Nothing. | **Weaker:** [its fix was partly undone](bug-hedge-came-too-late.md), and it was made to wait 5 s after the slow answer. Its old form is back, as an expected failure. |
 
 The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
 the earlier `1a9fcf9`, and fails without that. None of them showed that an old holder waits for its own heir that is down, and `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown` now does.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -164,21 +165,28 @@ func (c *lastingCounter) open(s *Store) {
 	c.begin(s.position.stamp)
 }
 
-// checkRecordable refuses a store that is behind, if no counter could name it once it votes. The disk that it replaces
-// would pass for current after a reboot. Any other store may run without a counter.
-func (c *lastingCounter) checkRecordable(s *Store) error {
-	if c.voted || s.doubts.behindAt == 0 || c.stop != nil || !c.wanted {
+// checkRecordable is for a store that is behind, and refuses it if no counter could name it once it votes. The disk that
+// it replaces would pass for current after a reboot. It changes no counter's value.
+func (c *lastingCounter) checkRecordable() error {
+	if !c.wanted || slices.ContainsFunc(c.paths, c.canWrite) {
 		return nil
 	}
-	for _, path := range c.paths {
-		if !c.found[path].isVoter() {
-			continue // begin has failed to write it
-		}
-		if file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); err == nil {
-			return file.Close()
-		}
+	return errors.New("it is behind, and this node cannot note outside the data directory that it replaces an earlier disk; " +
+		"check --data, and set XDG_STATE_HOME to a writable directory that lasts")
+}
+
+func (c *lastingCounter) canWrite(path string) bool {
+	if makeDir(vfs.Default, filepath.Dir(path)) != nil {
+		return false
 	}
-	return errors.New("it replaces an earlier disk, and this node cannot note that outside the data directory; set XDG_STATE_HOME to a writable directory that lasts")
+	file, err := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false
+	}
+	if c.found[path] == nil {
+		_, err = file.WriteAt([]byte{0}, 0) // which takes its room on the disk, and is no counter
+	}
+	return errors.Join(err, file.Close()) == nil
 }
 
 func mayVote(h replica.Header, evidence replica.Standing) bool {

@@ -264,3 +264,18 @@ func TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten(t *
 	n.open().join(0)
 	n.boot(t, old).expectEvidence(0, replica.Behind)
 }
+
+func TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{file + "/impossible"}
+	n.open().join(0)
+	n.stop()
+	real := n.disk
+	n.Store = nil
+	if n.swap(vfs.NewCrashableMem()).tryOpen() == nil {
+		t.Fatal("it opens without its volume")
+	}
+	n.swap(real).open().expectEvidence(0, replica.Current)
+}

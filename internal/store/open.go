@@ -86,9 +86,6 @@ func Open(opts Options) (*Store, error) {
 	dir.lasting.open(s)
 	s.deletes.release()
 	s.fuse.waitForRoom(s.closing)
-	if err := dir.lasting.checkRecordable(s); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the store in %s: %w", opts.Dir, err), s.Close())
-	}
 	return s, nil
 }
 
@@ -122,6 +119,9 @@ func start(dir *directory, counter *rollbackCounter) (*Store, error) {
 	}
 	if err == nil && finding.standing != replica.Behind {
 		finding, err = s.checkOriginal(finding)
+	}
+	if err == nil && finding.standing == replica.Behind {
+		err = dir.lasting.checkRecordable() // before the rollback counter moves away from the real disk
 	}
 	if err == nil {
 		err = s.flushFoundFiles(!found.live)

@@ -93,19 +93,46 @@ func TestAClientLeavesTheDeadConnectionOfItsOnlyEndpoint(t *testing.T) {
 	})
 }
 
+// hedgeAfter plays a story, and then has a call meet a frozen node. It returns how soon another node is asked.
+func (c *cluster) hedgeAfter(t *testing.T, name string, before func(*front, *driver)) time.Duration {
+	f := c.startFront(t)
+	d := c.driver(t, name, f.environment...)
+	d.read(name).is(t, "Undecided")
+	before(f, d)
+	var frozen atomic.Pointer[time.Time]
+	var hedgedAfter atomic.Int64
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		if now := time.Now(); strings.HasSuffix(r.URL.Path, "/frozen") {
+			if frozen.CompareAndSwap(nil, &now) {
+				<-r.Context().Done()
+				return true
+			}
+			hedgedAfter.CompareAndSwap(0, int64(now.Sub(*frozen.Load())))
+		}
+		return answerAtOnce(node, w, r)
+	})
+	d.read("frozen").is(t, "value", "v")
+	return time.Duration(hedgedAfter.Load())
+}
+
+var answerAtOnce = answerWith(200, "application/octet-stream", "v")
+
+func answerSlowly(f *front, d *driver) {
+	f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
+		time.Sleep(1500 * time.Millisecond)
+		return answerAtOnce(node, w, r)
+	})
+	d.read("slow")
+}
+
 // Each story leaves the client with no cause to hedge soon, by the rules that spare a cluster in trouble.
-func TestAFrozenNodeIsHedgedInTimeWhateverCameBefore(t *testing.T) {
+func TestAFrozenNodeIsHedgedInTimeAfterEarlierTrouble(t *testing.T) {
 	c := startCluster(t, local.Config{Nodes: 3})
-	answer := answerWith(200, "application/octet-stream", "v")
 	for story, before := range map[string]func(*front, *driver){
 		"slow answers": func(f *front, d *driver) {
-			f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-				time.Sleep(1500 * time.Millisecond)
-				return answer(node, w, r)
-			})
-			d.read("slow")
-			time.Sleep(history.Settling)
-			f.meddle(answer)
+			answerSlowly(f, d)
+			time.Sleep(5 * time.Second)
+			f.meddle(answerAtOnce)
 			d.read("after")
 		},
 		"an outage": func(f *front, d *driver) {
@@ -115,30 +142,13 @@ func TestAFrozenNodeIsHedgedInTimeWhateverCameBefore(t *testing.T) {
 				calling.Go(func() { d.begin("read", time.Second, "lost").result() })
 			}
 			calling.Wait()
-			f.meddle(answer)
+			f.meddle(answerAtOnce)
 			d.read("after")
 		},
 	} {
 		t.Run(story, func(t *testing.T) {
 			forEach(t, packages, func(t *testing.T, name string) {
-				f := c.startFront(t)
-				d := c.driver(t, name, f.environment...)
-				d.read(name).is(t, "Undecided")
-				before(f, d)
-				var frozen atomic.Pointer[time.Time]
-				var hedgedAfter atomic.Int64
-				f.meddle(func(node int, w http.ResponseWriter, r *http.Request) bool {
-					if now := time.Now(); strings.HasSuffix(r.URL.Path, "/frozen") {
-						if frozen.CompareAndSwap(nil, &now) {
-							<-r.Context().Done()
-							return true
-						}
-						hedgedAfter.CompareAndSwap(0, int64(now.Sub(*frozen.Load())))
-					}
-					return answer(node, w, r)
-				})
-				d.read("frozen").is(t, "value", "v")
-				if after := time.Duration(hedgedAfter.Load()); after > history.Patience {
+				if after := c.hedgeAfter(t, name, before); after > history.Patience {
 					t.Errorf("another node was asked after %v", after)
 				}
 			})
