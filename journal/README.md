@@ -287,6 +287,7 @@ One short entry for each: how it showed, its cause, the fix, its test, and what 
 - [`settle` overlooked a member that held the slot by an older map](bug-settle-overlooked-a-former-holder.md)
 - [Going back to an earlier rollback counter marked sound disks as behind](bug-a-counter-directory-used-again.md)
 - [A counter that had been out of sight marked sound disks as behind](bug-a-counter-out-of-sight.md)
+- [An old disk that had run 0.1.0 passed at its upgrade](bug-old-disk-passed-after-a-downgrade.md)
 - [Two sets of records could be made to have one digest](bug-colliding-digests.md)
 - [Flags were added to a page with no new protocol number (no bug)](bug-page-flags-without-a-protocol-number.md)
 - [A disk that hung while idle counted as a voter](bug-idle-disk-counted.md)

@@ -22,6 +22,6 @@
 
 - A removed node that is stopped or cut off looks like one that is gone for good, which is why most are removed. No protocol can mend that, short of a loss that never ends.
   The loss does without it, on the operator's word and by name: `TestKnownIssueALossDoesWithoutARemovedNodeThatIsStopped`.
-- One that runs 0.1.0 does not dial, and so counts as stopped: `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`. A tester of the fix found that the command promised otherwise.
+- One that runs 0.1.0 dials only now and then, and otherwise counts as stopped: `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`. A tester of the fix found that the command promised otherwise.
   The members would have to dial it, but the disks that knew its address may be the lost ones, and the map keeps only its name. A map that kept addresses would be a new format, and was not built.
   Nor would a link be enough: if an old cluster file has led to one, that release does not answer for a seat that it has left, and the loss waits until it is stopped.

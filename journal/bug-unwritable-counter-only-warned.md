@@ -7,8 +7,9 @@
 **Cause.** Nothing had recorded the new voter.
 
 **Fix.** A store that is behind does not open unless a counter can be written. At first the refusal came after the rollback counter had moved, and a tester showed that the real disk was then refused too.
+Next it came before the doubt was stored, and the same tester had a reboot erase that: a rival won 20 of 20 slots. It now comes between the two.
 
-**Tests.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`, `TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent`.
+**Tests.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`, `TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent`, `TestADiskThatWasRefusedForWantOfALastingCounterIsStillBehindAfterAReboot`.
 
 **Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set.
 

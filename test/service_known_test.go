@@ -132,7 +132,14 @@ func TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease(t *testin
 			if string(a.Value) == "rival" {
 				broken = errors.New("a rival has won a slot whose decision a removed node has that still runs")
 			}
-			known.Issue(t, broken)
+			if broken == nil {
+				t.Error("the loss has kept the decision: if this is mended, make it an ordinary test")
+			}
+			known.Race(t, broken)
+			return
+		}
+		if strings.Contains(fmt.Sprint(a.Err), "waits to copy node #1 ") { // n0 has dialled after all, and the loss rightly waits
+			known.Race(t, nil)
 			return
 		}
 		if time.Now().After(end) {

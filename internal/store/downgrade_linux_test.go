@@ -9,6 +9,11 @@ import (
 // downgradeAndUpgrade runs a node as release 0.1.0 would, with a new rollback counter, and leaves it stopped.
 // If old, its disk is first put back by one commit. It ends with more commits than its first counters name.
 func downgradeAndUpgrade(t *testing.T, old bool) (n *node, firstCounter string) {
+	n, firstCounter = downgrade(t, old)
+	return n.crash(), firstCounter
+}
+
+func downgrade(t *testing.T, old bool) (n *node, firstCounter string) {
 	n = lastingNode(t)
 	disk, restore := n.backup(), n.RecallAncestry()
 	if old {
@@ -22,7 +27,7 @@ func downgradeAndUpgrade(t *testing.T, old bool) (n *node, firstCounter string) 
 	n.boot(t, disk).work().join(0)
 	must(t, restore(n.Store))
 	n.opts.StateDirs = dirs
-	return n.crash(), firstCounter
+	return n, firstCounter
 }
 
 func TestALastingCounterFromBeforeADowngradeThatIsOutOfSightAtTheUpgradeExposesOnlyAnOldCopy(t *testing.T) {
@@ -43,5 +48,14 @@ func TestARollbackCounterFromBeforeADowngradeExposesOnlyAnOldCopy(t *testing.T) 
 			n.opts.CounterDir = first
 			n.open().expectEvidence(0, want)
 		}
+	}
+}
+
+// The old copy has made more flushes on 0.1.0 than the counter names, so their counts do not show it.
+func TestALastingCounterFromBeforeADowngradeExposesOnlyAnOldCopy(t *testing.T) {
+	for old, want := range map[bool]replica.Standing{false: replica.Current, true: replica.Behind} {
+		n, _ := downgrade(t, old)
+		must(t, n.FlushTables()) // where Open looks first, and where 0.1.0 would have left those keys
+		n.crash().open().expectEvidence(0, want)
 	}
 }

@@ -82,7 +82,7 @@ func (s *Store) descendsFrom(commit stamp) bool {
 func (s *Store) inspect(counter *rollbackCounter) (finding, error) {
 	err := cmp.Or(s.use(s.replay), s.use(s.loadAncestry), s.use(s.loadAccounted), s.use(s.loadDowngrade), s.use(s.loadGroups))
 	f := judge(s.position, len(s.groups) == 0, s.descendsFrom, counter)
-	if sign := s.dir.lasting.signOfLoss(s.position, s.lastMarked, &s.ancestry, &s.accounted, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
+	if sign := s.dir.lasting.signOfLoss(s.position, &s.ancestry, &s.accounted, len(s.groups) == 0); sign != "" && f.standing != replica.Behind {
 		f = finding{replica.Behind, sign}
 	}
 	return f, err
@@ -141,13 +141,29 @@ func (s *Store) beginLineage(counter *rollbackCounter, f finding) error {
 	if err := s.recordSeal(sealNumber); err != nil { // again, without the seals that were removed
 		return err
 	}
+	s.doubts = p.doubts
+	if s.doubts.behindAt > 0 && !s.hasVoter() {
+		// The doubt is durable, and the rollback counter still names the real disk.
+		if err := s.dir.lasting.checkRecordable(); err != nil {
+			return err
+		}
+	}
 	if err := counter.begin(p.stamp); err != nil {
 		return err
 	}
 	p.judged = stamp{}
-	s.counter, s.doubts = counter, p.doubts
+	s.counter = counter
 	s.dir.log.Info("opened the store", "dir", s.dir.path, "evidence", f.standing.String(), "because", f.reason)
 	return nil
+}
+
+func (s *Store) hasVoter() bool {
+	for _, g := range s.groups {
+		if mayVote(g.Saved()) {
+			return true
+		}
+	}
+	return false
 }
 
 // position is rewritten by every commit.

@@ -96,14 +96,13 @@ func readLastingCounter(opts Options) (*lastingCounter, error) {
 }
 
 // signOfLoss says what shows that a store lacks commits, if anything does.
-func (c *lastingCounter) signOfLoss(p position, lastMarked uint64, past *ancestry, known *accounted, blank bool) string {
+func (c *lastingCounter) signOfLoss(p position, past *ancestry, known *accounted, blank bool) string {
 	for _, path := range c.paths {
 		found := c.found[path]
 		if found == nil {
 			continue
 		}
-		// Release 0.1.0 keeps neither this counter nor the ancestry, so the lineage before a downgrade counts as the same.
-		here, same := found.dataDir == c.own.dataDir, found.lineage == p.lineage || found.lineage == lastMarked
+		here, same := found.dataDir == c.own.dataDir, found.lineage == p.lineage
 		switch short := (here || same) && p.flushes < found.flushes; {
 		case blank && (short || !here):
 			return fmt.Sprintf("it is empty, and %s shows that this node has run before: check --data, and that its volume is mounted", path)

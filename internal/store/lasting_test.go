@@ -279,3 +279,18 @@ func TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent(t *
 	}
 	n.swap(real).open().expectEvidence(0, replica.Current)
 }
+
+func TestADiskThatWasRefusedForWantOfALastingCounterIsStillBehindAfterAReboot(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	must(t, os.WriteFile(file, nil, 0o600))
+	n := newNodeIn(t, t.TempDir())
+	n.opts.StateDirs = []string{file + "/impossible"}
+	n.open().join(0)
+	old := n.backup()
+	n.decide(0, 10)
+	if n.swap(old).tryOpen() == nil {
+		t.Fatal("an old disk opens")
+	}
+	must(t, os.Remove(file))
+	n.boot(t, n.disk).expectEvidence(0, replica.Behind)
+}

@@ -120,9 +120,6 @@ func start(dir *directory, counter *rollbackCounter) (*Store, error) {
 	if err == nil && finding.standing != replica.Behind {
 		finding, err = s.checkOriginal(finding)
 	}
-	if err == nil && finding.standing == replica.Behind {
-		err = dir.lasting.checkRecordable() // before the rollback counter moves away from the real disk
-	}
 	if err == nil {
 		err = s.flushFoundFiles(!found.live)
 	}

@@ -82,8 +82,6 @@ type Store struct {
 	doubts    doubts
 	ancestry  ancestry
 	accounted accounted
-	// lastMarked is the last lineage that Open found which was not one of release 0.1.0.
-	lastMarked uint64
 	// partings are the lineages of the ancestry whose rollback counter the next Open did not find. That counter may
 	// come back after more starts than the ancestry keeps.
 	partings ancestry

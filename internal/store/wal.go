@@ -339,8 +339,7 @@ func (s *Store) readLogs() (contents [2][]byte, err error) {
 	lineage, marked := s.position.lineage, false
 	err = s.get(markedKey, func(b []byte) error {
 		r := wire.NewReader(b)
-		s.lastMarked = r.Word()
-		marked = s.lastMarked == lineage
+		marked = r.Word() == lineage
 		return r.Finish()
 	})
 	if err != nil {
