@@ -74,7 +74,7 @@ ROWS = {
     48: "all-five-unmounted.all:five disks, TestFiveMachinesThatRebootWithout",
     49: "conflict, conflict-settled-under-faults, Known:ADecisionThatSurvivesOnly, Known:AMachineThatWasStoodInFor, TestAMachineThatWasStoodInFor, TestASlotIsNotSettled",
     50: "surge.all, TestFullLinks, Known:ASurgeInHTTP1, Known:AtTwiceCapacity, Known:CallsWaitLong, Known:SmallValuesOverload, Known:OneLargeValue",
-    51: "peak-replace, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestAnHeirThatCannotReachTheOldHolder, Known:AnAddWaitsForADeadNode, Known:ARemovalWaitsForAMember, Known:ARemovalWaitsForAnHeir, Known:ANewNodeOfTheFirstRelease",
+    51: "peak-replace, Known:ANewNodeIsLate, peak-shrink.all, reboot-during-add.all, reboot-during-replace.all, TestAnHeirThatCannotReachTheOldHolder, Known:AnAddWaitsForADeadNode, Known:ARemovalWaitsForAMember, Known:ARemovalWaitsForAnHeir, Known:ANewNodeOfTheFirstRelease",
     52: "interrupted-changes.all, TestARemovalThatCouldNeverEnd",
     53: "removed-node, Known:WithTLSARemovedNodePasses, (given up with TLS: it passes no request on)",
     54: "spare-records",

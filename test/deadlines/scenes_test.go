@@ -103,6 +103,8 @@ func TestKnownIssueSlowDisksCostAnswers(t *testing.T) {
 	scene(t, "slow-disks")
 }
 
+func TestKnownIssueANewNodeIsLateAsItStartsUnderThePeak(t *testing.T) { scene(t, "peak-replace") }
+
 func TestKnownIssueASurgeInHTTP1IsLate(t *testing.T) { deployedInHTTP1(t, "surge") }
 
 func TestKnownIssueTheBacklogOfALongFreezeInHTTP1IsLate(t *testing.T) {
