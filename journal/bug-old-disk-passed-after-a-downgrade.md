@@ -11,3 +11,4 @@
 **Test.** `TestALastingCounterFromBeforeADowngradeExposesOnlyAnOldCopy`.
 
 **Cost.** A disk that was restored during a downgrade, and caught up there, is always behind once more.
+So is a sound disk that went back to 0.1.0 from an unreleased build before `1c6bd2f`, as another tester showed, since those did not store that commit. Start such a disk on this release before you go back.

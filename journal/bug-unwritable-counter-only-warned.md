@@ -11,7 +11,7 @@ Next it came before the doubt was stored, and the same tester had a reboot erase
 
 **Tests.** `TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten`, `TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent`, `TestADiskThatWasRefusedForWantOfALastingCounterIsStillBehindAfterAReboot`.
 
-**Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set.
+**Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set. So does a node without a seat whose disk has ever been behind, as a further tester showed.
 
 ## What remains
 
