@@ -61,7 +61,7 @@ A reader who wrote none of these compared each with the test that it replaced. W
 | The simulator's `empty-all`, `3274318` | Nothing. | **Weaker:** a new fault took its place in half of its seeds. That now follows it. |
 | `TestKnownIssueALossOverlooksANodeThatHasLeftTheCluster` and the stories near it, `2239cba` | The loss, and ten seconds between two losses. | Stricter. |
 | `TestAFrozenNodeIsHedgedInTimeWhateverCameBefore`, `2b7107f` | Nothing. | **Weaker:** [its fix was partly undone](bug-hedge-came-too-late.md), and it was made to wait 5 s after the slow answer. Its old form is back, as an expected failure. |
-| `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`, `ab21b56` | That a removed node of 0.1.0 never dials. It did in about half of the runs, and the loss then rightly waited. | That wait now counts as a run in which the issue did not show. Any other outcome is judged as before. |
+| `TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease`, `ab21b56` | That a removed node of 0.1.0 never dials. It did in about half of the runs, and the loss then rightly waited. | That wait, at any member, now counts as a run in which the issue did not show. Any other outcome is judged as before. The test first lets the node fall quiet for 5 s, so that the issue shows more often. |
 
 The new tests of `1b6b1bd`, `fa68a43`, `4c1acbd` and `9b275bc` fail when those fixes are undone, but for one. `TestAnOldHolderThatAcceptsALossRetiresIfItsHeirHasClaimed` is about
 the earlier `1a9fcf9`, and fails without that. None of them showed that an old holder waits for its own heir that is down, and `TestALossAtAnOldHolderWaitsForItsHeirThatIsDown` now does.

@@ -118,7 +118,8 @@ func TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease(t *testin
 		}
 	}
 
-	current := o.run("map") // with an old file they would dial n0, and the loss would wait until that is stopped
+	time.Sleep(5 * time.Second) // n0 is then less likely to dial
+	current := o.run("map")     // with an old file they would dial n0, and the loss would wait until that is stopped
 	c.do("kill", 1, 2, 3, 5)
 	c.check(errors.Join(os.WriteFile(c.File, current, 0o644), os.WriteFile(file, current, 0o644)))
 	for _, i := range []int{1, 2, 3, 5} {
@@ -138,14 +139,14 @@ func TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease(t *testin
 			known.Race(t, broken)
 			return
 		}
-		if strings.Contains(fmt.Sprint(a.Err), "waits to copy node #1 ") { // n0 has dialled after all, and the loss rightly waits
-			known.Race(t, nil)
-			return
-		}
 		if time.Now().After(end) {
 			t.Fatal(a.Err)
 		}
 		for _, n := range c.Nodes[1:] {
+			if strings.Contains(fmt.Sprint(n.Ready(t.Context())), "waits to copy node #1 ") { // n0 has dialled it after all
+				known.Race(t, nil)
+				return
+			}
 			_ = operator{t, c.Cluster, []string{n.Addr}}.command("accept-loss", "--yes").Run() // it is repeated
 		}
 	}
