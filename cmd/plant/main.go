@@ -8,14 +8,17 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 
 	"github.com/verdict-project/verdict/internal/lab/plant"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 const usage = `Usage:
-  go run ./cmd/plant BUG [FLAGS]   plant a bug, run "verdict check FLAGS", and show the trace
-  go run ./cmd/plant table         do so for every bug, and print the table in docs/planted-bugs.md
+  go run ./cmd/plant BUG [FLAGS]         plant a bug, run "verdict check FLAGS", and show the trace
+  go run ./cmd/plant record              bring the table in docs/planted-bugs.md up to date
+  go run ./cmd/plant record BUG [RUNG]   record one bug again; RUNG saves the climb to it
 
 BUG is a .diff file of your own (see internal/lab/plant), or one of these:
 `
@@ -46,9 +49,9 @@ func run(ctx context.Context, args []string) error {
 	if err != nil {
 		return err
 	}
-	if args[0] == "table" {
+	if args[0] == "record" {
 		defer os.RemoveAll(dir)
-		return table(ctx, bugs, dir)
+		return record(ctx, bugs, dir, args[1:])
 	}
 	return show(ctx, args[0], args[1:], dir)
 }
@@ -68,16 +71,35 @@ func show(ctx context.Context, name string, flags []string, dir string) error {
 	return nil
 }
 
-func table(ctx context.Context, bugs []plant.Bug, dir string) (missed error) {
-	fmt.Println("| Bug | Breaks | Found in | Steps |\n|---|---|---|--:|")
+// record hunts the bug that args names, in the rung that they name or else on the whole ladder. With no
+// arguments, it hunts each bug for which no rung of today's ladder is recorded.
+func record(ctx context.Context, bugs []plant.Bug, dir string, args []string) error {
+	table, err := plant.ReadTable(ctx)
+	if err != nil {
+		return err
+	}
+	var rung string
+	if len(args) == 0 {
+		bugs = slices.DeleteFunc(bugs, func(b plant.Bug) bool { return model.OnLadder(table.Rows[b.Name].Rung) })
+	} else {
+		bug, err := plant.Find(args[0])
+		if err != nil {
+			return err
+		}
+		bugs, rung = []plant.Bug{bug}, strings.Join(args[1:], " ")
+	}
+	var missed error
 	for _, bug := range bugs {
-		caught, err := bug.Hunt(ctx, dir)
+		caught, err := bug.HuntIn(ctx, dir, rung)
+		if err == nil && !caught.BreaksPromise() {
+			err = fmt.Errorf("bug %s broke only %s, and no promise", bug.Name, caught.Trace.Property)
+		}
 		if missed = errors.Join(missed, err); ctx.Err() != nil {
 			break
 		} else if err == nil {
-			fmt.Printf("| **%s**: %s | %s | `%s` | %d |\n",
-				bug.Name, bug.Story, caught.Trace.Property, caught.Trace.System, len(caught.Trace.Steps))
+			fmt.Printf("%s: %s\n", bug.Name, caught.Trace.System)
+			table.Rows[bug.Name] = plant.Row{Breaks: caught.Trace.Property, Rung: caught.Trace.System, Steps: len(caught.Trace.Steps)}
 		}
 	}
-	return missed
+	return errors.Join(missed, table.Write())
 }

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"runtime/debug"
 	"slices"
 	"time"
 
@@ -76,9 +74,9 @@ unless the bounds that were given are then proved safe.`,
 	// --samples reaches bounds that no complete search does: its runs from rare states found planted bugs 123 times, against 4
 	// for plain ones. It is off since it proves nothing. Give it when a search cannot end (journal/finding-deep-bugs.md).
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")
-	flags.Uint64Var(&c.plan.Seed, "seed", 1, "the seed of random schedules")
+	flags.Uint64Var(&c.plan.Seed, "seed", model.DefaultSeed, "the seed of random schedules")
 	flags.DurationVar(&c.plan.Budget, "budget", 20*time.Minute, "stop after this long, and say what was covered")
-	flags.Float64Var(&c.memoryGiB, "memory", defaultSearchGiB(), "stop before using this many `GiB`")
+	flags.Float64Var(&c.memoryGiB, "memory", model.DefaultSearchGiB(), "stop before using this many `GiB`")
 	flags.StringSliceVar(&c.without, "without", nil, "turn off these `reductions`, by the names in the report")
 	flags.StringVar(&c.trace, "trace", "violation.trace", "write a violation to this `file`, and its page beside it")
 	// --certificate lets a small program check "safe" again. It is off since that takes a file and a second run; no gain was
@@ -125,7 +123,7 @@ func (c *checker) run(cmd *cobra.Command) error {
 		return exit(exitUsage, err)
 	}
 	out := newCheckOutput(cmd, c.json, c.plan.Goal == nil && !c.verbose)
-	c.plan.Options = search.Options{MemoryBytes: tuneForSearch(c.memoryGiB), Progress: out.progress}
+	c.plan.Options = search.Options{MemoryBytes: model.TuneForSearch(c.memoryGiB), Progress: out.progress}
 	c.plan.Searched = out.searched
 	result, err := c.plan.Climb(cmd.Context())
 	switch {
@@ -139,27 +137,11 @@ func (c *checker) run(cmd *cobra.Command) error {
 
 // explain shrinks and replays a violation, and only then reports it.
 func (c *checker) explain(out *checkOutput, result model.Result) error {
-	system, err := openScenario(result.System)
+	shrunk, err := result.SaveTrace(c.trace)
 	if err != nil {
-		return err
-	}
-	shrunk, err := trace.New(system, result.Violation)
-	if err != nil {
-		return err
-	}
-	if err := shrunk.Save(system, c.trace); err != nil {
 		return err
 	}
 	return out.violation(result, shrunk, c.trace)
-}
-
-// openScenario returns the system that a trace or a certificate names.
-func openScenario(name string) (*check.System, error) {
-	scenario, err := model.Parse(name)
-	if err != nil {
-		return nil, err
-	}
-	return scenario.System(), nil
 }
 
 // checkOutput prints the progress and the result of a series of searches, and chooses the exit code.
@@ -240,31 +222,4 @@ func (o *checkOutput) print(r model.Result, summary *model.Summary, tracePath, t
 		Trace   string         `json:"trace,omitempty"`
 	}{r, summary, tracePath}
 	return printReport(o.stdout, o.json, report, "\n"+text)
-}
-
-// defaultSearchGiB is three quarters of the machine's memory, up to what the
-// largest search in docs/checker.md needs.
-func defaultSearchGiB() float64 {
-	const most, ifUnknown = 22, 12
-	var totalKiB int
-	meminfo, _ := os.ReadFile("/proc/meminfo") // only Linux has it
-	if _, err := fmt.Sscanf(string(meminfo), "MemTotal: %d", &totalKiB); err != nil {
-		return ifUnknown
-	}
-	return float64(min(max(totalKiB*3/4>>20, 1), most))
-}
-
-// ballast makes a small heap look large to the garbage collector, which would otherwise run all
-// the time: a small search allocates gigabytes, and keeps a few megabytes. Nothing writes
-// to the ballast, so it takes no real memory.
-var ballast []byte
-
-// tuneForSearch trades memory for fewer collections, up to the limit, and returns
-// the live heap at which a search should give up.
-func tuneForSearch(memoryGiB float64) uint64 {
-	limit := memoryGiB * (1 << 30)
-	ballast = make([]byte, 256<<20)
-	debug.SetGCPercent(150)
-	debug.SetMemoryLimit(int64(limit) + int64(len(ballast)))
-	return uint64(0.85*limit) + uint64(len(ballast))
 }

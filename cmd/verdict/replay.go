@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/verdict-project/verdict/check/trace"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 func newReplayCommand() *cobra.Command {
@@ -22,7 +22,7 @@ run: use 'verdict check' to learn whether a fix is complete.`,
   verdict replay violation.trace --html violation.html`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			result, err := replay(args[0])
+			result, err := model.Replay(args[0])
 			if err != nil {
 				return err
 			}
@@ -40,16 +40,4 @@ run: use 'verdict check' to learn whether a fix is complete.`,
 	}
 	cmd.Flags().StringVar(&page, "html", "", "also draw the run, as a self-contained web page in this `file`")
 	return cmd
-}
-
-func replay(path string) (trace.Result, error) {
-	t, err := trace.Load(path)
-	if err != nil {
-		return trace.Result{}, err
-	}
-	system, err := openScenario(t.System)
-	if err != nil {
-		return trace.Result{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return t.Replay(system)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/verdict-project/verdict/check/certificate"
+	"github.com/verdict-project/verdict/internal/model"
 )
 
 func newVerifyCommand() *cobra.Command {
@@ -28,8 +29,8 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 				return err
 			}
 			defer file.Close()
-			tuneForSearch(memoryGiB)
-			v, err := certificate.Verify(cmd.Context(), file, openScenario)
+			model.TuneForSearch(memoryGiB)
+			v, err := certificate.Verify(cmd.Context(), file, model.Open)
 			if errors.Is(err, certificate.ErrRejected) {
 				return exit(exitNo, fmt.Errorf("%s: %w. Make a new one with 'verdict check --certificate'", args[0], err))
 			} else if err != nil {
@@ -45,6 +46,6 @@ breaks a promise. It exits 0 if so, and 3 if not.`,
 			return nil
 		},
 	}
-	cmd.Flags().Float64Var(&memoryGiB, "memory", defaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
+	cmd.Flags().Float64Var(&memoryGiB, "memory", model.DefaultSearchGiB(), "try to stay within this many `GiB`, at the cost of time")
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -17,11 +18,16 @@ import (
 // mostPursuits, for each size of group, bounds the time spent on a lemma whose breach may do no harm.
 const mostPursuits = 2
 
+// DefaultSeed draws the samples of a plain "verdict check".
+const DefaultSeed = 1
+
 // Plan describes a check.
 type Plan struct {
 	// Goal is the scenario to check, after smaller ones that lead up to it. Without
 	// one, the check climbs a standard ladder that holds every kind of fault.
-	Goal   *Scenario
+	Goal *Scenario
+	// Rung, if there is no Goal, keeps only that scenario of the standard ladder. See OnLadder.
+	Rung   string
 	Method Method
 	// Samples, if not 0, is the number of random runs of Goal to try, in place of a proof.
 	Samples int64
@@ -50,6 +56,9 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 	var reports []check.Report
 	var failure error
 	ladder, pursuits := p.rungs(), map[int]int{}
+	if len(ladder) == 0 {
+		return Result{}, fmt.Errorf("the ladder has no rung %q", p.Rung)
+	}
 	for i := 0; i < len(ladder); i++ {
 		rung := ladder[i]
 		report, err := p.attempt(ctx, rung, i == len(ladder)-1)
@@ -76,6 +85,8 @@ func (p Plan) Climb(ctx context.Context) (Result, error) {
 
 func (p Plan) rungs() []rung {
 	switch {
+	case p.Goal == nil && p.Rung != "":
+		return leadingTo(p.Rung)
 	case p.Goal == nil:
 		return standard()
 	case p.Samples > 0:
@@ -85,6 +96,14 @@ func (p Plan) rungs() []rung {
 	}
 	ladder := approach(*p.Goal)
 	return slices.Insert(ladder, min(1, len(ladder)-1), scouting(*p.Goal)...)
+}
+
+// OnLadder reports whether a plain check can come to the named scenario: as a rung, or in pursuit of a lemma that broke in one.
+func OnLadder(scenario string) bool { return len(leadingTo(scenario)) > 0 }
+
+func leadingTo(scenario string) []rung {
+	named := func(r rung) bool { return r.Scenario.String() == scenario }
+	return slices.DeleteFunc(standard(), func(r rung) bool { return !named(r) && !slices.ContainsFunc(r.pursuit(), named) })
 }
 
 // attempt gives a rung a quarter of the budget, unless it is the last.

@@ -17,6 +17,10 @@ const module = "github.com/verdict-project/verdict"
 // of the binary, which it puts in dir. It needs the go command, and a working
 // directory inside Verdict's source, which it leaves untouched.
 func (b Bug) Build(ctx context.Context, dir string) (string, error) {
+	return b.build(ctx, dir, "cmd/verdict")
+}
+
+func (b Bug) build(ctx context.Context, dir, command string) (string, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err
@@ -25,9 +29,9 @@ func (b Bug) Build(ctx context.Context, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	binary := filepath.Join(dir, "verdict-"+b.Name)
+	binary := filepath.Join(dir, filepath.Base(command)+"-"+b.Name)
 	// Leaving out the debugging tables halves the time to link.
-	build := exec.CommandContext(ctx, "go", "build", "-tags=baddisk", "-overlay", overlay, "-ldflags=-s -w", "-o", binary, module+"/cmd/verdict")
+	build := exec.CommandContext(ctx, "go", "build", "-tags=baddisk", "-overlay", overlay, "-ldflags=-s -w", "-o", binary, module+"/"+command)
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("bug %s does not compile: %w\n%s", b.Name, err, output)
 	}
@@ -58,12 +62,12 @@ func (b Bug) Overlay(ctx context.Context, dir string) (string, error) {
 
 // changedSources returns the new text of each file that the bug changes.
 func (b Bug) changedSources(ctx context.Context) (map[string]string, error) {
-	out, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	root, err := sourceRoot(ctx)
 	if err != nil {
-		return nil, errors.New("planting a bug needs the go command, and must be run inside Verdict's source")
+		return nil, err
 	}
 	sources := map[string]string{}
-	if err := b.Apply(strings.TrimSpace(string(out)), sources); err != nil {
+	if err := b.Apply(root, sources); err != nil {
 		return nil, b.stale(err)
 	}
 	return sources, nil
@@ -90,4 +94,12 @@ func (b Bug) Apply(root string, sources map[string]string) (err error) {
 
 func (b Bug) stale(err error) error {
 	return fmt.Errorf("the source has moved; make internal/lab/plant/bugs/%s.diff match it: %w", b.Name, err)
+}
+
+func sourceRoot(ctx context.Context) (string, error) {
+	out, err := exec.CommandContext(ctx, "go", "list", "-m", "-f", "{{.Dir}}", module).Output()
+	if err != nil {
+		return "", errors.New("planting a bug needs the go command, and must be run inside Verdict's source")
+	}
+	return strings.TrimSpace(string(out)), nil
 }

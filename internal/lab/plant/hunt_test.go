@@ -1,39 +1,62 @@
 package plant_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
+	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/plant"
 	"github.com/verdict-project/verdict/internal/model"
 )
 
-// unhurried makes up for a shared machine. A search gets a quarter of the budget by the clock,
-// and one that is cut short misses its bug.
-const unhurried = "--budget=1h"
-
 func TestTheCheckerCatchesAVoteThatOutrunsItsFlush(t *testing.T) {
 	if testing.Short() {
-		t.Skip("builds the whole program")
+		t.Skip("builds a program")
 	}
 	bug, err := plant.Find("vote-before-flush")
 	if err != nil {
 		t.Fatal(err)
 	}
-	if caught := hunt(t, bug); !strings.Contains(caught.Trace.String(), "crash and restart") {
+	if caught := hunt(t, bug, ""); !strings.Contains(caught.Trace.String(), "crash and restart") {
 		t.Errorf("the bug needs a crash, and its trace has none:\n%v", caught.Trace)
 	}
 }
 
-// hunt requires a plain "verdict check" to make the bug break a promise, and the same steps to
-// be harmless on the real code, which this test is built from.
-func hunt(t *testing.T, bug plant.Bug) plant.Catch {
-	t.Helper()
-	caught, err := bug.Hunt(t.Context(), t.TempDir(), unhurried)
+func TestEveryRecordedRungIsOnTheLadder(t *testing.T) {
+	table, err := plant.ReadTable(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}
-	if strings.HasPrefix(caught.Trace.Property, "the lemma") {
+	for name, row := range table.Rows {
+		if _, err := plant.Find(name); err != nil || !model.OnLadder(row.Rung) {
+			t.Errorf("the bug %s or its rung %q is gone; run: go run ./cmd/plant record", name, row.Rung)
+		}
+	}
+	if len(table.Rows) == 0 || model.OnLadder("replicas=5 proposers=5") {
+		t.Error("the table is empty, or any scenario passes for a rung")
+	}
+}
+
+// hunt requires the checker to find the bug in a rung. A change to the protocol draws other samples, and
+// can so move a bug to another rung. The whole ladder must then find it, as it must if rung is empty.
+func hunt(t *testing.T, bug plant.Bug, rung string) plant.Catch {
+	t.Helper()
+	caught, err := bug.HuntIn(t.Context(), t.TempDir(), rung)
+	if rung != "" && (errors.Is(err, plant.ErrMissed) || err == nil && !caught.BreaksPromise()) {
+		known.Note(t, "MOVED", "its rung missed it; save the climb with: go run ./cmd/plant record "+bug.Name)
+		return hunt(t, bug, "")
+	} else if err != nil {
+		t.Fatal(err)
+	}
+	judge(t, caught)
+	return caught
+}
+
+// judge requires a broken promise, and the same steps to be harmless on the real code, which this test is built from.
+func judge(t *testing.T, caught plant.Catch) {
+	t.Helper()
+	if !caught.BreaksPromise() {
 		t.Errorf("only %s was broken, and no promise", caught.Trace.Property)
 	}
 	scenario, err := model.Parse(caught.Trace.System)
@@ -45,5 +68,4 @@ func hunt(t *testing.T, bug plant.Bug) plant.Catch {
 		t.Fatalf("on the real code, want the trace to diverge and break nothing: %v\n%v\n%v", err, result, caught.Trace)
 	}
 	t.Logf("%s in %d steps, %.1f s, %s", caught.Trace.Property, len(caught.Trace.Steps), caught.Elapsed.Seconds(), caught.Trace.System)
-	return caught
 }

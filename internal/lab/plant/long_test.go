@@ -10,22 +10,53 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/plant"
 )
 
+// unhurried makes up for a shared machine. A search gets a quarter of the budget by the clock,
+// and one that is cut short misses its bug.
+const unhurried = "--budget=1h"
+
+func TestEveryBugIsFoundInItsRung(t *testing.T) {
+	table, err := plant.ReadTable(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	forEveryBug(t, func(t *testing.T, bug plant.Bug) { hunt(t, bug, table.Rows[bug.Name].Rung) })
+}
+
+// This adds that no bug makes an earlier rung endless, or uses up the pursuits of lemmas. Only ".ci/run all" runs it.
 func TestAPlainCheckFindsEveryBug(t *testing.T) {
+	forEveryBug(t, func(t *testing.T, bug plant.Bug) { hunt(t, bug, "") })
+}
+
+// turns limits the searches at one time. Each uses a few gigabytes, and small ones leave most cores idle.
+var turns = make(chan struct{}, min(1+runtime.NumCPU(), 12))
+
+func forEveryBug(t *testing.T, test func(*testing.T, plant.Bug)) {
 	t.Parallel()
 	bugs, err := plant.Bugs()
 	if err != nil {
 		t.Fatal(err)
 	}
-	// Each search uses every core and a few gigabytes, but small ones leave most idle.
-	turns := make(chan struct{}, min(1+runtime.NumCPU()/4, 8))
 	for _, bug := range bugs {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			turns <- struct{}{}
 			defer func() { <-turns }()
-			hunt(t, bug)
+			test(t, bug)
 		})
 	}
+}
+
+func TestTheWholeProgramFindsAndReplaysABug(t *testing.T) {
+	t.Parallel()
+	bug, err := plant.Find("vote-before-flush")
+	if err != nil {
+		t.Fatal(err)
+	}
+	caught, err := bug.Hunt(t.Context(), t.TempDir(), unhurried)
+	if err != nil {
+		t.Fatal(err)
+	}
+	judge(t, caught)
 }
 
 // These need five replicas, where only the proof by cases is complete.
