@@ -401,35 +401,6 @@ paths:
         "400": {$ref: "#/components/responses/Invalid"}
         "503": {$ref: "#/components/responses/Unavailable"}
 
-  /v1/settle:
-    post:
-      operationId: settle
-      summary: Keep one of a slot's conflicting decisions, and withdraw the others
-      description: It cannot be undone, and is safe to repeat. A slot that is not in conflict is never changed. Every replica of the slot must be in reach, and every member once a seat of the slot has moved.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [slot, keep]
-              properties:
-                slot: {type: string}
-                keep: {type: string, description: The `id` of a decision.}
-      responses:
-        "401": {$ref: "#/components/responses/Unauthenticated"}
-        "403": {$ref: "#/components/responses/Forbidden"}
-        "200":
-          description: The settlement is durable on a majority.
-          content:
-            application/json:
-              schema:
-                type: object
-                properties:
-                  unconfirmed: {type: array, description: Nodes that will learn of it from the others., items: {type: string}}
-        "400": {$ref: "#/components/responses/Invalid"}
-        "503": {$ref: "#/components/responses/Unavailable"}
-
   /debug/pprof/{profile}:
     get:
       operationId: profile
@@ -512,28 +483,8 @@ paths:
       responses:
         "401": {$ref: "#/components/responses/Unauthenticated"}
         "403": {$ref: "#/components/responses/Forbidden"}
-        "200": {$ref: "#/components/responses/Overruled"}
+        "200": {$ref: "#/components/responses/Vouched"}
         "421": {$ref: "#/components/responses/Misdirected"}
-
-  /v1/nodes/{node}/accept-loss:
-    parameters: [{$ref: "#/components/parameters/Node"}]
-    post:
-      operationId: acceptLoss
-      summary: Let groups go on although a majority of their disks is lost
-      description: A slot that only the lost disks knew may be decided again. See `verdict node accept-loss --help`.
-      parameters:
-        - name: without
-          in: query
-          description: >-
-            The nodes that need not be copied while no replica reaches them, as `out_of_reach` in `GET /v1/status` lists
-            them. Every other node is waited for.
-          schema: {type: array, items: {type: string}}
-      responses:
-        "401": {$ref: "#/components/responses/Unauthenticated"}
-        "403": {$ref: "#/components/responses/Forbidden"}
-        "200": {$ref: "#/components/responses/Overruled"}
-        "421": {$ref: "#/components/responses/Misdirected"}
-        "503": {$ref: "#/components/responses/Unavailable"}
 
 components:
   securitySchemes:
@@ -707,7 +658,7 @@ components:
       description: The request names another node. Nothing has changed.
       content:
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
-    Overruled:
+    Vouched:
       description: Done.
       content:
         application/json:

@@ -8,7 +8,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Some slots were decided more than once, and callers may have acted on each decision.
-          description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict settle' keeps one decision of each.
+          description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict recover' keeps one decision of each.
 
       - alert: VerdictGroupsStopped
         expr: min(verdict_spare_voters) < 0

@@ -16,7 +16,6 @@ import (
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/lab/known"
 	"github.com/verdict-project/verdict/internal/lab/local"
-	"github.com/verdict-project/verdict/internal/lab/local/localtest"
 )
 
 // serviceProbe returns the path that a pod must pass for the chart's Service to lead clients there.
@@ -89,65 +88,4 @@ func TestKnownIssueANewNodeOfTheFirstReleaseEndsARemovalWithoutTheWait(t *testin
 		broken = fmt.Errorf("the removal has ended after %v, without a member that lacks a decision", took)
 	}
 	known.Race(t, broken)
-}
-
-// n0 is replaced while n4 is down, and is left running. The other four disks are then lost.
-func TestKnownIssueALossDoesWithoutARemovedNodeThatRunsTheFirstRelease(t *testing.T) {
-	old := buildRecorded(t, "testdata/releases/0.1.0.zip")
-	c := startClusterOf(t, local.Config{Groups: 1, Binary: old})
-	c.do("stop", 1, 2, 3, 4)
-	for _, n := range c.Nodes[1:] {
-		n.Command[0] = localtest.Binary(t)
-	}
-	c.do("start", 1, 2, 3)
-	c.expect(0, proposal("late", "v"), http.StatusCreated, "v")
-
-	o := operator{t, c.Cluster, c.Endpoints()[1:4]}
-	n, err := c.Add()
-	c.check(err)
-	replace := []string{"replace", "n0", n.Name + "=" + n.Addr}
-	o.run(append(replace, "--detach")...)
-	file := n.Data + ".yaml"
-	c.check(os.WriteFile(file, o.run("map"), 0o644))
-	n.Command[0], n.Command[slices.Index(n.Command, c.File)] = localtest.Binary(t), file
-	c.check(n.Start())
-	o.run(replace...)
-	for end := time.Now().Add(time.Minute); !strings.Contains(fmt.Sprint(c.Nodes[0].Ready(t.Context())), "removed"); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(end) {
-			t.Fatal("n0 does not learn of its removal")
-		}
-	}
-
-	time.Sleep(5 * time.Second) // n0 is then less likely to dial
-	current := o.run("map")     // with an old file they would dial n0, and the loss would wait until that is stopped
-	c.do("kill", 1, 2, 3, 5)
-	c.check(errors.Join(os.WriteFile(c.File, current, 0o644), os.WriteFile(file, current, 0o644)))
-	for _, i := range []int{1, 2, 3, 5} {
-		c.check(os.RemoveAll(c.Nodes[i].Data))
-	}
-	c.do("start", 1, 2, 3, 4, 5)
-	for end := time.Now().Add(time.Minute); ; time.Sleep(time.Second) {
-		a, _ := c.ask(1, proposal("late", "rival"))
-		if a.Status != http.StatusServiceUnavailable {
-			var broken error
-			if string(a.Value) == "rival" {
-				broken = errors.New("a rival has won a slot whose decision a removed node has that still runs")
-			}
-			if broken == nil {
-				t.Error("the loss has kept the decision: if this is mended, make it an ordinary test")
-			}
-			known.Race(t, broken)
-			return
-		}
-		if time.Now().After(end) {
-			t.Fatal(a.Err)
-		}
-		for _, n := range c.Nodes[1:] {
-			if strings.Contains(fmt.Sprint(n.Ready(t.Context())), "waits to copy node #1 ") { // n0 has dialled it after all
-				known.Race(t, nil)
-				return
-			}
-			_ = operator{t, c.Cluster, []string{n.Addr}}.command("accept-loss", "--yes").Run() // it is repeated
-		}
-	}
 }

@@ -70,7 +70,7 @@ unless the bounds that were given are then proved safe.`,
 	flags.BoolVar(&c.stateless, "stateless", false, "search by dynamic partial-order reduction, storing no states")
 	// --cases proves a lost disk at five replicas, and found a real bug in 77 s. It is off elsewhere since it may end in doubt.
 	// Give it when the merging search does not end, or its verifier objects (journal/proof-by-cases.md).
-	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk, and for --rehome, --salvage and --wrong-data)")
+	flags.BoolVar(&c.cases, "cases", false, "prove by cases, which may end in doubt (the default for 5 replicas with a lost disk, and for --rehome)")
 	// --samples reaches bounds that no complete search does: its runs from rare states found planted bugs 123 times, against 4
 	// for plain ones. It is off since it proves nothing. Give it when a search cannot end (journal/finding-deep-bugs.md).
 	flags.Int64Var(&c.plan.Samples, "samples", 0, "only try this many random schedules, which proves nothing")

@@ -37,7 +37,7 @@ a slot and be told its one decision, which never changes.`,
 	addGroup(cmd, "Use a cluster:", newProposeCommand(), newReadCommand(), newListCommand(), newProxyCommand())
 	addGroup(cmd, "Run a cluster:", newDevCommand(), newInitCommand(), newCertsCommand(), newServeCommand(vfs.Default),
 		newStatusCommand(), newInspectCommand(), newNodeCommand(), newHomeCommand(), newExportCommand(), newImportCommand(),
-		newConflictsCommand(), newSettleCommand())
+		newConflictsCommand())
 	addGroup(cmd, "Put it to the test:", newCheckCommand(), newReplayCommand(), newVerifyCommand(),
 		newBenchCommand(), newChaosCommand())
 	for _, newCommand := range labCommands {
@@ -49,7 +49,7 @@ a slot and be told its one decision, which never changes.`,
 func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "node", Short: "Administer a cluster's nodes"}
 	cmd.AddCommand(newMemberCommands()...)
-	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newAcceptLossCommand(), newCopyKeysCommand())
+	cmd.AddCommand(newWaitToStopCommand(), newVouchCommand(), newCopyKeysCommand())
 	return cmd
 }
 

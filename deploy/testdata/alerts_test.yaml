@@ -2,7 +2,7 @@
 # a node a that earns it, a node b that only comes near, and a time at which it is too early.
 rule_files: [../alerts.yaml]
 tests:
-  - name: one node finds a slot decided twice, and it is settled
+  - name: one node finds a slot decided twice, and the cluster is recovered
     interval: 1m
     input_series:
       - {series: 'verdict_conflicting_slots{instance="a"}', values: 0 1 0}
@@ -15,7 +15,7 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations:
               summary: Some slots were decided more than once, and callers may have acted on each decision.
-              description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict settle' keeps one decision of each.
+              description: Those slots are refused. 'verdict conflicts' lists them, and 'verdict recover' keeps one decision of each.
       - {alertname: VerdictConflictingDecisions, eval_time: 2m}
 
   - name: rebooted nodes wait for one whose disk has hung, until it is mended

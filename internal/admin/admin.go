@@ -101,12 +101,6 @@ func (c *Client) Conflicts(ctx context.Context) (all []Conflict, err error) {
 	return all, nil
 }
 
-// Settle has a slot keep one of its conflicting decisions.
-func (c *Client) Settle(ctx context.Context, s Settlement) (Settled, error) {
-	request, _ := json.Marshal(s) // strings always encode
-	return decode[Settled](c.callAny(ctx, http.MethodPost, "/v1/settle", request))
-}
-
 // ChangeMembers begins a change if it has not begun, and says how far it has come.
 func (c *Client) ChangeMembers(ctx context.Context, change topology.ChangeRequest) (node.Progress, error) {
 	request, _ := json.Marshal(change) // strings always encode
@@ -118,15 +112,11 @@ func (c *Client) StatusOf(ctx context.Context, address string) (node.Status, err
 	return decode[node.Status](c.call(ctx, http.MethodGet, address, "/v1/status", nil))
 }
 
-// Overrule sends "vouch" or "accept-loss" to the named node at an address, once, and returns how many of its
-// replicas were waiting for that. Others names the nodes that a vouch covers too, or whose data an accepted loss may give up.
-func (c *Client) Overrule(ctx context.Context, address, name, verb string, others []string) (int, error) {
-	parameter := "without"
-	if verb == "vouch" {
-		parameter = "also"
-	}
-	path := url.URL{Path: "/v1/nodes/" + name + "/" + verb, RawQuery: url.Values{parameter: others}.Encode()}
-	done, err := decode[node.Overruled](c.call(ctx, http.MethodPost, address, path.String(), nil))
+// Vouch tells the named node at an address, once, that its disk is current, and so are the disks of the nodes in also.
+// It returns how many of the node's replicas were waiting for that.
+func (c *Client) Vouch(ctx context.Context, address, name string, also []string) (int, error) {
+	path := url.URL{Path: "/v1/nodes/" + name + "/vouch", RawQuery: url.Values{"also": also}.Encode()}
+	done, err := decode[node.Vouched](c.call(ctx, http.MethodPost, address, path.String(), nil))
 	return done.Replicas, err
 }
 

@@ -152,18 +152,6 @@ type Conflicts struct {
 	Next      string     `json:"next,omitempty"` // empty on the last page
 }
 
-// Settlement asks that a slot keep the decision with an ID.
-type Settlement struct {
-	Slot string `json:"slot"`
-	Keep string `json:"keep"`
-}
-
-// Settled is the answer to a Settlement.
-type Settled struct {
-	// Unconfirmed are the slot's nodes that did not answer. They learn of it from the others.
-	Unconfirmed []string `json:"unconfirmed,omitempty"`
-}
-
 // ConflictOf describes a record that is Conflicted.
 func ConflictOf(slot string, record paxos.Record) Conflict {
 	c := Conflict{Slot: slot}

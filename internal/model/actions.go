@@ -15,12 +15,10 @@ const (
 	endFlush    = "end-flush"
 	timeoutOn   = "timeout on "
 	pull        = "pull from the others"
-	settle      = "settle for the copies made"
-	loseTouch   = "take the others for unreachable"
+	tryEnd      = "settle for the copies made"
 	noticeCut   = "notice who is unreachable"
 	greet       = "probe the seats whose links are back"
 	vouch       = "vouch for the disk"
-	acceptLoss  = "accept the loss"
 	proposeLate = "propose, now that all is calm"
 )
 
@@ -54,11 +52,7 @@ func (n *node) offers(offer offer) {
 	n.offerFlush(offer)
 	n.offerCopying(offer)
 	n.offerCrashes(offer)
-	if !n.group.setsAside() || n.id == 0 && n.holdsRecord() {
-		n.offerDiskLoss(offer)
-	} else if n.id == 1 {
-		n.offerSetAside(offer)
-	}
+	n.offerDiskLoss(offer)
 	if n.group.Rehome && !n.rehomed {
 		offer("learn of the new home", "", func(*check.Env) {
 			n.rehomed = true
@@ -180,10 +174,6 @@ func (n *node) endFlush(env *check.Env) {
 func (n *node) land(env *check.Env) {
 	before := n.disk.durable
 	n.disk.endFlush(true)
-	if n.group.LastCopy && n.id == n.group.Replicas && n.disk.durable.records[0].Proposal != before.records[0].Proposal {
-		env.Send(0, copyMade)
-		env.Send(1, copyMade)
-	}
 	if n.disk.durable.header == before.header {
 		return
 	}
@@ -206,12 +196,6 @@ func (n *node) offerCopying(offer offer) {
 		offer(noticeCut, "", func(*check.Env) { n.replica.SetUnreachable(n.disconnected()) })
 		offer(greet, "", func(*check.Env) { ask(true) })
 	}
-	if n.group.InReach && !n.cutOff {
-		offer(loseTouch, cutOff, func(*check.Env) {
-			n.cutOff = true
-			n.replica.SetUnreachable(paxos.AllSeats)
-		})
-	}
 	switch {
 	case n.replica.Retired():
 	case !n.replica.Voting():
@@ -219,31 +203,14 @@ func (n *node) offerCopying(offer offer) {
 		if n.group.Paged {
 			offer("probe the others", "", func(*check.Env) { ask(true) })
 		}
-		offer(settle, "", func(*check.Env) { n.replica.Settle() })
+		offer(tryEnd, "", func(*check.Env) { n.replica.TryEndCatchUp() })
 		if n.group.Vouches {
 			offer(vouch, "", func(*check.Env) { n.replica.Vouch() })
-		}
-		if n.group.AcceptLoss && !n.group.WrongData {
-			n.offerAcceptLoss(offer)
 		}
 	case (n.group.Renewal || n.group.Rehome) && n.replica.CatchingUp() && n.group.isHome(n.id):
 		offer(pull, "", pullAll)
 	case n.group.Repairs > 0:
 		offer("repair from the others", repairs, pullAll)
-	}
-}
-
-// offerAcceptLoss lets the operator do without any seat. But a new holder may have nothing of its own to stand in for
-// a disk that is left out, so during a move the operator names only a minority. To name more would be a real loss.
-func (n *node) offerAcceptLoss(offer offer) {
-	if !n.group.namesMinority() || n.calm {
-		offer(acceptLoss, "", func(*check.Env) { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
-		return
-	}
-	for named := range nodeSet(1 << n.group.Replicas) {
-		if seats := paxos.Seats(named); seats.Len() == n.group.Replicas/2 {
-			offer(fmt.Sprintf("%s, without the seats of %v", acceptLoss, named), words, func(*check.Env) { n.replica.AcceptLoss(seats, seats) })
-		}
 	}
 }
 
@@ -267,8 +234,7 @@ func (n *node) offerCrashes(offer offer) {
 	g := n.group
 	if g.Crashes > 0 {
 		crash("crash and restart", crashes, replica.Current, n.settled)
-		// A map that drops the old holder before the new one votes is a lost disk, which an accepted loss would show.
-		if g.Move && n.id != 0 && !n.settled && !g.AcceptLoss {
+		if g.Move && n.id != 0 && !n.settled {
 			crash("crash and restart with a map that lacks the old holder", crashes, replica.Current, true)
 		}
 		if g.Move && n.id == 0 && !n.returned {
@@ -278,9 +244,7 @@ func (n *node) offerCrashes(offer offer) {
 					n.restart(replica.Current)
 				})
 			}
-			if !g.AcceptLoss {
-				giveBack("restart with a map that gives the seat back", true)
-			}
+			giveBack("restart with a map that gives the seat back", true)
 			giveBack("restart with a map that calls the change off", false)
 		}
 	}
@@ -316,9 +280,6 @@ func (n *node) offerDiskLoss(offer offer) {
 		}
 		return
 	}
-	if record := n.disk.durable.records[0]; n.group.Unvoted && (n.id < n.group.Replicas-1 || record.Promised.IsZero() || record.HasVote()) {
-		return
-	}
 	if n.backup != nil {
 		lose("restore the backup, and notice", "", n.backup, replica.Behind)
 		lose("restore the backup, unnoticed", unnoticed, n.backup, replica.Unknown)
@@ -338,40 +299,3 @@ func (n *node) offerDiskLoss(offer offer) {
 }
 
 func (n *node) holdsRecord() bool { return n.disk.durable.records != records{} }
-
-// offerSetAside takes a disk away for a time only. Since its node is in reach, an accepted loss must not lose what it holds.
-func (n *node) offerSetAside(offer offer) {
-	takeAway := func(name string, damaged bool) {
-		offer(name, setAside, func(env *check.Env) {
-			env.Observe(doomed{})
-			taken := n.disk.durable
-			n.aside, n.damaged, n.disk.durable = &taken, damaged, image{}
-			n.restart(replica.Behind)
-		})
-	}
-	switch {
-	case n.aside == nil:
-		if n.group.Salvage && n.holdsRecord() {
-			takeAway("find the disk damaged", true)
-		}
-		if n.group.WrongData && n.holdsRecord() {
-			takeAway("start on an empty directory", false)
-		}
-	case !n.damaged:
-		offer("start on the real disk again", "", func(env *check.Env) {
-			n.disk.durable, n.aside = *n.aside, nil
-			n.restart(replica.Behind)
-			if n.group.AcceptLoss {
-				env.Send(0, operatorsWord)
-			}
-		})
-	case !n.salvaged:
-		offer("salvage the damaged disk", "", func(*check.Env) {
-			for i, slot := range n.group.slots() {
-				n.replica.Salvage([]replica.Entry{{Slot: slot, Record: n.aside.records[i]}})
-			}
-			n.salvaged = true
-			n.replica.EndSalvage()
-		})
-	}
-}

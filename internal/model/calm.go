@@ -94,16 +94,9 @@ func (c *calm) play(g *group) *check.Violation {
 	if !g.owesProgress(c.nodes) {
 		return nil
 	}
-	expected := c.connected // the newest map no longer names a new holder that has lost its seat
-	for _, n := range c.nodes {
-		if n.replica.Retired() {
-			expected &^= 1 << n.id
-		}
-	}
 	for _, n := range c.nodes {
 		n.calm, n.connected = true, c.connected
 		n.replica.SetUnreachable(0)
-		n.replica.SetHeirs(g.heirs(expected))
 		c.want(n, noticeCut, func() time.Duration { return unreachableAfter })
 		c.plan(n)
 		if n.replica.Voting() && (n.replica.Header().Term > 0 || g.Crossing && slices.ContainsFunc(c.nodes, n.isSucceededIn)) {
@@ -212,12 +205,9 @@ func (c *calm) plan(n *node) {
 	}
 	if !n.replica.Voting() && !n.replica.Retired() {
 		c.want(n, pull, func() time.Duration { return pullInterval })
-		c.want(n, settle, func() time.Duration { return pullInterval })
+		c.want(n, tryEnd, func() time.Duration { return pullInterval })
 		if n.group.Vouches {
 			c.want(n, vouch, func() time.Duration { return pullInterval })
-		}
-		if n.group.AcceptLoss {
-			c.want(n, acceptLoss, func() time.Duration { return pullInterval })
 		}
 	}
 	for i, slot := range n.group.slots() {

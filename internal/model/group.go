@@ -131,16 +131,6 @@ func (g *group) config(id int, settled bool) replica.Config {
 	return cfg
 }
 
-// heirs returns the term of each seat's last new holder among the given nodes.
-func (g *group) heirs(among nodeSet) (terms [paxos.MaxSeats]uint32) {
-	for id := g.Replicas; id < g.nodes(); id++ {
-		if cfg := g.config(id, false); among.has(id) {
-			terms[cfg.Seat] = cfg.Term
-		}
-	}
-	return terms
-}
-
 // returnTerm is the version of the map that gives the first seat back to its old holder.
 const returnTerm = 3
 

@@ -17,15 +17,12 @@ type node struct {
 	disk disk
 	// backup is an earlier image, to which the disk may be put back.
 	backup *image
-	// aside is the real disk while the node runs on an empty one, until that votes. If damaged, it can only be salvaged.
-	aside   *image
-	damaged bool
 	// boots numbers the process, and settled is the map that it started with.
 	boots   uint8
 	settled bool
 	// returned is set at the old holder once a later map has given it its seat back.
 	returned bool
-	// restored is set once the disk has gone back to its snapshot, or has been emptied after copyMade.
+	// restored is set once the disk has gone back to its snapshot.
 	restored bool
 	// proposed and reads count what clients have asked here, in any process.
 	proposed [len(slotNames)]uint8
@@ -47,10 +44,6 @@ type process struct {
 	shown bool
 	// rehomed is set once it has learned of the new homes.
 	rehomed bool
-	// cutOff is set once it has taken the others for unreachable, where they are in reach.
-	cutOff bool
-	// salvaged is set once it has read the damaged disk.
-	salvaged bool
 
 	lastID   replica.RequestID
 	requests []request // those not yet answered
@@ -72,17 +65,11 @@ func (n *node) start(evidence replica.Standing) {
 	if n.returned {
 		cfg.Term = returnTerm
 	}
-	cfg.Boot, cfg.Unsalvaged = bootID(n.boots), n.damaged
+	cfg.Boot = bootID(n.boots)
 	saved := &n.disk.durable
 	saved.evidence = max(saved.evidence, evidence)
 	n.process = process{requests: []request{}, replica: replica.Start(cfg, &n.disk, saved.savedHeader(), saved.evidence)}
-	if !n.group.InReach {
-		// The worst that a failure detector can say. To name fewer seats only makes
-		// a catch-up wait, as it does here until it is told to settle.
-		n.replica.SetUnreachable(paxos.AllSeats)
-	} else {
-		n.replica.SetHeirs(n.group.heirs(^nodeSet(0)))
-	}
+	n.replica.SetUnreachable(paxos.AllSeats) // the worst that a failure detector can say
 	n.noteClaim()
 }
 
@@ -123,27 +110,12 @@ func (n *node) close(id replica.RequestID) request {
 
 // Receive implements check.Node.
 func (n *node) Receive(env *check.Env, from int, message any) {
-	if message == operatorsWord {
-		n.handle(env, func() { n.replica.AcceptLoss(paxos.AllSeats, paxos.AllSeats) })
-		return
-	}
-	if message == copyMade {
-		n.handle(env, n.emptyOnce)
-		return
-	}
 	if n.group.waits() && !n.calm && n.savingHeader() {
 		return // it stays in the network
 	}
 	m := n.group.decode(message)
 	m.From, m.To = nodeID(from), nodeID(n.id)
 	n.handle(env, func() { n.replica.Receive(&m) })
-}
-
-func (n *node) emptyOnce() {
-	if !n.restored {
-		n.disk.durable, n.restored = image{}, true
-		n.restart(replica.Behind)
-	}
 }
 
 // savingHeader reports whether a new epoch or standing waits for a flush.
@@ -162,9 +134,6 @@ func (n *node) handle(env *check.Env, event func()) {
 	event()
 	n.flushPromptly(env)
 	n.noteClaim()
-	if n.aside != nil && n.disk.durable.savedHeader().Joined {
-		n.aside, n.damaged, n.salvaged = nil, false, false
-	}
 	if !voted && n.replica.Voting() {
 		env.Reach(goalCaughtUp)
 	}

@@ -38,7 +38,7 @@ func (g *group) owesProgress(connected []*node) bool {
 			voters++
 		}
 	}
-	if g.Vouches || g.Trusted || g.AcceptLoss {
+	if g.Vouches || g.Trusted {
 		voters = intact
 	}
 	// Without an operator, it takes every seat after a reboot, and one intact disk more, to outvote the rollbacks.

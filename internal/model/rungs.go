@@ -30,10 +30,10 @@ const (
 func standard() []rung {
 	return slices.Concat(
 		rungs(0, tiny), rungs(0, calms[:2]), // a duel, or a group that never forms, could make later searches endless
-		rungs(0, small), byCases(losses[:1]), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
-		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), rungs(2*pairSamples, lossesOnTheMove), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
+		rungs(0, small), byCases(fences[:1]), rungs(0, calms[2:]), rungs(calmSamples, wideCalms),
+		rungs(pairCalms, movingCalms[:3]), byCases(inheritances), byCases(rehomings), narrow(longSamples, pairs(threeAlone, faultless)),
 		narrow(swarmSamples, swarm(troubles, lossOfThree)), rungs(5*swarmSamples, twoRollbacks[:1]), rungs(2*swarmSamples, twoRollbacks[1:]),
-		byCases(fences[1:]), byCases(losses[1:]), []rung{{Scenario: forgottenPromise}},
+		byCases(fences[1:]),
 		rungs(0, medium), narrow(swarmSamples, swarm(troubles, slowThree, lossOfFive)),
 		narrow(swarmSamples, swarm(costlyTroubles, slowThree, lossOfThree, lossOfFive)), rungs(calmSamples, costlyCalms),
 		rungs(pairCalms, calmFeatures()), rungs(pairCalms, movingCalms[3:]), rungs(pairSamples, lateWords), []rung{{Scenario: slowInheritance, byCases: true}},
@@ -112,12 +112,6 @@ var (
 		{Replicas: 5, Proposers: 2, DiskLosses: 1, Prompt: true},                                           // a promise of an ended incarnation
 		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 2, AnyBoot: true, Prompt: true}, // a source that has forgotten too
 	})
-	// An accepted loss must keep all that a replica in reach holds.
-	losses = []Scenario{
-		{Replicas: 3, Proposers: 1, Reads: 1, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true},                                                  // a survivor that is passed over
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, NoJoins: true, WrongData: true}, // a copy from before the word
-		{Replicas: 3, Proposers: 1, Reads: 1, OneReader: true, DiskLosses: 1, AcceptLoss: true, InReach: true, Prompt: true, Wipes: true, NoJoins: true, Salvage: true},   // a copy from before a salvage
-	}
 	rehomings = withoutJoins([]Scenario{
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Repairs: 1},                 // a page from before the change
 		{Replicas: 3, Proposers: 2, Rehome: true, Prompt: true, Retries: 1},                 // the order of two homes' votes
@@ -155,7 +149,6 @@ var wideCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 3, Retries: 1, Reads: 1, Crashes: 1, Progress: true},
 	{Replicas: 3, Proposers: 2, Reads: 1, Crashes: 1, Reboots: 1, Move: true, Export: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Reboots: 2, Vouches: true, Prompt: true, Progress: true},
-	{Replicas: 3, Proposers: 1, Reboots: 2, AcceptLoss: true, Prompt: true, Progress: true},
 	{Replicas: 3, Proposers: 1, Crashes: 1, Reboots: 1, Forming: true, Prompt: true, Progress: true},
 })
 
@@ -183,15 +176,6 @@ var lateWords = withoutJoins([]Scenario{
 
 // slowInheritance lets an heir's page outrun the flush of what it has inherited. If hurried, the search does not end.
 var slowInheritance = Scenario{Replicas: 3, Proposers: 1, Reads: 1, Move: true, Claimed: true, DiskLosses: 1, Wipes: true, NoJoins: true}
-
-// forgottenPromise lets a ballot from before an accepted loss live on, at a node that the loss did without.
-var forgottenPromise = Scenario{Replicas: 3, Proposers: 2, DiskLosses: 1, Wipes: true, Unvoted: true, AcceptLoss: true, Prompt: true, NoJoins: true}
-
-// lossesOnTheMove are accepted while a seat changes hands.
-var lossesOnTheMove = withoutJoins([]Scenario{
-	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, LastCopy: true, Prompt: true},             // only the heir survives
-	{Replicas: 3, Proposers: 1, Reads: 1, Move: true, AcceptLoss: true, InReach: true, DiskLosses: 1, Wipes: true, Prompt: true}, // or only the old holder
-})
 
 var costlyCalms = withoutJoins([]Scenario{
 	{Replicas: 3, Proposers: 2, Crashes: 1, DiskLosses: 1, Rehome: true, Prompt: true, Progress: true},
@@ -237,7 +221,6 @@ func swarm(troubles []feature, settings ...Scenario) (scenarios []Scenario) {
 		for _, trouble := range troubles {
 			s := setting
 			trouble(&s)
-			s.AcceptLoss = s.DiskLosses == 0 && !s.Move && !s.Forming // where it must be harmless
 			scenarios = append(scenarios, s)
 		}
 	}

@@ -74,26 +74,6 @@ type Scenario struct {
 	// Trusted starts every node with an operator's standing word for its disk.
 	// See bug-trust-missed-a-hand-over.md.
 	Trusted bool
-	// AcceptLoss lets an operator accept a loss. That must be harmless if no disk was lost.
-	// See whom-a-catch-up-waits-for.md.
-	AcceptLoss bool
-	// Salvage lets the second node's disk be damaged. It starts empty, and reads all of the damaged files when it likes.
-	// It found its planted bugs in 2 to 16 s (whom-a-catch-up-waits-for.md).
-	Salvage bool
-	// WrongData lets the second node start on an empty directory, and get its real disk back before it votes.
-	// A loss is accepted only after that, at the first node.
-	// It found its planted bug in 2 to 3 s (whom-a-catch-up-waits-for.md).
-	WrongData bool
-	// LastCopy lets the first two nodes' disks be emptied once a seat's new holder has copied a vote.
-	// See bug-accepted-loss-depended-on-order.md.
-	LastCopy bool
-	// Unvoted narrows Wipes to the last disk, while it holds a promise and no vote. To accept its loss must be harmless, whoever is left out.
-	// With it the checker finds a ballot that outlives a loss, in 14 steps (bug-a-ballot-outlived-an-accepted-loss.md).
-	Unvoted bool
-	// InReach keeps every seat in reach of some replica, so that none is ever gone.
-	// An accepted loss of a minority must then be harmless.
-	// That narrows the search (whom-a-catch-up-waits-for.md).
-	InReach bool
 	// Snapshots narrows DiskLosses to the last nodes. Each goes back to the start of the search, once and unnoticed.
 	// See whom-a-catch-up-waits-for.md.
 	Snapshots bool
@@ -173,12 +153,6 @@ func (s *Scenario) Settings() []Setting {
 		{Name: "renewal", Flag: &s.Renewal, Help: "a restarted home claims a new incarnation, to earn its ballot back"},
 		{Name: "vouches", Flag: &s.Vouches, Help: "an operator vouches, truthfully, for a disk after a reboot"},
 		{Name: "trusted", Flag: &s.Trusted, Help: "every node runs with --trust-disk, and no disk is put back"},
-		{Name: "accept-loss", Flag: &s.AcceptLoss, Help: "an operator accepts a loss, which is safe only if there was none"},
-		{Name: "salvage", Flag: &s.Salvage, Help: "the second node's disk is damaged, and its records can be salvaged"},
-		{Name: "wrong-data", Flag: &s.WrongData, Help: "the second node runs on an empty directory, and gets its real disk back before a loss is accepted"},
-		{Name: "last-copy", Flag: &s.LastCopy, Help: "with move: two disks are emptied once the new holder has copied a vote"},
-		{Name: "unvoted", Flag: &s.Unvoted, Help: "with wipes: let the lost disk only be the last node's, while it holds a promise and no vote"},
-		{Name: "in-reach", Flag: &s.InReach, Help: "no seat is out of every replica's reach, so an accepted loss leaves none out"},
 		{Name: "snapshots", Flag: &s.Snapshots, Help: "let the lost disks only be the last nodes', put back to the start unnoticed"},
 		{Name: "export", Flag: &s.Export, Help: "an export must find what was decided before it began"},
 		{Name: "hurried", Flag: &s.Hurried, Help: "deliver messages even while a replica flushes a new epoch"},
@@ -247,10 +221,6 @@ func (s Scenario) Validate() error {
 		return errors.New("redirect and crossing need move, and cannot go with each other")
 	case s.Claimed && (!s.Move || s.Forming):
 		return errors.New("claimed needs move, and cannot go with forming")
-	case s.LastCopy && (!s.Move || !s.InReach || !s.NoJoins || s.Proposers > 1 || s.Retries+s.DiskLosses > 0):
-		return errors.New("last-copy needs move, in-reach, no-joins and one proposer, and cannot go with retries or disk losses")
-	case s.Unvoted && !s.Wipes:
-		return errors.New("unvoted needs wipes")
 	case s.Progress && s.Move && s.Forming:
 		return errors.New("progress is not promised to a group that changes members before it has formed")
 	case s.Vouches && s.DiskLosses > 0 && !s.Wipes:
@@ -261,10 +231,6 @@ func (s Scenario) Validate() error {
 		return errors.New("vouches cannot go with both move and disk losses: the word for a new holder covers the old one's disk, which may be lost")
 	case s.Snapshots && (s.Wipes || s.DiskLosses > s.mostUnnoticed()):
 		return errors.New("snapshots cannot go with wipes, and allows one disk loss, or two with five replicas")
-	case s.setsAside() && (s.Progress || s.DiskLosses > 0 && !s.Wipes):
-		return errors.New("salvage and wrong-data cannot go with progress, and need wipes if disks are lost")
-	case s.InReach && s.Progress:
-		return errors.New("in-reach cannot go with progress, which leaves a minority out of reach")
 	case s.Each && (s.Anywhere || s.Move || s.Reads > 0):
 		return errors.New("each gives retries to the first proposers only, so it cannot go with anywhere, move or reads")
 	case s.Slots > len(slotNames):
@@ -282,26 +248,11 @@ func (s *Scenario) nodes() int { return s.Replicas + once(s.Move) + once(s.Redir
 
 // ChangesEpoch reports whether any replica can come to copy from the others, and to claim an incarnation.
 func (s Scenario) ChangesEpoch() bool {
-	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome || s.setsAside()
+	return s.Reboots+s.DiskLosses+s.Repairs > 0 || s.Move || s.Forming || s.Renewal || s.Rehome
 }
 
 // mostUnnoticed returns how many unnoticed rollbacks a catch-up is designed to outvote.
 func (s *Scenario) mostUnnoticed() int { return s.Replicas / 2 }
-
-// mostCutOff returns how many replicas can be wrong about who is unreachable, and still no seat is left out:
-// one fewer than the replicas that an accepted loss must count.
-func (s *Scenario) mostCutOff() int {
-	if !s.InReach || s.setsAside() || s.Move { // only a new holder watches its link to the old one
-		return 0
-	}
-	return s.Replicas / 2
-}
-
-// namesMinority reports whether an operator who accepts a loss does without a minority of the seats at most.
-func (s *Scenario) namesMinority() bool { return s.AcceptLoss && s.Move && !s.InReach }
-
-// setsAside reports whether the second node's disk may be away for a time. Only the first node's can then be lost.
-func (s *Scenario) setsAside() bool { return s.Salvage || s.WrongData }
 
 // waits reports whether messages wait while their receiver flushes a new epoch.
 func (s *Scenario) waits() bool { return s.ChangesEpoch() && !s.Hurried }

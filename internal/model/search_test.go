@@ -94,19 +94,3 @@ func TestAMajorityMakesProgressFromEveryState(t *testing.T) {
 		}
 	}
 }
-
-func TestAnAcceptedLossMakesProgressWhileASeatChangesHands(t *testing.T) {
-	s := model.Scenario{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 1, Move: true, Claimed: true, AcceptLoss: true, Prompt: true, NoJoins: true, Progress: true}
-	if report, err := search.Sample(t.Context(), s.System(), search.Options{Seed: 1, Runs: 300}); err != nil || report.Outcome != check.Sampled {
-		t.Errorf("%v%v", report, err)
-	}
-}
-
-func TestAcceptingALossIsHarmlessOnlyIfThereWasNone(t *testing.T) {
-	s := model.Scenario{Replicas: 3, Proposers: 1, Reads: 1, Reboots: 1, AcceptLoss: true, Prompt: true}
-	checktest.Safe(t, s.System())
-	s.Reboots, s.DiskLosses, s.Wipes = 0, 1, true
-	if found := checktest.Broken(t, s.System()); !strings.Contains(found.String(), "accept the loss") {
-		t.Errorf("a decision was lost without the operator's word:\n%v", found)
-	}
-}

@@ -116,7 +116,7 @@ var events = []event{
 	{"a change of home", "", "changes of home", func(s Scenario) int { return once(s.Rehome) }},
 	{"the group's first start", "", "the group's first start", func(s Scenario) int { return once(s.Forming) }},
 	{"an export", "", "exports", func(s Scenario) int { return once(s.Export) }},
-	{"an operator's override", "", "operators' overrides", func(s Scenario) int { return once(s.Vouches || s.Trusted || s.AcceptLoss) }},
+	{"an operator's override", "", "operators' overrides", func(s Scenario) int { return once(s.Vouches || s.Trusted) }},
 	{"answers in time once faults stop", "", "answers in time", func(s Scenario) int { return once(s.Progress) }},
 }
 

@@ -18,9 +18,6 @@ const (
 	reboots    = "reboots"
 	diskLosses = "disk losses"
 	unnoticed  = "unnoticed rollbacks"
-	cutOff     = "replicas cut off"
-	setAside   = "disks set aside"
-	words      = "accepted losses"
 	repairs    = "repairs"
 	readErrors = "read errors"
 )
@@ -92,15 +89,6 @@ func (s *Scenario) budgets() map[string]int {
 			budgets[name] = limit
 		}
 	}
-	if s.mostCutOff() > 0 {
-		budgets[cutOff] = s.mostCutOff()
-	}
-	if s.setsAside() {
-		budgets[setAside] = 1
-	}
-	if s.namesMinority() {
-		budgets[words] = 2 // each new word makes a claim, so there must be a limit
-	}
 	if s.Each {
 		delete(budgets, retries)
 		for id := range s.Proposers {
@@ -165,13 +153,7 @@ func (s *Scenario) bounds() []string {
 	add(len(none) > 0, "no "+strings.Join(none, ", "))
 	add(s.waits(), "while a replica flushes a new epoch or standing, messages to it wait")
 	add(s.Wipes, "a lost disk is emptied, never put back, and the loss is noticed")
-	add(s.Unvoted, "only the last node's disk is lost, while it holds a promise and no vote")
 	add(s.Snapshots, "the lost disks are the last nodes'; each is put back to the start once it holds a record, and nobody notices")
-	add(s.InReach, fmt.Sprintf("any %d of the replicas may take all others for unreachable, from any moment; the rest reach every seat", s.mostCutOff()))
-	add(s.setsAside(), "only the first node's disk is lost, and only the second's set aside, each once it holds a record")
-	add(s.LastCopy, "the first two disks may each be emptied, once the new holder has a vote on its disk")
-	add(s.Salvage, "all the records of a damaged disk are salvaged, at any time")
-	add(s.WrongData, "a loss is accepted only at the first node, and only after the second has got its real disk back")
 	add(s.Rehome, "one change of homes, from the second seat to the first; a node forgets the new map whenever it restarts")
 	add(s.Move, "one change of members: a new node takes over the first seat; after a crash the old holder may be given it back")
 	add(s.Claimed, "the new holder has claimed the seat before the search begins, and has told nobody")

@@ -27,21 +27,9 @@ var glossary = []check.Term{
 // packet is an encoded replica.Message.
 type packet string
 
-// operatorsWord is no replica's message. It stands for an operator who has given one node its real disk back, and
-// then goes to another to accept the loss. That one may hear it before anything else from the real disk.
-const operatorsWord packet = ""
-
-// copyMade is none either. It empties a node's disk, which may happen only once a new holder has a vote on its own.
-const copyMade packet = "\x00"
-
 // String prints every field that the message's kind uses, because a trace
 // knows a message only by this text.
 func (p packet) String() string {
-	if p == operatorsWord {
-		return "the operator comes over, to " + acceptLoss
-	} else if p == copyMade {
-		return "the new holder has a copy, and this disk is emptied"
-	}
 	m, err := replica.DecodeMessage(0, 0, []byte(p))
 	if err != nil {
 		return fmt.Sprintf("undecodable %x", string(p))
@@ -114,9 +102,6 @@ func pageText(p *replica.PullReply) string {
 	if p.Unreachable != paxos.AllSeats { // which is all that most scenarios have
 		text += ", " + reachText(p.Unreachable)
 	}
-	if p.Accepting {
-		text += ", accepting a loss"
-	}
 	if p.Heir {
 		text += ", taking the seat over"
 	}
@@ -124,9 +109,6 @@ func pageText(p *replica.PullReply) string {
 		text += ", trusted"
 	}
 	text += successionText(", ", p.Succession)
-	if p.Unsalvaged {
-		text += ", with damaged files to read"
-	}
 	if p.Founders.Size() > 0 {
 		text += ", founded" + epochText(" by ", p.Founders)
 	}

@@ -18,10 +18,10 @@ import (
 // An edit of a founding file changes its fingerprint, so the other nodes refuse this one. Nothing in a later file can
 // show that the cluster decided it, so it only says whom to ask: until the node has a map from its own store or from
 // another node, it starts no replica, takes no request, stores no map, and gives its version as 0. If every disk is
-// lost nobody can be asked, and the file is believed on an operator's word.
+// lost nobody can be asked, and the node waits for an offline recovery.
 
 var errUnconfirmed = errors.New("this node's store has no map, and no other node has yet sent the one that the cluster decided; " +
-	"start or reconnect the others. Only if all of them have lost their disks, run 'verdict node accept-loss', which takes the cluster file on trust")
+	"start or reconnect the others. Only if all of them have lost their disks, stop every node and run 'verdict recover'")
 
 // Unconfirmed returns an error for as long as [Node.Map] is only what a file says that may have been edited.
 func (n *Node) Unconfirmed() error {
@@ -83,7 +83,7 @@ func (n *Node) awaitConfirmation() error {
 			// The version that names this node may be decided, and known to no node that is up.
 			<-n.started
 			if up := slices.DeleteFunc(slices.Clone(n.neighbours()), func(id uint32) bool { return !n.up(id) }); len(up) > 0 {
-				n.askForMaps(n.ctx, up[rand.N(len(up)):][:1])
+				n.askForMap(up[rand.N(len(up))])
 			}
 		case <-n.gossip.confirmed:
 			return nil
@@ -97,13 +97,7 @@ func (n *Node) awaitConfirmation() error {
 
 const topicMap = "map"
 
-// mapReport is a node's map, and what that is worth.
-type mapReport struct {
-	layout *topology.Map
-	// decided is false for a mere file. latest says that a majority knew of no later version.
-	decided, latest bool
-}
-
+// answerMap tells whether this node's map is more than a file, whether a majority knew of no later version, and the map.
 func (n *Node) answerMap([]byte) ([]byte, error) {
 	if n.version() == 0 && !n.AwaitsMap() && n.replicas.host.Load() == nil {
 		return nil, errors.New("its store is not open")
@@ -115,68 +109,11 @@ func (n *Node) answerMap([]byte) ([]byte, error) {
 	return wire.AppendString(wire.AppendBool(wire.AppendBool(nil, decided), decided && err == nil), string(layout.Marshal())), nil
 }
 
-// askForMaps returns the reports of those of the nodes that answer, and learns from them what gossip would not bring.
-func (n *Node) askForMaps(ctx context.Context, nodes []uint32) map[uint32]mapReport {
-	reports := map[uint32]mapReport{}
-	answers := n.rpc.AskAll(ctx, nodes, topicMap)
-	for _, id := range nodes {
-		r := wire.NewReader(answers[id])
-		decided, latest, file := r.Bool(), r.Bool(), []byte(r.Text())
-		layout, err := topology.Parse(file)
-		if r.Finish() != nil || err != nil {
-			continue
-		}
-		if reports[id] = (mapReport{layout, decided, latest}); latest || decided && layout.Version > 0 {
-			_ = n.learn(file) // a map that refutes the file stops the node
-		}
+// askForMap learns from another node what gossip would not bring.
+func (n *Node) askForMap(id uint32) {
+	r := wire.NewReader(n.rpc.AskAll(n.ctx, []uint32{id}, topicMap)[id])
+	decided, latest, file := r.Bool(), r.Bool(), []byte(r.Text())
+	if layout, err := topology.Parse(file); r.Finish() == nil && err == nil && (latest || decided && layout.Version > 0) {
+		_ = n.learn(file) // a map that refutes the file stops the node
 	}
-	return reports
-}
-
-// TrustFile takes an operator's word for the cluster file of a node that awaits its map, and returns once its
-// replicas run. It first asks every other node, even one that the file lacks, and does without only those that are
-// named. A map that one of them has counts for more than the word, and files that contradict each other are not
-// believed.
-func (n *Node) TrustFile(ctx context.Context, without []string) error {
-	if n.Unconfirmed() != nil {
-		if !n.AwaitsMap() {
-			return errors.New("this node's store is not open yet")
-		}
-		others := append(n.otherMembers(), n.unmapped()...)
-		reports := n.askForMaps(ctx, others)
-		if err := n.believeFile(others, reports, without); err != nil {
-			return err
-		}
-	}
-	for n.AwaitsMap() {
-		if !sleep(ctx, busyTick) {
-			return errors.New("this node has its map, and has not started its replicas yet; send the command again")
-		}
-	}
-	return nil
-}
-
-func (n *Node) believeFile(others []uint32, reports map[uint32]mapReport, without []string) error {
-	n.gossip.mu.Lock()
-	defer n.gossip.mu.Unlock()
-	if n.Unconfirmed() == nil {
-		return nil
-	}
-	file := n.cfg.Map
-	for _, id := range others {
-		report, answered := reports[id]
-		switch name, theirs := n.describe(id), report.layout; {
-		case !answered && (n.peers.Connected(id) || slices.Contains(n.neighbours(), id) && !slices.Contains(without, name)):
-			return fmt.Errorf("node %s may have the map, and has not answered; send the command again", name)
-		case !answered:
-		case report.latest, report.decided && theirs.Version >= file.Version, !file.SameCluster(theirs),
-			theirs.Version == file.Version && theirs.ChecksumLine() != file.ChecksumLine():
-			return fmt.Errorf("the map of node %s contradicts this node's cluster file; give every node the file as 'verdict node map' printed it", name)
-		case theirs.Version > file.Version:
-			return fmt.Errorf("node %s has a later cluster file; run this command for that node first", name)
-		}
-	}
-	n.log.Warn("an operator vouched for the cluster file", "version", file.Version, "without", without)
-	n.adopt(file)
-	return nil
 }

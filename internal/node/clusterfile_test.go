@@ -119,9 +119,6 @@ func TestAnEditedFileWithANewChecksumIsNotBelieved(t *testing.T) {
 	case <-time.After(time.Minute):
 		t.Error("the node runs on")
 	}
-	if c.members[3].TrustFile(t.Context(), []string{"n1", "n2"}) == nil {
-		t.Error("an operator's word counts for more than the decided map")
-	}
 	each("s", 40, func(slot string) {
 		if got := c.do(3, propose(slot, "rival", "other")); got.Outcome != node.Unavailable {
 			t.Errorf("a rival for %s is told %+v", slot, got)
@@ -129,49 +126,16 @@ func TestAnEditedFileWithANewChecksumIsNotBelieved(t *testing.T) {
 	})
 }
 
-func TestWithEveryDiskLostFilesThatAgreeAreBelievedOnAnOperatorsWord(t *testing.T) {
+func TestWithEveryDiskLostFilesThatAgreeAreNotBelieved(t *testing.T) {
 	c, decided := replaced(t)
 	c.stop(1, 2)
 	for i := 1; i <= 3; i++ {
 		c.setDisk(i, vfs.NewCrashableMem())
 		c.members[i].file = decided
 	}
-	refused := func(why string) {
-		t.Helper()
-		c.eventually(func() error {
-			if err := c.members[1].TrustFile(t.Context(), nil); err == nil {
-				t.Fatalf("the word was taken, and should have met %q", why)
-			} else if !strings.Contains(err.Error(), why) {
-				return err
-			}
-			return nil
-		})
-	}
-	c.start(1, 2)
-	refused("node n3 may have the map")
-	for why, file := range map[string]*topology.Map{
-		"node n3 contradicts": c.withOneGroup(decided),
-		"node n3 has a later": c.forged(decided, "version: 2", "version: 3"),
-	} {
-		c.members[3].file = file
-		c.start(3)
-		refused(why)
-		c.stop(3)
-	}
-	if got := c.do(1, read("s0")); got.Outcome != node.Unavailable || !strings.Contains(got.Reason, "accept-loss") {
-		t.Errorf("before the word, it says %+v", got)
-	}
-
-	c.members[3].file = decided
-	c.start(3)
-	for i := 1; i <= 3; i++ {
-		c.eventually(func() error { return c.members[i].TrustFile(t.Context(), nil) })
-		if c.members[i].Replicas().AcceptLoss(nil) != 2 {
-			t.Errorf("the replicas of n%d were not waiting", i)
-		}
-	}
-	c.ready(1, 2, 3)
-	c.decide(3, "new", 10)
+	c.start(1, 2, 3)
+	c.keepsRefusing(1, "s0")
+	c.refuses(1, read("s0"), "verdict recover")
 }
 
 // The node through which the change was decided died before it had stored or spread the map.
@@ -205,7 +169,7 @@ func TestAFileThatClaimsALaterVersionGivesWayToTheDecidedMap(t *testing.T) {
 func TestAMapWithOtherGroupsIsNotLearned(t *testing.T) {
 	c := newCluster(t, 6, 1)
 	c.start(0)
-	next := c.layout.Settle()
+	next := c.layout.EndMoves()
 	next.Groups = append(next.Groups, next.Groups[0])
 	c.standIn(outsider+1).settle(c, 0, wire.AppendString(wire.AppendUint([]byte{node.TagMap}, 1), string(next.Marshal())))
 	if got := c.members[0].Map(); got.Version != 0 {

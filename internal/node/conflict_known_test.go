@@ -3,10 +3,7 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
-	"net"
-	"sync/atomic"
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/lab/known"
@@ -47,41 +44,4 @@ func TestKnownIssueADecisionThatSurvivesOnlyAsAVoteIsNoConflict(t *testing.T) {
 		})
 	}
 	known.Race(t, broken)
-}
-
-// n0's machine is cut off, and runs all the while. An empty disk confirms the conflict in its place.
-func TestKnownIssueAMachineThatWasStoodInForGivesAWithdrawnDecision(t *testing.T) {
-	c := newCluster(t, 3, 2)
-	machine := c.members[0]
-	var cut atomic.Bool
-	machine.dial = func(address string) (net.Conn, error) {
-		if cut.Load() {
-			return nil, net.ErrClosed
-		}
-		return net.Dial("tcp", address)
-	}
-	c.start(c.all()...)
-	c.ready(c.all()...)
-	c.decideTwice(1, func() {
-		cut.Store(true)
-		machine.listener.Close() // its open links end as the others stop
-	})
-	defer func() { c.stop(0); c.members[0] = machine }() // so that both are stopped, however the test ends
-	c.settleWithAStandIn()
-
-	c.stop(0)
-	c.members[0] = machine
-	var broken error
-	if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
-		broken = errors.New("the slot is settled, and n0 gives the withdrawn decision")
-	}
-	known.Issue(t, broken)
-
-	cut.Store(false)
-	c.eventually(func() error {
-		if got := c.do(0, read("twice/0")); got.Value != "other" {
-			return fmt.Errorf("n0 has its peers again, and says %+v", got)
-		}
-		return nil
-	})
 }

@@ -2,12 +2,10 @@ package node_test
 
 import (
 	"fmt"
-	"net"
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 )
@@ -98,127 +96,65 @@ func TestRepairFindsEverySlotThatWasDecidedTwice(t *testing.T) {
 	}
 }
 
-func TestASettlementOutlastsAReplicaThatMissedIt(t *testing.T) {
-	c := split(t, 1)
-	c.stop(1, 2)
-	knowsOnlyItsOwn := c.snapshot(0)
-	stall := c.stallable(2)
-	c.start(c.all()...)
-	c.awaitConflicts(1, c.all()...)
-	settle := func(slot, key string) ([]string, error) {
-		return c.members[1].Records().Settle(t.Context(), slot, func(p paxos.Proposal) bool { return p.Key == key })
-	}
+// conflictAndChoice returns the record of twice/0 after split, and the one that an operator's choice of "other" has left on disks.
+func conflictAndChoice() (conflict, chosen paxos.Record) {
+	second := paxos.Proposal{Key: "second", Value: "other"}
+	conflict = paxos.Decision(paxos.Proposal{Key: "first", Value: "twice/0"}).Merge(paxos.Decision(second))
+	chosen, _ = conflict.Keep(second)
+	return conflict, chosen
+}
 
-	// Every replica has stored the conflict, and n0 fails before it hears of the settlement.
-	var conflict paxos.Record
-	c.eventually(func() error {
-		first := c.members[1].Records().Inspect(t.Context(), "twice/0")[0]
-		conflict = first.Record
-		return first.Err
-	})
-	settled, _ := conflict.Settle(paxos.Proposal{Key: "second", Value: "other"})
-	c.stop(0)
-	mend := stall()
-	defer mend()
-	if _, err := c.members[1].Records().SpreadSettlement(t.Context(), "twice/0", settled); err == nil {
-		t.Error("a settlement was confirmed with one disk of three")
-	}
-	mend()
-	c.eventually(func() error {
-		unconfirmed, err := settle("twice/0", "second")
-		if err == nil && !slices.Equal(unconfirmed, []string{"n0"}) {
-			t.Fatal("unconfirmed:", unconfirmed)
-		}
-		return err
-	})
-	for _, slot := range []string{"twice/0", "once/0"} {
-		if _, err := settle(slot, "first"); err == nil {
-			t.Errorf("%s was settled, though it is not in conflict", slot)
-		}
-	}
-	afterPowerLoss := c.snapshot(2)
-	c.stop(1, 2)
-	c.setDisk(2, afterPowerLoss)
-	c.reboot(2)
-	c.members[2].trustDisk = true
-	c.start(0, 2)
-	c.ready(0, 2)
-	c.awaitConflicts(0, 0, 2)
-	c.expect(0, read("twice/0"), node.Decided, "other")
-
-	c.stop(0)
-	c.setDisk(0, knowsOnlyItsOwn)
-	c.start(0, 1)
-	c.ready(c.all()...)
-	for _, i := range c.all() {
-		c.expect(i, propose("twice/0", "first", "twice/0"), node.Lost, "other")
-		c.expect(i, propose("twice/0", "second", "other"), node.Won, "other")
+func TestAStoredChoiceOutlastsAReplicaThatMissedIt(t *testing.T) {
+	for _, missed := range []string{"the choice", "the conflict too"} {
+		t.Run(missed, func(t *testing.T) {
+			c := split(t, 1)
+			c.stop(1, 2)
+			conflict, chosen := conflictAndChoice()
+			if missed == "the choice" {
+				c.plant(0, map[string]paxos.Record{"twice/0": conflict})
+			}
+			c.plant(1, map[string]paxos.Record{"twice/0": chosen})
+			c.plant(2, map[string]paxos.Record{"twice/0": chosen})
+			c.start(0)
+			if got := c.do(0, read("twice/0")); got.Value != "" {
+				t.Errorf("n0 is alone, and says %+v", got)
+			}
+			c.start(1, 2)
+			c.eventually(func() error {
+				for _, held := range c.members[0].Records().Inspect(t.Context(), "twice/0") {
+					if held.Record.Proposal.Value != "other" {
+						return fmt.Errorf("%+v", held)
+					}
+				}
+				return nil
+			})
+			c.awaitConflicts(0, c.all()...)
+			for _, i := range c.all() {
+				c.expect(i, propose("twice/0", "first", "twice/0"), node.Lost, "other")
+				c.expect(i, propose("twice/0", "second", "other"), node.Won, "other")
+			}
+		})
 	}
 }
 
-// n0 holds only the decision that is to be withdrawn, and would answer with it wherever it returned.
-func TestASlotIsNotSettledWhileAReplicaDoesNotKnowOfTheConflict(t *testing.T) {
-	c := split(t, 1)
-	c.stop(1, 2)
-	knowsOnlyItsOwn := c.snapshot(0)
-	c.start(c.all()...)
-	c.awaitConflicts(1, c.all()...)
-	c.stop(0)
-	c.setDisk(0, knowsOnlyItsOwn)
-	c.reboot(0)
-	c.members[0].trustDisk = true
-	settle := func() error {
-		_, err := c.members[1].Records().Settle(t.Context(), "twice/0", func(p paxos.Proposal) bool { return p.Key == "second" })
-		return err
-	}
-	if err := settle(); err == nil || !strings.Contains(err.Error(), "n0") {
-		t.Fatalf("without n0: %v", err)
-	}
-	if got := c.do(1, read("twice/0")); got.Value != "" {
-		t.Errorf("nothing was settled, and n1 says %+v", got)
-	}
-
-	c.start(0)
-	c.eventually(settle)
-	c.stop(1, 2)
-	if got := c.do(0, read("twice/0")); got.Value == "twice/0" {
-		t.Errorf("n0 gives the withdrawn decision: %+v", got)
-	}
-}
-
-// emptyAfterConflict has a copy of n0's disk show the others its decision, which leaves its machine unaware. It then
-// gives n0 a spare machine with an empty disk, and does not start that.
-func (c *cluster) emptyAfterConflict() {
-	disk := c.snapshot(0)
-	c.members[0] = &member{counterDir: c.t.TempDir(), trustDisk: true}
-	c.setDisk(0, disk)
-	c.start(0)
-	c.awaitConflicts(1, c.all()...)
-	c.stop(0)
+// withdrawBehindAStandIn has a spare machine take the seat of n0, and then withdraws the decision that n0's own machine holds.
+func (c *cluster) withdrawBehindAStandIn() {
+	c.members[0] = &member{counterDir: c.t.TempDir()}
 	c.wipe(0)
-	c.reboot(0)
-	c.members[0].trustDisk = false
-}
-
-func (c *cluster) keepSecond() error {
-	_, err := c.members[1].Records().Settle(c.t.Context(), "twice/0", func(p paxos.Proposal) bool { return p.Key == "second" })
-	return err
-}
-
-// settleWithAStandIn withdraws the decision that n0's machine holds, on the word of an empty disk.
-func (c *cluster) settleWithAStandIn() {
-	c.emptyAfterConflict()
 	c.start(0)
-	c.eventually(c.keepSecond)
-	c.expect(1, read("twice/0"), node.Decided, "other")
+	c.ready(c.all()...)
+	c.stop(c.all()...)
+	_, chosen := conflictAndChoice()
+	for _, i := range c.all() {
+		c.plant(i, map[string]paxos.Record{"twice/0": chosen})
+	}
 }
 
 // n0's machine starts again, not rebooted. It reaches nobody at first, and later everybody.
 func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testing.T) {
 	c := split(t, 1)
 	machine := c.members[0]
-	c.settleWithAStandIn()
-	c.stop(c.all()...)
+	c.withdrawBehindAStandIn()
 	c.members[0] = machine
 	c.start(0)
 	ask := func() node.Result {
@@ -240,35 +176,6 @@ func TestAMachineThatWasStoodInForGivesNoWithdrawnDecisionWhenItStarts(t *testin
 	})
 }
 
-// The empty disk cannot copy n2, so it has not claimed the seat. No peer would tell n0's machine that it is fenced.
-func TestASlotIsNotSettledOnTheWordOfADiskThatDoesNotVote(t *testing.T) {
-	c := split(t, 1)
-	c.emptyAfterConflict()
-	c.stop(2)
-	for i, other := range map[int]int{0: 2, 2: 0} {
-		c.members[i].dial = func(address string) (net.Conn, error) {
-			if address == c.layout.Nodes[other].PeerAddress() {
-				return nil, net.ErrClosed
-			}
-			return net.Dial("tcp", address)
-		}
-	}
-	c.start(0, 2)
-	c.eventually(func() error {
-		err := c.keepSecond()
-		if err == nil {
-			t.Fatal("the slot was settled")
-		} else if strings.Contains(err.Error(), "n0 does not vote yet") {
-			return nil
-		}
-		return err
-	})
-	c.stop(2)
-	c.members[2].dial = nil
-	c.start(2)
-	c.eventually(c.keepSecond)
-}
-
 // n0's machine starts again, and meets only a disk of n1 that knows nothing of the stand-in.
 func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testing.T) {
 	for _, disk := range []string{"empty", "fenced"} {
@@ -283,8 +190,7 @@ func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testin
 			c.ready(1)
 			c.decideTwice(1, func() { c.stop(0) })
 			machine := c.members[0]
-			c.settleWithAStandIn()
-			c.stop(c.all()...)
+			c.withdrawBehindAStandIn()
 			c.members[0], c.members[1] = machine, earlier
 			if disk == "empty" {
 				c.wipe(1)
@@ -296,5 +202,27 @@ func TestAMachineThatWasStoodInForTakesNoEmptyOrFencedDiskForAMajority(t *testin
 				}
 			}
 		})
+	}
+}
+
+// Each was replaced while it was stopped, so it may have missed the withdrawal of a decision.
+func TestTwoReplacedNodesThatMeetTellNoDecision(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(1, "s", 1)
+	for old := range 2 {
+		c.stop(old)
+		change := topology.Change{Remove: fmt.Sprint("n", old), Add: c.newcomer()}
+		c.changeUntil(2, change, begun)
+		c.join(3+old, 2)
+		c.changeUntil(2, change, done)
+	}
+	c.stop(c.all()...)
+	c.start(1, 0)
+	for end := time.Now().Add(3 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		for _, i := range []int{1, 0} {
+			if got := c.do(i, read("s0")); got.Outcome != node.Unavailable {
+				t.Fatalf("n%d says %+v", i, got)
+			}
+		}
 	}
 }

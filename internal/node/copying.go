@@ -77,9 +77,7 @@ type source struct {
 	heard    time.Time
 	joined   bool
 	standing replica.Standing
-	// accepting is set if an operator has accepted a loss there, and that is taking effect.
-	accepting bool
-	heir      bool // it has claimed the seat from an earlier holder, and has yet to vote
+	heir     bool // it has claimed the seat from an earlier holder, and has yet to vote
 	// succession says what an heir has inherited.
 	succession replica.Succession
 }
@@ -98,9 +96,6 @@ func (s *source) lost() bool { return !s.joined || s.standing == replica.Behind 
 // tick. The group must be entered.
 func (g *group) tick(now time.Time) (next time.Duration) {
 	c, header := &g.copying, g.replica.Header()
-	if g.salvaged.Load() || g.retiredWhole() {
-		g.replica.EndSalvage()
-	}
 	if g.replica.Retired() {
 		g.stopFetching()
 		return idleTick
@@ -127,8 +122,7 @@ func (g *group) tick(now time.Time) (next time.Duration) {
 	}
 	g.beginFetch(now)
 	g.replica.SetUnreachable(g.unreachable(now))
-	g.holdLoss(now)
-	g.replica.Settle()
+	g.replica.TryEndCatchUp()
 	return next
 }
 
@@ -159,17 +153,6 @@ func (g *group) unreachable(now time.Time) (seats paxos.Seats) {
 
 func (g *group) stayedDown(node uint32, now time.Time) bool {
 	return now.Sub(g.host.began) >= unreachableAfter && g.node.links.Down(node) && now.Sub(g.node.links.LastUp(node)) >= unreachableAfter
-}
-
-// heirs returns the new term of each seat that is moving, even if its heir is down or is its old holder. Some heir may
-// have voted, and every disk in reach have forgotten its claim. To go on in the old term would give the seat two votes.
-func (g *group) heirs() (terms [paxos.MaxSeats]uint32) {
-	for i, seat := range g.node.Map().Groups[g.id] {
-		if seat.Moving() {
-			terms[i] = seat.Term
-		}
-	}
-	return terms
 }
 
 // needs reports whether catching up has yet to copy the seat to its end.
@@ -360,10 +343,6 @@ func (g *group) stopFetching() {
 
 // takePage hands a page to the replica, and plans the next pull from its seat.
 func (g *group) takePage(out *OutputBatch, m *replica.Message) {
-	if g.word != nil && g.word.marks(m) {
-		g.takeBypassed(out, m)
-		return
-	}
 	if !g.replica.Copies(m.Seat) {
 		// The page is from an earlier holder of this replica's own seat, with an old map or a late reply. It must
 		// not start a fetch, which would never end: no pull goes there now.
@@ -375,9 +354,6 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 	earlier := c.fetching == &c.seats[m.Seat] && (m.Pull.Probe || m.Pull.After != c.seats[m.Seat].after)
 	c.seats[m.Seat].synced.flushed = g.syncedWith(m.Seat) // before its cursor moves
 	merges := m.Pull.After == g.replica.Header().Cursors[m.Seat]
-	if g.word != nil {
-		g.holdLoss(now) // the page may end the catch-up, and the epoch may have changed since the last tick
-	}
 	g.deliver(g.withoutUnfit(m, now))
 	learned := g.apply(out)
 	if entries := int64(len(m.Page.Entries)); entries > 0 {
@@ -406,7 +382,7 @@ func (g *group) takePage(out *OutputBatch, m *replica.Message) {
 		s.asked = time.Time{}
 	}
 	s.heard, s.joined, s.standing = now, m.Page.Joined, m.Page.Standing
-	s.accepting, s.heir, s.succession = m.Page.Accepting, m.Page.Heir, m.Page.Succession
+	s.heir, s.succession = m.Page.Heir, m.Page.Succession
 	if !voted && s.voting() {
 		g.solicitAgain() // it has dropped what it was asked until now
 	}

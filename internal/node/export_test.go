@@ -1,10 +1,8 @@
 package node
 
 import (
-	"context"
 	"time"
 
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
@@ -53,11 +51,6 @@ func (n *Node) Occupy(places int) (release func()) {
 	}
 }
 
-// SpreadSettlement is the second step of Settle, before which any replica may have failed.
-func (rd *RecordReader) SpreadSettlement(ctx context.Context, slot string, settled paxos.Record) ([]string, error) {
-	return rd.spreadSettlement(ctx, slot, settled)
-}
-
 // Holders returns the nodes that hold a group's seats, as this node's replica knows them.
 func (n *Node) Holders(group uint32) (holders []uint32) {
 	if g := n.replicas.group(group); g.enter() {
@@ -93,9 +86,6 @@ func (n *Node) SettledEpoch(group uint32) (epoch replica.Epoch, settled bool) {
 // SpareGroups counts the groups of which the open store holds records, though the node has no seat there.
 func (n *Node) SpareGroups() int { return len(n.replicas.host.Load().spare(n.Map())) }
 
-// WatchesStrangers reports whether the node keeps links beyond its neighbours.
-func (n *Node) WatchesStrangers() bool { return n.watchesStrangers.Load() }
-
 // CutLinks takes the node off the network for good, without waiting for its disk.
 func (n *Node) CutLinks() { n.peers.Close() }
 
@@ -129,12 +119,7 @@ func (n *Node) FullCopies(nodes ...uint32) map[uint32][]uint32 {
 	return n.fullCopies(n.ctx, n.Map(), nodes)
 }
 
-var MapSlot, GenerationEnds = mapSlot, generationEnds
-
-// LossHasCopied reports whether an accepted loss has copied a node since the last claim in a group.
-func (n *Node) LossHasCopied(id, other uint32) bool {
-	return n.replicas.eachGroup(func(g *group) bool { return g.id == id && g.copiedSinceClaims(other) }) > 0
-}
+var MapSlot = mapSlot
 
 // Lacks reports whether the node tells a removal that it may lack a decision of a leaving node.
 func (n *Node) Lacks() bool { return n.lagReports(n.ctx, n.id)[n.id].lacks }

@@ -135,14 +135,6 @@ func (f *flusher) run(ctx context.Context) {
 	}
 }
 
-// await returns once all that the replicas have staged is durable, or ctx has ended.
-// That takes two flushes, since one may have begun before the call.
-func (f *flusher) await(ctx context.Context) {
-	for enough := f.ended.Load() + 2; f.ended.Load() < enough && sleep(ctx, busyTick); {
-		f.Wake()
-	}
-}
-
 // between calls change when no flush is writing, and starts none meanwhile.
 func (f *flusher) between(change func()) {
 	f.flushing.Lock()

@@ -1,10 +1,8 @@
 package node_test
 
 import (
-	"errors"
 	"fmt"
 	"net"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +12,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/node"
+	"github.com/verdict-project/verdict/internal/store"
 )
 
 func TestAnOperatorVouchesForARebootedDisk(t *testing.T) {
@@ -63,12 +62,10 @@ func TestThreeLostDisksWaitForAnOperator(t *testing.T) {
 		c.setDisk(i, vfs.NewCrashableMem())
 	}
 	c.start(2, 3, 4)
-	c.refuses(0, propose("fresh", "key", "value"), "verdict node accept-loss")
-	c.members[2].Replicas().AcceptLoss(nil)
-	c.ready(c.all()...)
-	c.stop(0, 1)
-	c.challenge(4, "slot/", 200)
-	c.expect(4, propose("fresh", "key", "value"), node.Won, "value")
+	c.refuses(0, propose("fresh", "key", "value"), "verdict recover")
+	c.advisesRecovery(c.all()...)
+	c.keepsRefusing(2, "fresh")
+	c.challenge(0, "slot/", 200)
 }
 
 // outlasting is longer than any timer of a catch-up.
@@ -117,98 +114,6 @@ func TestTwoRolledBackMachinesWaitForTheSlowNodeThatHoldsWhatTheyForgot(t *testi
 	c.challenge(3, "slot/", 50)
 }
 
-func TestAnAcceptedLossWaitsForASlowSurvivorEvenIfItWasNamed(t *testing.T) {
-	c := newCluster(t, 5, 4)
-	stall := c.stallable(4)
-	c.start(c.all()...)
-	c.ready(c.all()...)
-	c.stop(3)
-	c.decide(0, "slot/", 50)
-	c.holds(50, 4)
-	c.stop(0, 1, 2)
-	for i := range 3 {
-		c.setDisk(i, vfs.NewCrashableMem())
-	}
-
-	mend := stall()
-	defer mend()
-	c.start(0, 1, 2, 3)
-	for i := range 3 {
-		c.members[i].Replicas().AcceptLoss([]string{"n4"})
-	}
-	c.keepsRefusing(3, "slot/1")
-	if advice := c.members[0].Replicas().WhyUnavailable(0); strings.Contains(advice, "accept-loss") {
-		t.Errorf("it only has to wait, and says: %s", advice)
-	}
-	mend()
-	c.ready(c.all()...)
-	c.stop(4)
-	c.challenge(3, "slot/", 50)
-}
-
-func TestAnAcceptedLossDoesWithoutADeadNodeOnlyIfItWasNamed(t *testing.T) {
-	c := startCluster(t, 5, 4)
-	c.decide(0, "slot/", 50)
-	c.holds(50, 3)
-	c.stop(0, 1, 2, 4)
-	for i := range 3 {
-		c.setDisk(i, vfs.NewCrashableMem())
-	}
-	c.start(0, 1, 2)
-	c.refuses(0, read("fresh"), "verdict node accept-loss")
-	first := c.members[0].Replicas()
-	first.AcceptLoss(nil)
-	for end := time.Now().Add(outlasting); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-		if s, _ := first.StatusOf(0); s.State == node.Voting {
-			t.Fatal("it votes without n4, of which the operator was not told")
-		}
-	}
-	c.advises(true, 0, 1, 2, 3) // no waiting would help
-	without := first.Status().OutOfReach
-	if !slices.Equal(without, []string{"n4"}) {
-		t.Fatalf("it would do without %v", without)
-	}
-	for i := range 3 {
-		c.members[i].Replicas().AcceptLoss(without)
-	}
-	c.challenge(0, "slot/", 50)
-}
-
-// n4 is copied to its end while it runs on the wrong directory. That copy must not count later.
-func TestAnAcceptedLossCountsNoCopyThatEndedBeforeIt(t *testing.T) {
-	c := startCluster(t, 5, 4)
-	c.stop(3)
-	c.decide(0, "slot/", 50)
-	c.holds(50, 4)
-	c.stop(0, 1, 2, 4)
-	real := c.members[4].disk
-	for _, i := range []int{0, 1, 2, 4} {
-		c.setDisk(i, vfs.NewCrashableMem())
-	}
-	c.start(c.all()...)
-	first := c.members[0].Replicas()
-	c.eventually(func() error {
-		for _, s := range first.Status().Replicas {
-			if !strings.Contains(s.Trouble, "4 have lost their disks") {
-				return errors.New(s.Trouble)
-			}
-		}
-		return nil
-	})
-
-	c.stop(4)
-	for i := range 3 {
-		c.members[i].Replicas().AcceptLoss(nil)
-	}
-	c.keepsRefusing(3, "slot/1")
-	if without := first.Status().OutOfReach; !slices.Equal(without, []string{"n4"}) {
-		t.Errorf("an operator is told that it would do without %v", without)
-	}
-	c.setDisk(4, real)
-	c.start(4)
-	c.challenge(3, "slot/", 50)
-}
-
 // No volume is mounted, and only one node has not rebooted. Its rollback counter is all that shows a past.
 func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) {
 	c := startCluster(t, 5, 4)
@@ -221,15 +126,9 @@ func TestOneRollbackCounterKeepsEmptyDisksFromFormingTheGroupAnew(t *testing.T) 
 	c.start(c.all()...)
 	c.keepsRefusing(0, "slot/1")
 	c.refuses(0, read("slot/1"), "Check their --data")
-
-	for i := range 3 {
-		c.members[i].Replicas().AcceptLoss(nil)
-	}
-	c.ready(c.all()...)
-	c.decide(0, "fresh/", 50)
 }
 
-func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
+func TestAGroupWithThreeDamagedDisksRefusesAndKeepsTheirFiles(t *testing.T) {
 	c := startCluster(t, 5, 4)
 	c.stop(0, 1)
 	c.decide(2, "slot/", 200)
@@ -238,85 +137,28 @@ func TestWhatOnlyThreeDamagedDisksHeldIsSalvaged(t *testing.T) {
 		c.loseManifests(i)
 	}
 	c.start(c.all()...)
-	c.refuses(0, read("fresh"), "verdict node accept-loss")
-	c.members[2].Replicas().AcceptLoss(nil)
-	c.ready(c.all()...)
-	c.challenge(0, "slot/", 200)
-}
-
-// slowSalvage holds up the reading of damaged files until it is closed.
-type slowSalvage struct {
-	vfs.FS
-	proceed chan struct{}
-}
-
-func (s slowSalvage) List(dir string) ([]string, error) {
-	if strings.Contains(dir, "damaged") {
-		<-s.proceed
-	}
-	return s.FS.List(dir)
-}
-
-func TestAnAcceptedLossWaitsForAnotherNodeToSalvageItsFiles(t *testing.T) {
-	c := startCluster(t, 5, 4)
-	c.stop(0, 1)
-	c.decide(2, "slot/", 50)
-	c.stop(2, 3, 4)
-	c.setDisk(2, vfs.NewCrashableMem())
-	c.setDisk(3, vfs.NewCrashableMem())
-	c.loseManifests(4)
-	slow := slowSalvage{c.members[4].fs, make(chan struct{})}
-	proceed := sync.OnceFunc(func() { close(slow.proceed) })
-	defer proceed()
-	c.members[4].fs = slow
-
-	c.start(c.all()...)
-	c.refuses(0, read("fresh"), "verdict node accept-loss")
-	c.members[2].Replicas().AcceptLoss(nil)
+	c.refuses(0, read("fresh"), "verdict recover")
 	c.keepsRefusing(0, "slot/1")
-	c.refuses(2, read("fresh"), "has yet to copy all that is on n4")
-	proceed()
-	c.ready(c.all()...)
-	c.challenge(0, "slot/", 50)
+	for _, i := range []int{2, 3, 4} {
+		if files, err := store.DamagedFiles(store.Options{Dir: "/data", FS: c.members[i].fs}); len(files) == 0 {
+			t.Errorf("n%d has kept no damaged file for a recovery: %v", i, err)
+		}
+	}
 }
 
-// advises waits until each of the nodes says, of every group, that a loss must be accepted, or until none does.
-func (c *cluster) advises(want bool, nodes ...int) {
+// advisesRecovery waits until each of the nodes says, of every group, that it needs an offline recovery.
+func (c *cluster) advisesRecovery(nodes ...int) {
 	c.t.Helper()
 	c.eventually(func() error {
 		for _, i := range nodes {
 			for _, s := range c.members[i].Replicas().Status().Replicas {
-				if s.Trouble == "" || strings.Contains(s.Trouble, "accept-loss") != want {
+				if !strings.Contains(s.Trouble, "verdict recover") {
 					return fmt.Errorf("node %d says: %q", i, s.Trouble)
 				}
 			}
 		}
 		return nil
 	})
-}
-
-func TestNoNodeAdvisesAcceptingALossWhileThatIsTakingEffectAtAnother(t *testing.T) {
-	c := newCluster(t, 5, 4)
-	stall := c.stallable(4)
-	c.start(c.all()...)
-	c.ready(c.all()...)
-	c.decide(0, "slot/", 50)
-	c.holds(50, 3, 4)
-	c.stop(0, 1, 2)
-	for i := range 3 {
-		c.setDisk(i, vfs.NewCrashableMem())
-	}
-	c.start(0, 1, 2)
-	c.advises(true, c.all()...)
-
-	mend := stall() // n4 can no longer be copied, so the acceptance takes as long as the test likes
-	defer mend()
-	c.members[0].Replicas().AcceptLoss(nil)
-	c.advises(false, 0, 1, 2, 3)
-	c.refuses(3, read("fresh"), "a loss has been accepted at "+c.layout.Nodes[0].Address)
-	mend()
-	c.ready(c.all()...)
-	c.challenge(1, "slot/", 50)
 }
 
 // loseManifests damages a stopped node's store so that Pebble cannot open it.

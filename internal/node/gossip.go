@@ -27,7 +27,6 @@ const (
 	// Neighbours alone would not do: some sets of nodes share no group with the rest.
 	gossipFanOut = 3
 	// maxAskedStrangers bounds how many nodes, chosen at random, a node without a map calls at once besides its neighbours.
-	// Their maps may lack it, and only its call keeps them from accepting a loss without it (bypassed.go).
 	maxAskedStrangers = 32
 	// resendMapAfter keeps a burst of stale messages from costing a map each.
 	resendMapAfter = 500 * time.Millisecond
@@ -115,8 +114,8 @@ func (n *Node) keepMap(ctx context.Context) {
 	for asked := 1; ; {
 		var poll <-chan time.Time
 		if layout := n.Map(); n.version() > 0 && len(layout.Arrivals()[n.id]) > 0 {
-			absent = n.trySettle(ctx, layout, absent)
-			poll = time.After(settlePoll)
+			absent = n.tryEndChange(ctx, layout, absent)
+			poll = time.After(changePoll)
 		} else if n.Unconfirmed() != nil {
 			n.announce(append(n.strangers(asked), n.neighbours()...)...)
 			asked = min(4*asked, maxAskedStrangers)
@@ -209,7 +208,6 @@ func (n *Node) farewell(name string) []byte {
 	if n.Unconfirmed() != nil || !n.Map().HasRemoved(name) {
 		return nil
 	}
-	n.farewells.Store(name, time.Now())
 	return append([]byte{TagMap}, n.mapMessage()...)
 }
 
@@ -259,14 +257,11 @@ func (n *Node) otherMembers() (ids []uint32) {
 	return ids
 }
 
-// keepLinks has the network watch the neighbours, and the strangers too while an accepted loss may wait for one.
-// A node that has left keeps a link to every member, since no map tells a loss where to find it (bypassed.go).
-func (n *Node) keepLinks() {
-	n.keeping.Lock()
-	defer n.keeping.Unlock()
-	if n.watchesStrangers.Load() || n.hasLeft(n.id) {
-		n.peers.Keep(n.otherMembers())
-	} else {
-		n.peers.Keep(n.neighbours())
-	}
+// keepLinks has the network watch the neighbours.
+func (n *Node) keepLinks() { n.peers.Keep(n.neighbours()) }
+
+// isUnmapped reports whether a node is no member, and yet may have a link. A later map may have it, or it has left.
+func (n *Node) isUnmapped(id uint32) bool {
+	_, member := n.Map().Node(id)
+	return !member && (n.cfg.Guard == nil || !n.hasLeft(id))
 }

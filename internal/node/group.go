@@ -20,8 +20,6 @@ type group struct {
 	disk *store.Group
 
 	refusal atomic.Pointer[refusal]
-	// salvaged is set once the replica has been given all that the node's damaged files hold for it.
-	salvaged atomic.Bool
 
 	mu      sync.Mutex
 	replica *replica.Replica
@@ -33,9 +31,8 @@ type group struct {
 	// epoch is the epoch in the last header that went into a flush. newEpoch is set until that flush ends.
 	epoch    replica.Epoch
 	newEpoch bool
-	// met is the seats whose holders have shown the replica their epochs since it started, and metVoters those that did so
-	// as voters. Both include its own.
-	met, metVoters paxos.Seats
+	// metVoters is the seats whose holders have shown the replica their epochs as voters since it started, and its own.
+	metVoters paxos.Seats
 
 	lastRequest replica.RequestID
 	asks        map[replica.RequestID]ask
@@ -43,13 +40,12 @@ type group struct {
 	rivals      rivals
 
 	copying copying
-	word    *lossCopy
 }
 
 func newGroup(h *host, id uint32, m *memory, r *replica.Replica) *group {
 	own := paxos.Seats(0).With(r.Header().Seat)
 	return &group{
-		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, met: own, metVoters: own,
+		host: h, node: h.node, id: id, disk: m.disk, memory: m, replica: r, epoch: r.Header().Epoch, metVoters: own,
 		asks: map[replica.RequestID]ask{}, open: map[string]*openSlot{}, rivals: rivals{rounds: map[string]rival{}},
 	}
 }
@@ -185,7 +181,7 @@ func (g *group) take(out *OutputBatch, req *replicaRequest, from Asker) {
 
 func (g *group) askOrRefuse(out *OutputBatch, req *replicaRequest, from Asker) {
 	switch {
-	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.mayTell(req.Slot) && g.replica.Knows(req.Slot):
+	case !g.canRunRound() && !g.replica.Knows(req.Slot), !g.mayTell() && g.replica.Knows(req.Slot):
 		out.Answer(from, replica.Refused, "")
 	case req.Propose && g.rivalAtWork(req.Slot) && g.replica.Voting() && !g.replica.Knows(req.Slot) && !g.proposes(req.Slot):
 		g.park(req, from)
@@ -204,22 +200,19 @@ func (rs *Replicas) askIfDecided(out *OutputBatch, group uint32, req *replicaReq
 		return false
 	}
 	defer g.leave(out)
-	known := g.mayTell(req.Slot) && g.replica.Knows(req.Slot)
+	known := g.mayTell() && g.replica.Knows(req.Slot)
 	if known {
 		g.ask(req, from)
 	}
 	return known
 }
 
-// mayTell reports whether the replica may tell a slot's decision, if it knows that. While it was stopped, another disk may
-// have taken its seat, and an operator have withdrawn the decision. That disk's claim is then on a majority of the other
-// seats (RecordReader.Settle), so the epochs of any majority of voters include it, and end this replica's vote. A disk that is
-// empty or behind may have forgotten the claim. A catch-up that has ended has seen such a majority, or had an operator's word.
-//
-// For a map's slot any holders will do: a loss must find the next map, though only this disk is left to have it.
-func (g *group) mayTell(slot string) bool {
-	majority := paxos.Majority(g.epoch.Size())
-	return g.metVoters.Len() >= majority || !g.replica.CatchingUp() || isMapSlot(slot) && g.met.Len() >= majority
+// mayTell reports whether the replica may tell the decisions that it knows. Stored data may have a decision withdrawn
+// (paxos/conflict.go), and this disk may have missed that because another machine had taken its seat. A decision was
+// withdrawn only once that machine's claim was on a majority of the seats. So the epochs of any majority of voters
+// include the claim, and end this replica's vote. A catch-up that has ended has seen such a majority.
+func (g *group) mayTell() bool {
+	return g.metVoters.Len() >= paxos.Majority(g.epoch.Size()) || !g.replica.CatchingUp()
 }
 
 // deliver hands a message to the replica, whose records must be in memory.
@@ -230,11 +223,7 @@ func (g *group) deliver(m *replica.Message) {
 	}
 	// A node that has lost its seat knows nothing of later claims, so two such must not vouch for each other.
 	present := g.replica.Header().Epoch[m.Seat]
-	if present.Holder != m.From {
-		return
-	}
-	g.met = g.met.With(m.Seat)
-	if sentByVoter(m) && m.Epoch[m.Seat] == present {
+	if present.Holder == m.From && sentByVoter(m) && m.Epoch[m.Seat] == present {
 		g.metVoters = g.metVoters.With(m.Seat)
 	}
 }

@@ -156,11 +156,6 @@ type host struct {
 	// the other.
 	records, pages *reader
 	tasks          sync.WaitGroup
-	// spares is held to change the records of a group that has no replica, and for reading to read those or start one.
-	spares sync.RWMutex
-	// spareSalvaged has an *atomic.Bool for each such group that an accepted loss has asked for, if there are damaged
-	// files. It is set once the store has all that those hold of the group.
-	spareSalvaged sync.Map
 	// storedVersion is that of the last map which this host has stored.
 	storedVersion atomic.Uint32
 	// filtered is closed once the store's filter is filled.
@@ -217,12 +212,10 @@ func (n *Node) openStore() (*store.Store, error) {
 // startReplica starts the node's replica of a group. Resuming says that the store
 // has just been opened, rather than the map changed.
 func (h *host) startReplica(layout *topology.Map, id uint32, resuming bool) {
-	h.spares.RLock()
-	defer h.spares.RUnlock()
 	disk := h.store.Group(id)
 	cfg, _ := h.seating(layout, id)
 	cfg.Boot = rand.Uint64() | 1
-	cfg.Unsalvaged, cfg.Trusted = h.damaged, h.node.cfg.TrustDisk
+	cfg.Trusted = h.node.cfg.TrustDisk
 	if len(layout.Groups) > 1 {
 		cfg.NodePast = replica.Unheard
 	}
@@ -280,7 +273,6 @@ func (h *host) run(ctx context.Context) (err error) {
 	h.tasks.Go(func() { h.repair.run(ctx) })
 	h.tasks.Go(func() { h.scrub(ctx) })
 	h.tasks.Go(func() { h.probeDisk(ctx) })
-	h.tasks.Go(func() { h.salvageIfNeeded(ctx) })
 	followed := make(chan struct{})
 	h.tasks.Go(func() { h.followMap(ctx); close(followed) })
 	h.tasks.Go(func() { h.makeRoomIfFull(ctx) })

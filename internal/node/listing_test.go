@@ -59,34 +59,6 @@ func (c *cluster) plant(i int, records map[string]paxos.Record) {
 	}
 }
 
-// stopWithValues stops a node once its disk has the value of each slot that decide has decided. To count its records
-// is not enough, since one may hold only a promise.
-func (c *cluster) stopWithValues(i int, prefix string, count int) {
-	c.t.Helper()
-	m := c.members[i]
-	c.eventually(func() (lacks error) {
-		c.stop(i)
-		s, err := store.Open(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: uint32(i + 1), NodeName: fmt.Sprint("n", i), FS: m.fs, CounterDir: m.counterDir})
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		for n := range count {
-			slot := fmt.Sprint(prefix, n)
-			if record, err := s.Group(0).Record(slot); err != nil || record.Proposal.Value != slot {
-				lacks = fmt.Errorf("node %d lacks the value of %s: it has %+v (error: %v)", i, slot, record, err)
-			}
-		}
-		if s.Close(); lacks != nil {
-			c.t.Log(lacks)
-			c.start(i)
-			c.ready(i)
-			c.challenge(i, prefix, count)
-			time.Sleep(time.Second) // a decision is flushed lazily
-		}
-		return lacks
-	})
-}
-
 func TestAListingHasWhatWasChosenThoughNoReplicaKnowsIt(t *testing.T) {
 	c := startCluster(t, 5, 1)
 	c.stop(c.all()...)

@@ -10,9 +10,20 @@ import (
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
+// merge hands the replica a record, in a page from another seat.
+func (g *group) merge(slot string, record paxos.Record) {
+	header := g.replica.Header()
+	seat := (header.Seat + 1) % 3
+	g.replica.Receive(&replica.Message{
+		Kind: replica.Page, From: header.Epoch[seat].Holder, Seat: seat, Epoch: header.Epoch,
+		Pull: replica.PullRequest{Boot: header.Epoch[header.Seat].Boot},
+		Page: &replica.PullReply{Changes: replica.Changes{Entries: []replica.Entry{{Slot: slot, Record: record}}}},
+	})
+}
+
 // keep has the replica merge a record, and flushes it.
 func keep(t *testing.T, g *group, slot string, record paxos.Record) {
-	g.withRecords(func() { g.replica.Salvage([]replica.Entry{{Slot: slot, Record: record}}) }, slot)
+	g.withRecords(func() { g.merge(slot, record) }, slot)
 	if err := g.host.flusher.flush(t.Context()); err != nil {
 		t.Fatal(err)
 	}

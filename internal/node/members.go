@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -22,16 +21,14 @@ import (
 // votes. It is those nodes that propose it, so a change that has begun comes to
 // its end whether or not anyone is watching.
 
-// settlePoll is how often a node that takes seats over sees whether all have.
-const settlePoll = 200 * time.Millisecond
+// changePoll is how often a node that takes seats over sees whether all have.
+const changePoll = 200 * time.Millisecond
 
 // mapSlot names the slot that decides a version. No client can name it, as it
 // starts with a control character.
 func mapSlot(version uint32) string { return fmt.Sprint(mapSlotPrefix, version) }
 
 const mapSlotPrefix = "\x00map/"
-
-func isMapSlot(slot string) bool { return strings.HasPrefix(slot, mapSlotPrefix) }
 
 // Progress is how far a change of members has come.
 type Progress struct {

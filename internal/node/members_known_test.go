@@ -70,62 +70,6 @@ func TestKnownIssueARemovalWaitsForAMemberThatCannotKeepUp(t *testing.T) {
 	})
 }
 
-// Each heir has the address of the other's old holder. Only a word in another seat calls an heir to claim its own.
-func TestKnownIssueALossWaitsForHeirsThatHaveEachOthersAddresses(t *testing.T) {
-	c := startCluster(t, 4, 1)
-	seats := c.layout.Groups[0]
-	whole, first, second := int(seats[0].Node)-1, int(seats[1].Node)-1, int(seats[2].Node)-1
-	spare := 0 + 1 + 2 + 3 - whole - first - second
-	c.stop(spare)
-	heirOf := map[int]int{first: 4, second: 5, spare: 6}
-	for version, i := range []int{first, second, spare} {
-		c.stop(i)
-		heir := c.newcomer()
-		heir.Address = c.layout.Nodes[i].Address
-		c.changeUntil(whole, topology.Change{Remove: fmt.Sprint("n", i), Add: heir}, begun)
-		if i != spare {
-			c.start(i)
-			c.hasMap(uint32(version+1), i)
-			c.ready(i)
-		}
-	}
-	if seats = c.members[whole].Map().Groups[0]; seats[1].Node != 6 || seats[2].Node != 5 {
-		t.Fatalf("the heirs do not cross: %v", seats)
-	}
-	c.stop(first, second)
-	c.wipe(first, second)
-	for _, heir := range heirOf {
-		c.join(heir, whole)
-	}
-	giveWord := func() {
-		for range 5 {
-			time.Sleep(time.Second)
-			for _, m := range c.members {
-				if m.Node != nil {
-					m.Replicas().AcceptLoss(m.Replicas().Status().OutOfReach)
-				}
-			}
-		}
-	}
-	for _, olds := range [][]int{{first}, {second}, {first, second}, {first}} { // as the 503 advises
-		for _, old := range olds {
-			c.stop(heirOf[old])
-			c.start(old)
-		}
-		giveWord()
-		for _, old := range olds {
-			c.stop(old)
-			c.start(heirOf[old])
-		}
-		giveWord()
-	}
-	var broken error
-	if got := c.do(whole, propose("late", "first", "value")); got.Outcome != node.Won {
-		broken = fmt.Errorf("every member is up, and the group refuses: %s", got.Reason)
-	}
-	known.Issue(t, broken)
-}
-
 func TestKnownIssueARemovalWaitsForAnHeirThatIsDeadToo(t *testing.T) {
 	c, change, heir, at := removeWithADeadHeir(t, 7)
 	time.Sleep(2 * (history.Settling + history.Patience))

@@ -155,22 +155,9 @@ func TestAGroupDoesNotFormAnewAroundASeatThatIsChangingHands(t *testing.T) {
 			t.Fatalf("with the only full disk away: %+v", got)
 		}
 	}
-
-	// Only an operator can go on from here, and loses nothing if the old holder is copied first.
-	c.start(0)
-	c.eventually(func() error {
-		for _, i := range []int{1, 2} {
-			if s, _ := c.members[i].Replicas().StatusOf(0); s.Records < 20 {
-				return fmt.Errorf("node %d has copied %d records", i, s.Records)
-			}
-			c.members[i].Replicas().AcceptLoss(nil)
-		}
-		return c.members[3].Replicas().Ready()
-	})
-	c.challenge(3, "s", 20)
 }
 
-func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) {
+func TestAnHeirAdvisesNoRecoveryWhileTheOldHolderIsUp(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	c.decide(0, "s", 20)
 	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
@@ -182,40 +169,13 @@ func TestAnHeirNeitherAdvisesNorAcceptsALossWhileTheOldHolderIsUp(t *testing.T) 
 	c.holds(21, 1, 3) // with the map's own slot
 
 	heir := c.members[3].Replicas()
-	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "accept-loss") {
+	if advice := heir.WhyUnavailable(0); strings.Contains(advice, "verdict recover") {
 		t.Errorf("one disk is lost, and the heir says: %s", advice)
-	}
-	c.eventually(func() error {
-		if !c.members[3].Reaches(c.layout.Nodes[0].ID) {
-			return errors.New("the heir does not reach the old holder")
-		}
-		return nil
-	})
-	if waiting := heir.AcceptLoss([]string{"n0"}); waiting != 0 {
-		t.Errorf("the heir accepted a loss for %d replicas", waiting)
 	}
 
 	c.start(2)
 	c.follow(2, 1, 2, 3)
 	c.challenge(3, "s", 20)
-}
-
-func TestAGroupWhoseFounderNeverCameFormsOnAnOperatorsWord(t *testing.T) {
-	c := newCluster(t, 3, 1)
-	replaced, err := c.layout.Begin(topology.Change{Remove: "n0", Add: c.newcomer()})
-	if err != nil {
-		t.Fatal(err)
-	}
-	c.layout = replaced
-	c.start(1, 2, 3)
-	c.eventually(func() error { return c.members[1].TrustFile(t.Context(), []string{"n0"}) })
-	c.eventually(func() error {
-		for _, i := range []int{1, 3} {
-			c.members[i].Replicas().AcceptLoss([]string{"n0"})
-		}
-		return c.members[2].Replicas().Ready()
-	})
-	c.decide(2, "s", 20)
 }
 
 func TestTheOldHolderVotesUntilTheNewOneHasCome(t *testing.T) {
@@ -412,43 +372,6 @@ func (c *cluster) voters(want, at int) {
 	})
 }
 
-// onlyTheNewcomerHolds has the newcomer n5 copy n0 and n1, whose disks are then lost. The node that it replaces is dead.
-func onlyTheNewcomerHolds(t *testing.T) *cluster {
-	c := startCluster(t, 5, 4)
-	c.stop(3, 4)
-	c.decide(0, "s", 50)
-	c.changeUntil(0, topology.Change{Remove: "n2", Add: c.newcomer()}, begun)
-	c.join(5, 0)
-	c.holds(50+1, 5) // with the map
-	c.stop(0, 1, 2)
-	c.voters(0, 5)
-	c.setDisk(0, vfs.NewCrashableMem())
-	c.setDisk(1, vfs.NewCrashableMem())
-	c.start(0, 1, 3, 4)
-	c.voters(2, 5)
-	return c
-}
-
-func TestALossAcceptedOnANewcomerKeepsWhatOnlyItHolds(t *testing.T) {
-	c := onlyTheNewcomerHolds(t)
-	c.members[5].Replicas().AcceptLoss([]string{"n2"})
-	c.follow(2, 0, 1, 3, 4, 5)
-	c.challenge(0, "s", 50)
-}
-
-func TestALossAcceptedOnAnEmptyDiskKeepsWhatOnlyANewcomerHolds(t *testing.T) {
-	c := onlyTheNewcomerHolds(t)
-	c.eventually(func() error {
-		if c.members[0].Map().Version == 0 {
-			return errors.New("the empty disk has not heard of the newcomer")
-		}
-		return nil
-	})
-	c.members[0].Replicas().AcceptLoss([]string{"n2"})
-	c.challenge(0, "s", 50)
-	c.follow(2, 0, 1, 3, 4, 5)
-}
-
 // stopAfterTheClaim has n3 claim the seat of n0, and stops it before it can vote: n0 and n1 cannot flush the claim till then.
 func stopAfterTheClaim(t *testing.T) *cluster {
 	c := newCluster(t, 3, 1)
@@ -545,37 +468,24 @@ func TestANodeThatIsStoppedKeepsTheMapThatItHasJustLearned(t *testing.T) {
 }
 
 // The emptied disks have copied the old holder, which dies before the newcomer first starts.
-func TestWithTheOldHolderDeadEveryNodeAdvisesALossAndEitherOrderKeepsAll(t *testing.T) {
-	for _, order := range [][]int{{3, 1, 2}, {1, 2, 3}} {
-		t.Run(fmt.Sprint(order), func(t *testing.T) {
-			c := startCluster(t, 3, 1)
-			c.decide(0, "s", 20)
-			c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
-			c.layout = c.members[0].Map()
-			c.holds(21, 0) // with the map's own slot
-			c.stop(1, 2)
-			c.setDisk(1, vfs.NewCrashableMem())
-			c.setDisk(2, vfs.NewCrashableMem())
-			c.start(1, 2)
-			c.holds(21, 1, 2)
-			c.stop(0)
-			c.start(3)
-			c.eventually(func() error {
-				for _, at := range order {
-					if advice := c.members[at].Replicas().WhyUnavailable(0); !strings.Contains(advice, "accept-loss --endpoints ") {
-						return fmt.Errorf("node %d says: %s", at, advice)
-					}
-				}
-				return nil
-			})
-			c.eventually(func() (waits error) {
-				for _, at := range order {
-					c.members[at].Replicas().AcceptLoss([]string{"n0"})
-					waits = errors.Join(waits, c.members[at].Replicas().Ready())
-				}
-				return waits
-			})
-			c.challenge(2, "s", 20)
+func TestWithTheOldHolderDeadEveryNodeAdvisesARecovery(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	c.decide(0, "s", 20)
+	c.changeUntil(0, topology.Change{Remove: "n0", Add: c.newcomer()}, begun)
+	c.layout = c.members[0].Map()
+	c.holds(21, 0) // with the map's own slot
+	c.stop(1, 2)
+	c.wipe(1, 2)
+	c.start(1, 2)
+	c.holds(21, 1, 2)
+	c.stop(0)
+	c.start(3)
+	for _, at := range []int{1, 2, 3} {
+		c.eventually(func() error {
+			if advice := c.members[at].Replicas().WhyUnavailable(0); !strings.Contains(advice, "verdict recover") {
+				return fmt.Errorf("node %d says: %s", at, advice)
+			}
+			return nil
 		})
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 // The checker's proofs suppose that a replica always sees the last record that it wrote. Here the
@@ -85,7 +84,7 @@ func (s *shuffle) event(slot string) {
 	if s.chance.IntN(3) > 0 {
 		value := strings.Repeat("v", 1+2000*s.chance.IntN(2))
 		s.written[slot], _ = want.Accept(paxos.Ballot{Round: want.Promised.Round + 1}, paxos.Proposal{Key: "key", Value: value})
-		s.g.replica.Salvage([]replica.Entry{{Slot: slot, Record: s.written[slot]}})
+		s.g.merge(slot, s.written[slot])
 		s.inTurn(func(out *OutputBatch) { s.g.apply(out) })
 	}
 }

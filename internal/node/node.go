@@ -85,11 +85,7 @@ type Node struct {
 	replicas      *Replicas
 	abstentions   abstentions
 	inquiries     sync.Map // the latest inquiry, by node
-	farewells     sync.Map // when a removed node was last refused a link, by name
 	damage        damage
-
-	keeping          sync.Mutex // held by keepLinks
-	watchesStrangers atomic.Bool
 
 	timers    timers
 	admission admission
@@ -167,7 +163,6 @@ func newNode(cfg Config) (*Node, error) {
 	n.rpc.Handle(topicSeating, n.answerSeating)
 	n.rpc.Handle(topicCopies, n.answerCopies)
 	n.rpc.Handle(topicLagging, n.answerLagging)
-	n.rpc.Handle(topicSpare, n.answerSpare)
 	n.rpc.Handle(topicMap, n.answerMap)
 	n.abstentions.last = map[uint32]abstention{}
 	n.rpc.Handle(topicAbstains, n.abstentions.hear)
@@ -233,7 +228,7 @@ func (n *Node) Map() *topology.Map { return n.layout.Load() }
 func (n *Node) peerAddress(id uint32) (string, bool) {
 	other, ok := n.Map().Node(id)
 	if !ok && id == n.id {
-		other, ok = n.cfg.Map.Node(id) // it has left, and must tell an accepted loss where to copy it from
+		other, ok = n.cfg.Map.Node(id) // it has left, and must tell the members where to answer it
 	}
 	if !ok {
 		return "", false

@@ -37,7 +37,7 @@ func TestAGroupWhoseDisksWereAllEmptiedDoesNotFormAgainBesideOtherNodes(t *testi
 			if s.State == node.Voting {
 				t.Fatalf("node %d votes on an empty disk", i)
 			}
-			if !strings.Contains(s.Trouble, "accept-loss") {
+			if !strings.Contains(s.Trouble, "verdict recover") {
 				return fmt.Errorf("node %d says: %s", i, s.Trouble)
 			}
 			return nil
@@ -48,12 +48,6 @@ func TestAGroupWhoseDisksWereAllEmptiedDoesNotFormAgainBesideOtherNodes(t *testi
 			t.Errorf("%s was decided, and a read gets %+v", slot, got)
 		}
 	})
-
-	for _, i := range emptied[:3] {
-		c.members[i].Replicas().AcceptLoss(nil)
-	}
-	c.ready(c.all()...)
-	c.decide(0, "later", 60)
 }
 
 func TestANewGroupFormsWithoutTheNodesOfOtherGroups(t *testing.T) {

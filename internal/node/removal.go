@@ -13,7 +13,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// When a removal ends. Once a node has left, no accepted loss asks it, so its decisions should by then be with every
+// When a removal ends. Once a node has left, its disk may be wiped, so its decisions should by then be with every
 // member of its groups. An heir that votes has them all, since it has copied a majority after its claim. So:
 //
 //	A removal ends when each member has copied the heir, or when for absenceLasts none has been able to.
@@ -24,8 +24,8 @@ import (
 // link is up counts as able until it says otherwise.
 //
 // It does not wait for ever. A member that is able to copy needs nobody but the heir, whether it votes or not. An heir
-// that cannot serve it is named as silent or faulty, and can be replaced. If no member reaches the leaving node, its disk is out
-// of a loss's reach already, and the members count as unable.
+// that cannot serve it is named as silent or faulty, and can be replaced. If no member reaches the leaving node, its disk is as good
+// as lost already, and the members count as unable.
 
 const (
 	// absenceLasts is how long a removal waits for members that cannot copy. It must end with a minority down.
@@ -189,9 +189,9 @@ func (a absence) seenAt(version uint32, now time.Time) absence {
 	return absence{version, now, a.lasted + min(now.Sub(a.looked), longestLook)}
 }
 
-// trySettle proposes the next version if all of this one's hand-overs have ended. It takes the absence that
+// tryEndChange proposes the next version if all of this one's hand-overs have ended. It takes the absence that
 // its last call has returned.
-func (n *Node) trySettle(ctx context.Context, layout *topology.Map, absent absence) absence {
+func (n *Node) tryEndChange(ctx context.Context, layout *topology.Map, absent absence) absence {
 	if n.seatingReport().seated < len(layout.Arrivals()[n.id]) {
 		return absence{}
 	}
@@ -208,7 +208,7 @@ func (n *Node) trySettle(ctx context.Context, layout *topology.Map, absent absen
 		}
 		n.log.Warn("ending a removal without members that cannot copy the leaving node's last decisions", "members", progress.Lagging)
 	}
-	if err := n.proposeMap(ctx, layout.Settle()); err != nil && ctx.Err() == nil {
+	if err := n.proposeMap(ctx, layout.EndMoves()); err != nil && ctx.Err() == nil {
 		n.log.Warn("cannot end the change of members yet", "error", err)
 	}
 	return absence{}

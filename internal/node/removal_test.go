@@ -273,3 +273,56 @@ func TestANodeThatIsUpIsNotRemovedWhileAnHeirRunsTheFirstRelease(t *testing.T) {
 	c.stop(leaver)
 	c.changeUntil(at, change, done)
 }
+
+// A member has just come back, and votes. It needs some seconds to copy what the leaver has decided meanwhile.
+func TestARemovalWaitsUntilTheMembersInReachHaveTheLeaversDecisions(t *testing.T) {
+	onWires(t, 4, 1, func(t *testing.T, w *wired) {
+		const slots = 500
+		seats, value := w.layout.Groups[0], strings.Repeat("v", 16<<10)
+		leaver, laggard, third := int(seats[0].Node)-1, int(seats[1].Node)-1, int(seats[2].Node)-1
+		w.stop(laggard)
+		each("late", slots, func(slot string) { w.expect(leaver, propose(slot, "first", value), node.Won, value) })
+		w.cards[laggard].in.bitsPerSecond.Store(8_000_000)
+		w.start(laggard)
+		w.ready(laggard)
+		w.changeUntil(third, topology.Change{Remove: fmt.Sprint("n", leaver)}, done)
+		w.hasMap(2, leaver)
+
+		if s, _ := w.members[laggard].Replicas().StatusOf(0); s.Records < slots {
+			t.Errorf("the removal has ended while a member has %d of %d decisions", s.Records, slots)
+		}
+	})
+}
+
+// beginHandOver has the first seat of the only group pass to the one node without a seat, which it leaves stopped.
+func (w *wired) beginHandOver() (holders []int, heir int) {
+	for _, seat := range w.layout.Groups[0] {
+		holders = append(holders, int(seat.Node)-1)
+	}
+	heir = slices.IndexFunc(w.all(), func(i int) bool { return !slices.Contains(holders, i) })
+	w.stop(heir)
+	w.changeUntil(holders[1], topology.Change{Remove: fmt.Sprint("n", holders[0])}, begun)
+	w.hasMap(1, holders...)
+	time.Sleep(time.Second)
+	return holders, heir
+}
+
+// After a reboot a member does not vote until it has caught up, which takes some seconds here.
+func TestARemovalWaitsForAMemberThatIsCatchingUpAfterAReboot(t *testing.T) {
+	onWires(t, 6, 1, func(t *testing.T, w *wired) {
+		const slots = 500
+		holders, heir := w.beginHandOver()
+		leaver, laggard, value := holders[0], holders[1], strings.Repeat("v", 16<<10)
+		w.stop(laggard)
+		each("late", slots, func(slot string) { w.expect(leaver, propose(slot, "first", value), node.Won, value) })
+		w.reboot(laggard)
+		w.cards[laggard].in.bitsPerSecond.Store(8_000_000)
+		w.start(laggard)
+		time.Sleep(time.Second)
+		w.start(heir)
+		w.hasMap(2, leaver)
+		if s, _ := w.members[laggard].Replicas().StatusOf(0); s.Records < slots {
+			t.Errorf("the removal has ended while a member has %d of %d decisions", s.Records, slots)
+		}
+	})
+}

@@ -114,21 +114,15 @@ func (r *repair) tick(now time.Time) (next time.Duration) {
 	defer out.End()
 	groups := r.host.all()
 	past := max(worstPast(groups), r.host.node.pastByAge(now))
-	if past == replica.New && len(r.host.node.unmapped()) > 0 {
+	if past == replica.New && slices.ContainsFunc(r.host.node.peers.AllConnected(), r.host.node.isUnmapped) {
 		past = replica.Unheard // a later map would show that the cluster has run
 	}
-	needsStrangers := false
 	for _, g := range groups {
 		if g.enter() {
 			g.replica.SetNodePast(past)
 			next = min(next, g.tick(now))
-			g.pullBypassed(out, now)
-			needsStrangers = needsStrangers || g.word != nil
 			g.leave(out)
 		}
-	}
-	if r.host.node.watchesStrangers.Swap(needsStrangers) != needsStrangers {
-		r.host.node.keepLinks()
 	}
 	return next
 }
@@ -228,111 +222,15 @@ func (r *catchUpReporter) update(now time.Time) {
 	r.waiting = len(waiting) > 0
 }
 
-const (
-	// salvageCheck is how often a node asks itself whether it needs its damaged files.
-	salvageCheck = time.Second
-	// salvageRetry is how soon it goes back to those that it could not read.
-	salvageRetry = 2 * time.Second
-)
+// A running node never reads the damaged files that its store has set aside. They stay on the disk, since they may hold
+// the last copy of a decision, which 'verdict recover' would then find.
 
-// salvageIfNeeded reads what is left in the damaged files that were set aside, if a group has lost so many disks
-// that those files may hold the last copy of a vote, or if an accepted loss waits for them. Otherwise they are not
-// read, since copying from the other replicas is quicker and complete.
-//
-// A replica that starts later needs a salvage of its own. The node's map was in those files, so it may learn of
-// some of its seats only when another node returns.
-func (h *host) salvageIfNeeded(ctx context.Context) {
-	for h.damaged {
-		waiting := slices.DeleteFunc(h.all(), func(g *group) bool { return g.salvaged.Load() })
-		if spares := h.askedSpares(); len(spares) > 0 || slices.ContainsFunc(waiting, (*group).needsSalvage) {
-			h.salvage(ctx, waiting, spares)
-		}
-		if !sleep(ctx, salvageCheck) {
-			return
-		}
-	}
-}
-
-// salvage gives some replicas all that the damaged files hold for them, and likewise some groups that have no replica here.
-func (h *host) salvage(ctx context.Context, groups []*group, spares map[uint32]*atomic.Bool) {
-	records := 0
-	take := func(id uint32, entries []replica.Entry) error {
-		if spares[id] != nil {
-			if err := h.mergeSpare(ctx, id, entries); err != nil {
-				return err
-			}
-			records += len(entries)
-		}
-		for ctx.Err() == nil {
-			g := h.group(id)
-			if !slices.Contains(groups, g) {
-				break
-			}
-			if h.repair.mayFetch(true) && g.withRecords(func() { g.replica.Salvage(entries) }, slotsOf(entries)...) {
-				for _, e := range entries {
-					h.flusher.backlog.Add(int64(writeOverhead + len(e.Record.Proposal.Value) + len(e.Record.Dispute)))
-				}
-				records += len(entries)
-				break
-			}
-			sleep(ctx, busyTick)
-		}
-		return ctx.Err()
-	}
-	// A loss must not be accepted while there are files that have not been read.
-	for err := h.store.Salvage(take); err != nil; err = h.store.Salvage(take) {
-		if ctx.Err() == nil {
-			h.node.log.Error("could not read all of the damaged files, and will try again; an accepted loss waits for that. "+
-				"Check the disk, or remove the file to give up what cannot be read of it", "error", err)
-		}
-		if !sleep(ctx, salvageRetry) {
-			return
-		}
-	}
-	if records > 0 {
-		if h.flusher.await(ctx); ctx.Err() != nil {
-			return
-		}
-		h.node.log.Warn("salvaged records from damaged files", "records", records) // an operator may now remove them
-	}
-	for _, g := range groups {
-		g.salvaged.Store(true)
-	}
-	for _, salvaged := range spares {
-		salvaged.Store(true)
-	}
-	if len(spares) > 0 {
-		select {
-		case h.node.gossip.reseat <- struct{}{}: // so that those records are discarded in due course
-		default:
-		}
-	}
-}
-
-func (g *group) needsSalvage() bool {
-	if !g.enter() {
-		return false
-	}
-	defer g.mu.Unlock()
-	if g.replica.Voting() {
-		return false
-	}
-	if g.replica.Retired() {
-		return !g.retiredWhole() // it pulls no pages, so it cannot tell whether an accepted loss waits for it
-	}
-	header, reach := g.replica.Header(), g.census()
-	return len(reach[accepting]) > 0 || g.state() == Behind && len(reach[Behind])+len(reach[Blank]) >= paxos.Majority(header.Epoch.Size())
-}
-
-// retiredWhole reports whether the replica voted until its seat was claimed. Like a voter, it has no need of damaged files.
-func (g *group) retiredWhole() bool {
-	header := g.replica.Header()
-	return g.replica.Retired() && stateOf(header.Joined, header.Standing) == Voting
-}
+// fullDiskCheck is how often a node with damaged files looks whether its disk is full.
+const fullDiskCheck = time.Second
 
 // makeRoomIfFull gives up the damaged files if they leave no room for the copy that replaces them.
 func (h *host) makeRoomIfFull(ctx context.Context) {
-	for h.damaged && sleep(ctx, salvageCheck) {
+	for h.damaged && sleep(ctx, fullDiskCheck) {
 		if h.flusher.full.Load() {
 			h.node.removeDamagedFiles(ctx)
 		}

@@ -3,10 +3,8 @@ package node
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
@@ -182,8 +180,7 @@ func (h *host) rehome(g *group, homes paxos.Homes) {
 	}
 }
 
-// dispensable reports whether the other voters, of the given nodes, are a majority. It is also true
-// if a loss has been accepted at one of those nodes: the loss waits for this node's claim in the new term.
+// dispensable reports whether the other voters, of the given nodes, are a majority.
 func (g *group) dispensable(nodes []uint32) bool {
 	if !g.enter() {
 		return false
@@ -191,11 +188,7 @@ func (g *group) dispensable(nodes []uint32) bool {
 	defer g.mu.Unlock()
 	epoch, voters := g.replica.Header().Epoch, 0
 	for seat, incarnation := range epoch[:epoch.Size()] {
-		switch s := &g.copying.seats[seat]; {
-		case !slices.Contains(nodes, incarnation.Holder) || incarnation.Holder == g.node.id:
-		case s.accepting && g.heardFrom(paxos.Seat(seat)):
-			return true
-		case s.voting():
+		if incarnation.Holder != g.node.id && slices.Contains(nodes, incarnation.Holder) && g.copying.seats[seat].voting() {
 			voters++
 		}
 	}
@@ -227,73 +220,6 @@ func (h *host) spare(layout *topology.Map) []uint32 {
 	})
 }
 
-// sparePage reads a page of a group in which this node has no seat. The first call leads to a salvage, if there are damaged files.
-func (h *host) sparePage(layout *topology.Map, group uint32, pull *replica.PullRequest) (page *replica.PullReply, err error) {
-	h.spares.RLock()
-	defer h.spares.RUnlock()
-	page = &replica.PullReply{Changes: replica.Changes{End: true}}
-	if h.damaged {
-		salvaged, _ := h.spareSalvaged.LoadOrStore(group, new(atomic.Bool))
-		page.Unsalvaged = !salvaged.(*atomic.Bool).Load()
-	}
-	if slices.Contains(h.spare(layout), group) {
-		page.Changes, err = h.store.Group(group).Changes(pull.After, pull.Have, false)
-	}
-	return page, err
-}
-
-// askedSpares returns the entries of spareSalvaged that are not set.
-func (h *host) askedSpares() map[uint32]*atomic.Bool {
-	asked := map[uint32]*atomic.Bool{}
-	for id, entry := range h.spareSalvaged.Range {
-		if salvaged := entry.(*atomic.Bool); !salvaged.Load() {
-			asked[id.(uint32)] = salvaged
-		}
-	}
-	return asked
-}
-
-// mergeSpare stores salvaged records of a group that has no replica here. It waits for room on a full disk.
-func (h *host) mergeSpare(ctx context.Context, group uint32, entries []replica.Entry) error {
-	err := h.commitSpare(group, entries)
-	if errors.Is(err, store.ErrFull) {
-		h.node.log.Error("the disk has no room for salvaged records; an accepted loss waits for that", "error", err)
-	}
-	for errors.Is(err, store.ErrFull) && sleep(ctx, fullRetry) {
-		err = h.commitSpare(group, entries)
-	}
-	if err != nil && ctx.Err() == nil {
-		h.fail(err)
-		<-ctx.Done()
-	}
-	return ctx.Err()
-}
-
-func (h *host) commitSpare(group uint32, entries []replica.Entry) error {
-	h.spares.Lock()
-	defer h.spares.Unlock()
-	if h.group(group) != nil {
-		h.spareSalvaged.Delete(group) // a replica has started, and has a salvage of its own
-		return nil
-	}
-	found := map[string]paxos.Record{}
-	for _, e := range entries {
-		found[e.Slot] = found[e.Slot].Merge(e.Record)
-	}
-	update := store.Update{Group: h.store.Group(group)}
-	for _, slot := range slices.Sorted(maps.Keys(found)) {
-		was, err := update.Group.Record(slot)
-		if err != nil {
-			return err
-		}
-		update.Batch.Writes = append(update.Batch.Writes, replica.Write{Slot: slot, Was: was, Now: was.Merge(found[slot])})
-	}
-	if !slices.Contains(h.store.Groups(), group) {
-		update.Batch.Header = &replica.Header{Standing: replica.Behind} // as after a discard, the records prove nothing
-	}
-	return h.store.Commit([]store.Update{update})
-}
-
 // reclaim discards the spare groups that it can. The map must have been stored.
 func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 	spare := h.spare(layout)
@@ -316,10 +242,7 @@ func (h *host) reclaim(ctx context.Context, layout *topology.Map) (err error) {
 		}
 		disk := h.store.Group(id)
 		records := disk.Count()
-		h.spares.Lock()
-		h.spareSalvaged.Delete(id)
-		failure := disk.Discard()
-		if h.spares.Unlock(); failure != nil {
+		if failure := disk.Discard(); failure != nil {
 			return failure
 		}
 		h.node.log.Info("discarded the records of a seat that was handed over", "group", id, "records", records)

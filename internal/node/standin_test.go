@@ -371,9 +371,9 @@ func TestOnlyANewerMapOfTheSameClusterIsLearned(t *testing.T) {
 			t.Errorf("it has version %d of cluster %s, want %d of %s", got.Version, got.Cluster, want, c.layout.Cluster)
 		}
 	}
-	offer(stranger.Settle(), 0)
-	offer(c.layout.Settle().Settle(), 2)
-	offer(c.layout.Settle(), 2)
+	offer(stranger.EndMoves(), 0)
+	offer(c.layout.EndMoves().EndMoves(), 2)
+	offer(c.layout.EndMoves(), 2)
 }
 
 func TestMessagesThatMakeNoSenseHarmNobody(t *testing.T) {

@@ -25,10 +25,6 @@ type Status struct {
 	Replicas []ReplicaStatus `json:"replicas"`
 	// AwaitsMap is set while the node runs no replica because its store had no map.
 	AwaitsMap bool `json:"awaits_map,omitempty"`
-	// OutOfReach names the nodes that are out of reach of replicas which cannot vote.
-	OutOfReach []string `json:"out_of_reach,omitempty"`
-	// Removed names the nodes that have left, while a replica cannot vote. An accepted loss does without those that do not run.
-	Removed []string `json:"removed,omitempty"`
 }
 
 // ReplicaState is what a replica is doing.
@@ -50,7 +46,7 @@ type ReplicaStatus struct {
 	Term    uint32       `json:"term"`
 	State   ReplicaState `json:"state"`
 	Records uint64       `json:"records"`
-	// Conflicts counts the slots that were decided more than once, and are not settled.
+	// Conflicts counts the slots that were decided more than once.
 	Conflicts int `json:"conflicts,omitempty"`
 	// Repairing is set while a voter may lack decisions that were made without it.
 	// It gives no wrong answer for that, but is not a full copy.
@@ -64,8 +60,7 @@ type ReplicaStatus struct {
 	// InDoubt is set while the group has stopped because rebooted disks cannot be compared with one that is missing.
 	InDoubt bool `json:"in_doubt,omitempty"`
 
-	outOfReach []string
-	durable    bool // it would vote after a crash too
+	durable bool // it would vote after a crash too
 }
 
 // Status describes the node's replicas.
@@ -81,21 +76,9 @@ func (rs *Replicas) Status() Status {
 	for _, g := range h.all() {
 		if s, ok := g.status(); ok {
 			status.Replicas = append(status.Replicas, s)
-			status.OutOfReach = append(status.OutOfReach, s.outOfReach...)
 		}
 	}
-	if status.AwaitsMap = h == nil && rs.node.AwaitsMap(); status.AwaitsMap {
-		for _, id := range rs.node.neighbours() {
-			if !rs.node.reaches(id) {
-				status.OutOfReach = append(status.OutOfReach, rs.node.nameOf(id))
-			}
-		}
-	}
-	if status.AwaitsMap || slices.ContainsFunc(status.Replicas, func(s ReplicaStatus) bool { return s.State != Voting && s.State != Retired }) {
-		status.Removed = rs.node.Map().Removed
-	}
-	slices.Sort(status.OutOfReach)
-	status.OutOfReach = slices.Compact(status.OutOfReach)
+	status.AwaitsMap = h == nil && rs.node.AwaitsMap()
 	return status
 }
 
@@ -126,14 +109,6 @@ func (g *group) status() (ReplicaStatus, bool) {
 	}
 	saved, evidence := g.disk.Saved()
 	s.durable = saved.Term == header.Term && stateOf(saved.Joined, max(saved.Standing, evidence)) == Voting
-	for seat, incarnation := range header.Epoch[:header.Epoch.Size()] {
-		if s.State != Voting && s.State != Retired && !g.node.reaches(incarnation.Holder) {
-			s.outOfReach = append(s.outOfReach, g.holderName(paxos.Seat(seat)))
-		}
-	}
-	if s.State != Voting && s.State != Retired {
-		s.outOfReach = append(s.outOfReach, g.formersAway()...)
-	}
 	if majority := paxos.Majority(header.Epoch.Size()); s.Voters < majority {
 		missing := g.missing()
 		s.Trouble, s.InDoubt = g.explain(reach, missing), inDoubt(reach, missing, header.Epoch.Size())
@@ -208,7 +183,7 @@ var (
 	troubledDesc  = prometheus.NewDesc("verdict_replicas_troubled", "Replicas that do not vote or reach no majority.", nil, nil)
 	repairingDesc = prometheus.NewDesc("verdict_replicas_repairing", "Replicas that vote, but may lack decisions that were made without them.", nil, nil)
 	recordsDesc   = prometheus.NewDesc("verdict_records", "Slots of which this node holds a record.", nil, nil)
-	conflictsDesc = prometheus.NewDesc("verdict_conflicting_slots", "Slots for which this node holds several decisions, and that no operator has settled.", nil, nil)
+	conflictsDesc = prometheus.NewDesc("verdict_conflicting_slots", "Slots for which this node holds several decisions.", nil, nil)
 	shortDesc     = prometheus.NewDesc("verdict_groups_short", "This node's groups in which it reaches fewer voters than there are seats.", nil, nil)
 	spareDesc     = prometheus.NewDesc("verdict_spare_voters", "How many more voters the weakest of this node's groups can lose; negative once it has stopped.", nil, nil)
 	fullDesc      = prometheus.NewDesc("verdict_disk_full", "1 while this node does not vote for lack of room.", nil, nil)

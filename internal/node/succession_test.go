@@ -55,17 +55,9 @@ func TestOldHoldersThatAreTheOnlyMajorityAnswer(t *testing.T) {
 	}
 }
 
-func TestARemovedNewcomerThatVotesIsListedFromAndToldOfAConflict(t *testing.T) {
+func TestARemovedNewcomerThatVotesIsListedFrom(t *testing.T) {
 	c := stopAfterTheClaim(t)
 	c.changeUntil(2, topology.Change{Remove: "n3", Add: c.newcomer()}, begun)
-	c.stop(1)
-	c.plant(1, map[string]paxos.Record{"twice": paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "a", Value: "a"}}.
-		Merge(paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "b", Value: "b"}})})
-	c.start(1)
-	c.ready(1)
-	if unaware, err := c.members[1].Records().Settle(t.Context(), "twice", func(p paxos.Proposal) bool { return p.Value == "a" }); err == nil || !slices.Contains(unaware, "n3") {
-		t.Errorf("a settlement does not wait for the removed newcomer: %v, %v", unaware, err)
-	}
 	c.start(3)
 	c.hasMap(2, 3)
 	c.eventually(func() error {
@@ -216,131 +208,8 @@ func TestANewHoldersTrustIsNoWordForTheOldOne(t *testing.T) {
 	c.staysStopped(2)
 }
 
-// The newcomer is gone, and the other two disks are lost. Only n0 has the decisions, and it has lost its seat.
-func TestALossThatDoesWithoutANewcomerKeepsWhatTheOldHolderHas(t *testing.T) {
-	const more = 3000 // than a page holds
-	c := newCluster(t, 3, 1)
-	stallOld, stallOther := c.stallable(0), c.stallable(1)
-	c.start(0, 1, 2)
-	c.ready(0, 1, 2)
-	c.decide(0, "s", 20)
-	c.stopWithValues(0, "s", 20)
-	c.start(0)
-	c.claimAndStop(stallOld, stallOther)
-	c.ready(1, 2)
-	c.stop(0, 1, 2)
-	records := map[string]paxos.Record{}
-	for i := range more {
-		slot := fmt.Sprint("more", i)
-		records[slot] = paxos.Record{Decided: true, Proposal: paxos.Proposal{Key: "first", Value: slot}}
-	}
-	c.plant(0, records)
-	c.setDisk(1, vfs.NewCrashableMem())
-	c.setDisk(2, vfs.NewCrashableMem())
-	c.start(0, 1, 2)
-	for _, m := range c.members[1:3] {
-		c.eventually(func() error {
-			if !m.Reaches(1) || !slices.Equal(m.Replicas().Status().OutOfReach, []string{"n3"}) {
-				return errors.New("an empty disk has not heard of the newcomer")
-			}
-			return nil
-		})
-		m.Replicas().AcceptLoss([]string{"n3"})
-	}
-	c.ready(1, 2)
-	c.challenge(2, "s", 20)
-	c.challenge(1, "more", more)
-}
-
-// loseAllWhoKnewOfANewcomer has n3 claim the seat of n0 while that is down, and n4 claim it from n3. The disks of n1,
-// n2 and n4 are then lost. It returns with every node stopped. Only n3 knows of its own claim.
-func loseAllWhoKnewOfANewcomer(t *testing.T) *cluster {
-	c := claimTwiceBehindTheOldHolder(t)
-	c.wipe(1, 2, 4)
-	return c
-}
-
 func (c *cluster) wipe(nodes ...int) {
 	for _, i := range nodes {
 		c.setDisk(i, vfs.NewCrashableMem())
 	}
-}
-
-func claimTwiceBehindTheOldHolder(t *testing.T) *cluster {
-	c := newCluster(t, 3, 1)
-	stall := c.stallable(1)
-	c.start(0, 1, 2)
-	c.ready(0, 1, 2)
-	c.decide(0, "s", 20)
-	c.holds(20, 0, 1, 2)
-	c.stopWithValues(0, "s", 20)
-	for i, old := range []string{"n0", "n3"} {
-		c.changeUntil(2, topology.Change{Remove: old, Add: c.newcomer()}, begun)
-		c.follow(uint32(i+1), 1, 2)
-		c.holds(uint64(21+i), 1, 2)
-		func() {
-			defer stall()()
-			c.join(3+i, 2)
-			c.eventually(func() error {
-				if !slices.Contains(c.members[2].Holders(0), uint32(4+i)) {
-					return errors.New("the claim has not been heard")
-				}
-				return nil
-			})
-			c.stop(3 + i)
-		}()
-	}
-	c.start(3)
-	c.eventually(func() error {
-		if s, _ := c.members[3].Replicas().StatusOf(0); s.State != node.Retired || c.members[3].Map().Version != 2 {
-			return errors.New("the first newcomer has not heard of the second")
-		}
-		return nil
-	})
-	c.retiresForGood(3, 0)
-	c.awaitEach([]int{2}, "has not flushed the second claim", func(m *member) bool { return m.Stored(0).Epoch[c.members[3].Stored(0).Seat].Term == 2 })
-	c.stop(1, 2, 3)
-	return c
-}
-
-// acceptLossWithAllUp starts every node but n0, which runs, and accepts the loss at n1 and n2.
-func (c *cluster) acceptLossWithAllUp() {
-	c.start(3, 1, 2, 4)
-	for _, m := range c.members[1:3] {
-		c.eventually(func() error {
-			if m.Map().Version != 2 || !m.Reaches(4) {
-				return errors.New("an empty disk has not met the removed newcomer")
-			}
-			if s, _ := m.Replicas().StatusOf(0); s.State != node.Voting && m.Replicas().AcceptLoss(nil) == 0 {
-				return errors.New("it runs no replica yet")
-			}
-			return nil
-		})
-	}
-	c.ready(1, 2, 4)
-}
-
-func TestALossKeepsWhatARemovedNewcomerHasThoughNobodyKnowsOfItsClaim(t *testing.T) {
-	c := loseAllWhoKnewOfANewcomer(t)
-	c.plant(3, map[string]paxos.Record{"late0": paxos.Decision(paxos.Proposal{Key: "first", Value: "late0"})})
-	c.start(0)
-	c.acceptLossWithAllUp()
-	c.challenge(1, "s", 20)
-	c.challenge(2, "late", 1)
-}
-
-// On an empty disk it runs no replica, and so answers no pull.
-func TestALossDoesNotWaitForARemovedNewcomerThatHasNothing(t *testing.T) {
-	c := loseAllWhoKnewOfANewcomer(t)
-	c.start(0, 3)
-	c.eventually(func() error {
-		if c.members[0].Map().Version != 2 {
-			return errors.New("the old holder lacks the map, which the newcomer's disk is the last to have")
-		}
-		return nil
-	})
-	c.stop(3)
-	c.setDisk(3, vfs.NewCrashableMem())
-	c.acceptLossWithAllUp()
-	c.challenge(1, "s", 20)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/verdict-project/verdict/internal/cluster/topology"
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 )
@@ -86,7 +87,6 @@ type census map[ReplicaState][]string
 
 // The states that a replica has only in a census.
 const (
-	accepting  ReplicaState = "accepting"  // it will vote once an accepted loss has taken effect
 	abstaining ReplicaState = "abstaining" // it would vote, but for a disk that is full or has hung
 	// arriving has claimed the seat from an earlier holder, who is in reach. If that one is not, it is orphaned.
 	arriving ReplicaState = "arriving"
@@ -111,14 +111,10 @@ func (g *group) census() census {
 		}
 		inheritance, inherited := succession.Inheritance(paxos.Seat(seat))
 		switch {
-		case own && g.replica.Accepting():
-			state = accepting
 		case own && g.heir(), !own && !(g.node.up(incarnation.Holder) && g.heardFrom(paxos.Seat(seat))):
 			continue
 		case !own && g.dismissed(paxos.Seat(seat), incarnation.Holder) && !layout.Lingers(g.id, paxos.Seat(seat), incarnation.Holder):
 			continue // it runs no replica any more, whatever its last page said
-		case !own && s.accepting:
-			state = accepting
 		case heir && inherited: // it counts as the old holder's disk would
 			state = map[replica.Standing]ReplicaState{replica.Current: entitled, replica.Unknown: Unknown, replica.Behind: Behind}[inheritance]
 		case heir && former != 0 && g.node.reaches(former):
@@ -158,17 +154,6 @@ func (g *group) formerHolder(seat paxos.Seat) uint32 {
 		known.Passed = g.copying.seats[seat].succession.Passed
 	}
 	return cmp.Or(known.Predecessor(seat), g.node.Map().Groups[g.id][seat].From)
-}
-
-// formersAway names the former holders that are out of reach, of the seats that an heir has claimed and does not vote in yet.
-func (g *group) formersAway() (names []string) {
-	header := g.replica.Header()
-	for seat := range paxos.Seat(header.Epoch.Size()) {
-		if former := g.formerHolder(seat); g.claimedByHeir(seat) && former != 0 && !g.node.reaches(former) {
-			names = append(names, g.node.nameOf(former))
-		}
-	}
-	return names
 }
 
 // claimedByHeir reports whether a seat's holder is known to have claimed it, and not to vote yet.
@@ -232,7 +217,6 @@ type missing struct {
 	lingering []string
 	// A replica which cannot vote has yet to copy these to their end.
 	inReach []string
-	cutOff  []string // out of this node's reach, but not yet known to be out of all the others'
 }
 
 func (g *group) missing() (m missing) {
@@ -246,7 +230,7 @@ func (g *group) missing() (m missing) {
 			case g.dismissed(seat, node) && !(g.node.reaches(node) && g.hearsOf(seat, node)):
 				m.removed, m.lingering = append(m.removed, name), append(m.lingering, name)
 			case !g.node.reaches(node):
-				if m.away = append(m.away, name); g.node.displacedBy(node) != 0 {
+				if m.away = append(m.away, name); g.node.isDisplaced(node) {
 					m.displaced = append(m.displaced, name)
 				}
 			case g.node.abstains(node):
@@ -257,17 +241,22 @@ func (g *group) missing() (m missing) {
 	if g.replica.Voting() || g.replica.Retired() {
 		return m
 	}
-	seats, gone := g.replica.Missing()
+	seats, _ := g.replica.Missing()
 	for seat := range paxos.Seat(header.Epoch.Size()) {
-		switch {
-		case !seats.Has(seat), gone.Has(seat):
-		case !g.node.reaches(g.replica.Holder(seat)):
-			m.cutOff = append(m.cutOff, g.holderName(seat))
-		case g.replica.Copies(seat):
+		if seats.Has(seat) && g.node.reaches(g.replica.Holder(seat)) && g.replica.Copies(seat) {
 			m.inReach = append(m.inReach, g.holderName(seat))
 		}
 	}
 	return m
+}
+
+// isDisplaced reports whether a node is leaving, and a node in reach has been given its address.
+func (n *Node) isDisplaced(id uint32) bool {
+	layout := n.Map()
+	old, _ := layout.Node(id)
+	return old.Leaving && slices.ContainsFunc(layout.Nodes, func(other topology.Node) bool {
+		return other.ID > id && other.Address == old.Address && (other.ID == n.id || n.peers.Connected(other.ID))
+	})
 }
 
 // hearsOf reports whether a node that has been sent away from a seat is known to run that replica.
@@ -276,10 +265,10 @@ func (g *group) hearsOf(seat paxos.Seat, node uint32) bool {
 }
 
 // inDoubt reports whether enough replicas are in reach for a majority, but some of their disks may have been rolled
-// back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.Settle.
+// back, and only a node that is missing could show it. No timer ends that wait: see replica.Replica.TryEndCatchUp.
 func inDoubt(c census, m missing, size int) bool {
 	majority := paxos.Majority(size)
-	return c.current() < majority && c.current()+len(c[Unknown]) >= majority && len(c[accepting]) == 0 && len(m.away)+len(m.stuck)+len(m.removed) > 0
+	return c.current() < majority && c.current()+len(c[Unknown]) >= majority && len(m.away)+len(m.stuck)+len(m.removed) > 0
 }
 
 // cures says what ends the wait of a group that is in doubt, the safest first.
@@ -310,6 +299,9 @@ func cures(c census, m missing, size int) string {
 
 func commas(names []string) string { return strings.Join(names, ", ") }
 
+// adviseRecovery ends the advice for a group that has lost a majority of its disks.
+const adviseRecovery = "stop every node and run 'verdict recover', which gives the cluster a new id"
+
 // explain says why the group has no majority of voters. It names a command
 // that takes a risk only where no amount of waiting would end the trouble.
 func (g *group) explain(c census, m missing) string {
@@ -320,12 +312,12 @@ func (g *group) explain(c census, m missing) string {
 	if len(lost) > 0 { // hand-overs alone have lost nothing
 		lost = append(lost, c[orphaned]...)
 	}
-	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind])+len(c[accepting]) == 0 && g.replica.Past() != replica.Used
+	allBlank := len(c[Blank]) > 0 && voting+unknown+len(c[Behind]) == 0 && g.replica.Past() != replica.Used
 	switch {
 	case len(c) == 1 && len(c[Blank]) > 0 && !g.node.cfg.Map.MayFound(time.Now()):
 		return text + "; the disks in reach are empty, and the cluster file is too old to found a cluster. " +
 			"If the cluster has run, check --data and that the volumes are mounted. If it has never run, start again from " +
-			"a new 'verdict init', or start every node and, for each, run: verdict node accept-loss --endpoints " + c[Blank][0]
+			"a new 'verdict init'"
 	case allBlank && len(c[Blank]) == size && g.replica.Hesitant() != 0:
 		return text + "; a new group forms once its nodes have found their other groups to be new too. If this lasts, see /readyz at " +
 			commas(g.holderNames(g.replica.Hesitant()))
@@ -333,56 +325,18 @@ func (g *group) explain(c census, m missing) string {
 		return text + "; a new group forms once all its nodes have started"
 	case g.awaitsFounder():
 		return text + "; the group has just formed, and the others are joining it"
-	case len(c[accepting]) > 0 && len(g.heirsAway()) > 0:
-		return text + "; a loss has been accepted, and waits for " + commas(g.heirsAway()) + ", which is taking a seat over and may have voted in it. " +
-			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
-	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0 && len(g.displacedFormers()) > 0:
-		return text + "; a loss has been accepted, but the earlier holders of the seats that are moving could form a majority of their own. A new node has the address of " +
-			commas(g.displacedFormers()) + ". Make sure that one of those runs nowhere else, and stop its replacement. Start it there on an empty disk, and accept the loss at the other nodes. Then start the replacement again in its place"
-	case len(c[accepting]) > 0 && len(g.otherMajority()) > 0:
-		return text + "; a loss has been accepted, but the nodes out of reach could form a majority of their own, with the earlier holders of the seats that are moving. " +
-			"Start or reconnect one of " + commas(g.otherMajority()) + ". If its disk is lost for good, start it on an empty disk"
-	case g.replica.Accepting() && len(g.successorsAway()) > 0:
-		return text + "; a loss has been accepted here, and waits for " + commas(g.successorsAway()) + ", which is being removed and may have voted in this replica's seat. " +
-			"Start or reconnect it. If its disk is lost for good, or it has never run, start it on an empty disk"
-	case g.word != nil && len(g.word.shutOut) > 0:
-		return text + "; a loss has been accepted here, and waits for " + commas(g.word.shutOut) + ", which has been removed, but was found running and may have the last copy of a decision. " +
-			"With TLS nothing is taken from it. Stop it, or revoke its certificate. If you trust its disk, give its files to a member, as docs/members.md says. Then accept the loss again"
-	case g.word != nil && g.word.source != 0 && g.node.hasLeft(g.word.source):
-		return text + "; a loss has been accepted here, and waits to copy node " + g.node.describe(g.word.source) +
-			", which has been removed, and may have the last copy of a decision. If this lasts, stop it and accept the loss again"
-	case g.word != nil && g.word.source != 0 && g.node.isUnmapped(g.word.source):
-		return text + "; a loss has been accepted here, and waits for node " + g.node.describe(g.word.source) + ". This node's map lacks it, " +
-			"and so may be out of date: see /readyz there. If that node is gone or is no member, stop it and accept the loss again"
-	case g.word != nil && g.word.source != 0:
-		return text + "; a loss has been accepted here, and waits to copy " + g.node.nameOf(g.word.source) +
-			", which may have held a seat before, and have the last copy of a decision. If this lasts, see /readyz there. If that node is gone, stop it and accept the loss again"
-	case g.replica.Accepting() && len(g.unasked()) > 0:
-		return text + "; a loss has been accepted here, and waits for " + commas(g.unasked()) + ", to which a later map may have given a seat: the group that would know has not answered. " +
-			"Start or reconnect it. If its disk is lost for good, start it on an empty disk. If that group is back, accept the loss again"
 	case inDoubt(c, m, size):
 		return text + "; " + cures(c, m, size)
 	case len(m.inReach) > 0:
 		return text + "; this replica is catching up, and has yet to copy all that is on " + commas(m.inReach) +
 			". It waits for any node in reach, so mend one whose disk has hung or is full, or else stop it and look here again"
-	case len(m.cutOff) > 0 && g.replica.Accepting():
-		return text + "; this replica cannot reach " + commas(m.cutOff) + ", and waits for as long as any other can"
-	case g.replica.Accepting() && g.tooEarly(time.Now()):
-		return text + "; a loss has been accepted here, and takes effect in a few seconds"
-	case g.replica.Accepting() && g.replica.Unclaimed() != 0:
-		return text + "; a loss has been accepted here, and waits for the new holder of the seat of " + commas(g.holderNames(g.replica.Unclaimed())) +
-			", which may hold the last copy of a decision. If this lasts, see /readyz there"
-	case g.replica.Accepting():
-		return text + "; a loss has been accepted here, and the catch-up is ending"
-	case len(c[accepting]) > 0 && len(lost) < majority:
-		return text + "; a loss has been accepted at " + commas(c[accepting]) + ", and takes effect once the others have been copied there"
 	case len(lost) >= majority:
 		if len(c[orphaned]) > 0 {
 			text += "; first start or reconnect the old holders of the seats of " + commas(c[orphaned]) + ", whose disks count as lost only while they are away"
 		}
 		return text + fmt.Sprintf("; %d have lost their disks or run on copies, so decisions may be lost too. "+
 			"Check their --data, and that their volumes are mounted. Copies of nodes that have stayed stopped since lack nothing, as after a move to new disks. "+
-			"If no current disk can be brought back, run: verdict node accept-loss --endpoints %s", len(lost), lost[0])
+			"If no current disk can be brought back, %s", len(lost), adviseRecovery)
 	case voting >= majority, voting+unknown > majority:
 		return text + "; the others are catching up"
 	case unknown > 0 && voting+unknown == majority && voting+unknown+len(lost) == size:
@@ -390,7 +344,7 @@ func (g *group) explain(c census, m missing) string {
 			"If that disk is certainly current, run: verdict node vouch --endpoints %s", c[suspects][0], c[vouches][0])
 	case len(lost) > 0 && len(c[Behind])+len(c[Blank])+len(m.lingering) >= majority:
 		return text + "; first start " + commas(m.lingering) + " once more on its own disk, though it has been removed. " +
-			"If that disk is lost too, so may decisions be. To go on regardless, run: verdict node accept-loss --endpoints " + lost[0]
+			"If that disk is lost too, so may decisions be. To go on regardless, " + adviseRecovery
 	case len(m.stuck) > 0:
 		return text + "; mend the disk of " + commas(m.stuck) + ", which is full, has hung or is not open, and start or reconnect any that are down"
 	case len(m.displaced) > 0:
@@ -404,8 +358,8 @@ func (g *group) explain(c census, m missing) string {
 	return text + "; start or reconnect the others"
 }
 
-// Overruled is what an operator is told after Vouch or AcceptLoss.
-type Overruled struct {
+// Vouched is what an operator is told after Vouch.
+type Vouched struct {
 	Replicas int `json:"replicas"` // how many were waiting for it
 }
 
@@ -422,41 +376,6 @@ func (rs *Replicas) Vouch(also ...string) int {
 	return count
 }
 
-// AcceptLoss lets this node's replicas vote once they have copied every other replica to its end anew,
-// though that may not be all that was decided. They do without only the named nodes, and only while
-// no replica reaches those. Status.OutOfReach says whom to name. It returns the number of replicas
-// that were waiting. An heir whose old holder is up is not among them: the group can go on with that.
-func (rs *Replicas) AcceptLoss(without []string) int {
-	latest := rs.node.hasLatestMap()
-	unmapped := rs.node.unmapped()
-	silent := rs.node.silentStrangers(unmapped)
-	count := rs.eachGroup(func(g *group) bool {
-		if g.replica.Voting() || g.replica.Retired() || g.oldHolderUp() {
-			return false
-		}
-		var named, formers paxos.Seats
-		for seat := range paxos.Seat(len(g.node.Map().Groups[g.id])) {
-			if slices.Contains(without, g.holderName(seat)) {
-				named = named.With(seat)
-			}
-			if slices.Contains(without, g.node.nameOf(g.formerHolder(seat))) {
-				formers = formers.With(seat)
-			}
-		}
-		g.acceptLoss(named, formers, unmapped, silent, latest)
-		return true
-	})
-	rs.node.log.Warn("an operator accepted the loss of what cannot be copied", "replicas", count, "without", without)
-	return count
-}
-
-// oldHolderUp reports whether the replica is an heir, and the node that it is to take the seat from is in reach.
-func (g *group) oldHolderUp() bool {
-	header := g.replica.Header()
-	holder := header.Epoch[header.Seat].Holder
-	return holder != g.node.id && g.node.reaches(holder)
-}
-
 func (g *group) holderName(seat paxos.Seat) string { return g.node.nameOf(g.replica.Holder(seat)) }
 
 // nameOf returns a node's name, or its id if this node's map does not name it.
@@ -465,14 +384,6 @@ func (n *Node) nameOf(id uint32) string {
 		return holder.Name
 	}
 	return "#" + strconv.Itoa(int(id))
-}
-
-// describe is nameOf, with the address that a node has given if the map has none.
-func (n *Node) describe(id uint32) string {
-	if n.isUnmapped(id) {
-		return fmt.Sprintf("%s (which listens for peers at %.300q)", n.nameOf(id), n.peers.AddressOf(id))
-	}
-	return n.nameOf(id)
 }
 
 func (g *group) holderNames(seats paxos.Seats) (names []string) {

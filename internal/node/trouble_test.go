@@ -35,7 +35,7 @@ func TestBlanksThatHaveJustFormedAGroupAreNotTakenForLostDisks(t *testing.T) {
 	if s := othersSay(replica.Current); s.State != Voting || !strings.Contains(s.Trouble, "just formed") {
 		t.Errorf("a founder is %s, and says: %s", s.State, s.Trouble)
 	}
-	if s := othersSay(replica.Behind); !strings.Contains(s.Trouble, "accept-loss") {
+	if s := othersSay(replica.Behind); !strings.Contains(s.Trouble, "verdict recover") {
 		t.Errorf("once the others have lost their disks, it says: %s", s.Trouble)
 	}
 }
@@ -64,11 +64,11 @@ func TestNewHoldersAreNotTakenForLostDisks(t *testing.T) {
 	g, b, c := loneVoter(t)
 	g.pageFrom(b, replica.PullReply{Standing: replica.Behind, Heir: true})
 	g.pageFrom(c, replica.PullReply{Standing: replica.Behind, Heir: true})
-	if s, _ := g.status(); strings.Contains(s.Trouble, "accept-loss") || !strings.Contains(s.Trouble, "changing hands") {
+	if s, _ := g.status(); strings.Contains(s.Trouble, "verdict recover") || !strings.Contains(s.Trouble, "changing hands") {
 		t.Errorf("with two seats changing hands, it says: %s", s.Trouble)
 	}
 	g.pageFrom(c, replica.PullReply{Standing: replica.Behind})
-	if s, _ := g.status(); !strings.Contains(s.Trouble, "accept-loss") || !strings.Contains(s.Trouble, "first start or reconnect the old holders") {
+	if s, _ := g.status(); !strings.Contains(s.Trouble, "verdict recover") || !strings.Contains(s.Trouble, "first start or reconnect the old holders") {
 		t.Errorf("with an old holder gone and a disk lost, it says: %s", s.Trouble)
 	}
 }

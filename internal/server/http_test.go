@@ -129,11 +129,9 @@ func TestSlowSendersAreCutOffButWaitingReadersAreNot(t *testing.T) {
 func TestAnOperatorsCommandReachesOnlyTheNodeItNames(t *testing.T) {
 	t.Parallel()
 	a, _, _ := startCluster(t)
-	for _, verb := range []string{"vouch", "accept-loss"} {
-		a.ask(head("POST", "/v1/nodes/a/"+verb)).is(200, `{"replicas":0}`+"\n")
-		a.ask(head("POST", "/v1/nodes/b/"+verb)).isProblem(421, "misdirected")
-		a.ask(head("POST", "/v1/nodes/a/"+verb, "Origin: https://elsewhere.example")).isProblem(403, "forbidden")
-	}
+	a.ask(head("POST", "/v1/nodes/a/vouch")).is(200, `{"replicas":0}`+"\n")
+	a.ask(head("POST", "/v1/nodes/b/vouch")).isProblem(421, "misdirected")
+	a.ask(head("POST", "/v1/nodes/a/vouch", "Origin: https://elsewhere.example")).isProblem(403, "forbidden")
 }
 
 func TestARequestWithTwoLengthsIsRefusedWithWhatItCarries(t *testing.T) {

@@ -72,7 +72,7 @@ func (a *api) list(ctx context.Context, query string) (page stream.ListPage, p *
 				break
 			}
 			if entry.Record.Conflicted() {
-				return page, Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict settle'", entry.Slot)
+				return page, Conflict.Because("the slot %q has conflicting decisions, so no listing of it is complete until an operator has run 'verdict recover'", entry.Slot)
 			}
 			if d := listed(entry, x.identity); !d.At.Before(q.Since.Truncate(time.Millisecond)) {
 				page.Decisions, size = append(page.Decisions, d), size+len(d.Slot)+len(d.Value)

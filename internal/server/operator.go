@@ -23,12 +23,11 @@ import (
 	"github.com/verdict-project/verdict/internal/admin"
 	"github.com/verdict-project/verdict/internal/cluster/access"
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/node"
 )
 
-// This file serves the routes for operators: health, status and metrics, changes of members, overruling a
-// safeguard, conflicts, export and import. routes.go says who may use each.
+// This file serves the routes for operators: health, status and metrics, changes of members, vouching for a
+// disk, conflicts, export and import. routes.go says who may use each.
 
 func (a *api) serveReady(w http.ResponseWriter, r *http.Request) {
 	if err := a.node.Replicas().Ready(); err != nil {
@@ -166,38 +165,15 @@ func readMemberChange(w http.ResponseWriter, r *http.Request) (topology.Change, 
 	return asked.Parse()
 }
 
-// overrule serves a command with which an operator sets a safeguard aside. The
-// path names the node, so that a stale address or a load balancer cannot bring
-// the command to another one.
-func (a *api) overrule(command func(*http.Request) (int, error)) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if meant, own := r.PathValue("node"), a.node.Replicas().Status().Node; meant != own {
-			Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
-			return
-		}
-		replicas, err := command(r)
-		if err != nil {
-			Unavailable.Because("%v", err).ServeHTTP(w, r)
-			return
-		}
-		writeJSON(w, node.Overruled{Replicas: replicas})
+// serveVouch takes an operator's assurance that this node's disk is current. The path names the node, so that a stale
+// address or a load balancer cannot bring the command to another node.
+func (a *api) serveVouch(w http.ResponseWriter, r *http.Request) {
+	if meant, own := r.PathValue("node"), a.node.Replicas().Status().Node; meant != own {
+		Misdirected.Because("this is node %s, not %s; send the command to that node's own address", own, meant).ServeHTTP(w, r)
+		return
 	}
+	writeJSON(w, node.Vouched{Replicas: a.node.Replicas().Vouch(r.URL.Query()["also"]...)})
 }
-
-func (a *api) vouch(r *http.Request) (int, error) {
-	return a.node.Replicas().Vouch(r.URL.Query()["also"]...), nil
-}
-
-func (a *api) acceptLoss(r *http.Request) (int, error) {
-	without := r.URL.Query()["without"]
-	if err := a.node.TrustFile(r.Context(), without); err != nil {
-		return 0, err
-	}
-	return a.node.Replicas().AcceptLoss(without), nil
-}
-
-// maxSettlementBytes has room for the longest name with every byte escaped.
-const maxSettlementBytes = 4 << 10
 
 func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {
 	group, ok := a.groupOf(w, r)
@@ -214,25 +190,6 @@ func (a *api) serveConflicts(w http.ResponseWriter, r *http.Request) {
 		page.Conflicts = append(page.Conflicts, admin.ConflictOf(entry.Slot, entry.Record))
 	}
 	writeJSON(w, page)
-}
-
-func (a *api) serveSettle(w http.ResponseWriter, r *http.Request) {
-	var s admin.Settlement
-	if json.NewDecoder(http.MaxBytesReader(w, r.Body, maxSettlementBytes)).Decode(&s) != nil || s.Slot == "" {
-		BadRequest.Because(`send {"slot": NAME, "keep": ID}, with an id from /v1/conflicts`).ServeHTTP(w, r)
-		return
-	}
-	unconfirmed, err := a.node.Records().Settle(r.Context(), s.Slot, func(p paxos.Proposal) bool { return admin.ChoiceID(s.Slot, p) == s.Keep })
-	if errors.Is(err, node.ErrNoConflict) {
-		BadRequest.Because("%v; nothing was changed", err).ServeHTTP(w, r)
-		return
-	}
-	a.gate.audit.record(adminEvent("settled", r), "slot", s.Slot, "kept", s.Keep, "unconfirmed", unconfirmed)
-	if err != nil {
-		Unavailable.Because("%v; send it again", err).ServeHTTP(w, r)
-		return
-	}
-	writeJSON(w, admin.Settled{Unconfirmed: unconfirmed})
 }
 
 const (

@@ -67,7 +67,7 @@ var errOverloaded = Overloaded.Because(
 
 // errConflict is the problem of a slot that was decided more than once.
 var errConflict = Conflict.Because(
-	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict settle'")
+	"this slot has conflicting decisions; do not act on it or ask another node, until an operator has run 'verdict conflicts' and 'verdict recover'")
 
 // Error lets a problem pass through a reader of the request's body.
 func (p *Problem) Error() string { return p.Detail }

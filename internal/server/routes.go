@@ -49,7 +49,6 @@ func (a *api) routes() map[string]route {
 		"POST /v1/import":  {admins, a.serveImport},
 
 		"GET /v1/conflicts": {admins, a.serveConflicts},
-		"POST /v1/settle":   {admins, a.serveSettle},
 
 		"GET /debug/pprof/{profile}": {admins, serveProfile},
 
@@ -58,8 +57,7 @@ func (a *api) routes() map[string]route {
 		"GET " + stream.Path:  {identified, a.serveStream},
 		"POST " + stream.Path: {identified, a.servePosted},
 
-		"POST /v1/nodes/{node}/vouch":       {admins, a.overrule(a.vouch)},
-		"POST /v1/nodes/{node}/accept-loss": {admins, a.overrule(a.acceptLoss)},
+		"POST /v1/nodes/{node}/vouch": {admins, a.serveVouch},
 	}
 }
 
@@ -69,7 +67,7 @@ func Patterns() []string {
 }
 
 // needsNoMap matches the paths that a node serves before it believes its map.
-var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status|v1/nodes/[^/]+/accept-loss)$`)
+var needsNoMap = regexp.MustCompile(`^/(livez|metrics|v1/status)$`)
 
 // handler serves all that a node serves. Its requests must carry an [exchange].
 func (a *api) handler() http.Handler {

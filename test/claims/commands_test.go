@@ -82,7 +82,7 @@ func TestARebootWithTwoAwayWaitsForAVouch(t *testing.T) {
 	c.expect(0, "propose", asApp, "--timeout=30s", "--key=k", "t", "v")
 }
 
-func TestThreeLostDisksWaitUntilTheLossIsAccepted(t *testing.T) {
+func TestThreeLostDisksWaitForARecovery(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t)
 	c.stop("a", syscall.SIGKILL)
@@ -92,13 +92,7 @@ func TestThreeLostDisksWaitUntilTheLossIsAccepted(t *testing.T) {
 	c.stop("c", syscall.SIGKILL)
 	c.remove("a", "b", "c")
 	c.start("abc")
-	c.refusesFor("accept-loss")
-	for _, node := range "abc" {
-		c.run("node", "accept-loss", "--yes", "--endpoints", c.addresses[node]) // the later ones may have no need of it
-	}
-	c.awaitAllWell()
-	c.expect(3, "propose", asApp, "s", "another")
-	c.expect(3, "propose", asApp, "s2", "another")
+	c.refusesFor("verdict recover")
 }
 
 func TestTheCheckerExitsAsPromised(t *testing.T) {

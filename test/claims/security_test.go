@@ -35,7 +35,7 @@ func TestEachRouteNeedsItsRight(t *testing.T) {
 	}
 	for _, route := range []string{
 		"GET /v1/overview", "GET /v1/status", "GET /v1/inspect?slot=batch/1", "GET /v1/export?group=0", "GET /debug/pprof/heap",
-		"POST /v1/import", "POST /v1/members", "POST /v1/nodes/a/vouch", "POST /v1/nodes/a/accept-loss",
+		"POST /v1/import", "POST /v1/members", "POST /v1/nodes/a/vouch",
 	} {
 		method, path, _ := strings.Cut(route, " ")
 		worker.ask(403, method, path, "", "{}")

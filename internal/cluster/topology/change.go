@@ -9,7 +9,7 @@ import (
 
 // A change of members takes at least two versions. The first, from Begin,
 // records the change and starts handing seats over. Each later one, from
-// Settle, notes that those hand-overs have ended and starts any that had to
+// EndMoves, notes that those hand-overs have ended and starts any that had to
 // wait. So the map alone says what is left to do, and any node can carry on.
 
 // Change adds a node, removes one, or does both to replace one. Or it changes a home rule.
@@ -113,8 +113,8 @@ func (m *Map) Awaited() map[uint32][]uint32 {
 	return arrivals
 }
 
-// Settle returns the version that follows once every Awaited node votes.
-func (m *Map) Settle() *Map {
+// EndMoves returns the version that follows once every Awaited node votes.
+func (m *Map) EndMoves() *Map {
 	next := m.successor()
 	for _, seats := range next.Groups {
 		for i := range seats {

@@ -29,7 +29,7 @@ func begin(t *testing.T, m *topology.Map, change topology.Change) *topology.Map 
 // counts the seats that moved.
 func carryOut(t *testing.T, m *topology.Map, change topology.Change) (_ *topology.Map, moved int) {
 	t.Helper()
-	for next, first := begin(t, m, change), m.Version; ; next = m.Settle() {
+	for next, first := begin(t, m, change), m.Version; ; next = m.EndMoves() {
 		moved += checkStep(t, m, next)
 		if m = next; !m.Moving() {
 			return m, moved
@@ -141,7 +141,7 @@ func TestRemovingANodeThatNeverCameGivesItsSeatsBack(t *testing.T) {
 	if leaver, _ := m.NodeNamed("new"); !m.Moving() || !leaver.Leaving || !slices.Contains(m.Neighbours(1), leaver.ID) {
 		t.Errorf("moving: %v, and the newcomer, whose disk may be needed, is %+v", m.Moving(), leaver)
 	}
-	if m = m.Settle(); m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
+	if m = m.EndMoves(); m.Moving() || !slices.Equal(m.Removed, []string{"new"}) {
 		t.Errorf("moving: %v, removed: %v", m.Moving(), m.Removed)
 	}
 }
@@ -149,7 +149,7 @@ func TestRemovingANodeThatNeverCameGivesItsSeatsBack(t *testing.T) {
 func TestADeadNodeCanBeReplacedInTheMiddleOfAnotherChange(t *testing.T) {
 	first := begin(t, found(t, 20, 5), topology.Change{Remove: "n1", Add: newcomer("f", "")})
 	second := begin(t, first, topology.Change{Remove: "n2", Add: newcomer("g", "")})
-	if arrivals := second.Arrivals(); len(arrivals[6]) != 20 || len(arrivals[7]) != 20 || second.Settle().Moving() {
+	if arrivals := second.Arrivals(); len(arrivals[6]) != 20 || len(arrivals[7]) != 20 || second.EndMoves().Moving() {
 		t.Errorf("arrivals: %v", arrivals)
 	}
 }
@@ -203,11 +203,11 @@ func TestOverlappingChangesEndWithoutTheNodesThatWereRemoved(t *testing.T) {
 				advance(next)
 			}
 			if m.Moving() && random.IntN(4) == 0 {
-				advance(m.Settle())
+				advance(m.EndMoves())
 			}
 		}
 		for last := m.Version + 10; m.Moving() && m.Version < last; {
-			advance(m.Settle())
+			advance(m.EndMoves())
 		}
 		if m.Moving() || slices.ContainsFunc(m.Nodes, func(n topology.Node) bool { return n.Leaving }) {
 			t.Fatalf("seed %d does not end:\n%s", seed, m.Marshal())

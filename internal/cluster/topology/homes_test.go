@@ -150,7 +150,7 @@ func TestHomeZonesHaveASeatInEveryGroupWhateverChanges(t *testing.T) {
 			for last := m.Version + 30; m.Version < next.Version; {
 				checkStep(t, m, next)
 				if m = next; m.Moving() {
-					next = m.Settle()
+					next = m.EndMoves()
 				}
 				if m.Version > last {
 					t.Fatalf("seed %d: %v does not end", seed, change)

@@ -8,18 +8,18 @@ import (
 	"github.com/verdict-project/verdict/internal/core/wire"
 )
 
-// Paxos decides a slot once. A second decision means that an assumption has failed: disks were
-// rolled back, an operator accepted their loss, or there is a bug. No rule can tell which of
-// the two is right, so a record keeps both, and has no answer until an operator settles it.
+// Paxos decides a slot once. A second decision means that an assumption has failed: disks were rolled back
+// unnoticed, or there is a bug. No rule can tell which of the two decisions is right, so a record keeps both,
+// and the slot has no answer for as long as the cluster keeps its id.
 //
-// Each decision has a count of the times that it was withdrawn or reinstated, and stands
-// while that count is even. Merging keeps every decision with its highest count (a
-// causal-length set), so it gives the same result in any order. The slot has an answer
-// while exactly one decision stands. Therefore:
+// Stored records may also say that an operator has kept one decision and withdrawn the rest. A running node never
+// makes such a choice, but honours the ones that it finds. Each decision has a count of the times that it was
+// withdrawn or reinstated, and stands while that count is even. Merging keeps every decision with its highest count
+// (a causal-length set), so it gives the same result in any order. The slot has an answer while exactly one
+// decision stands. If x was kept and y withdrawn, then:
 //
-//   - a replica that returns with a withdrawn decision does not bring it back;
-//   - a further decision, which the operator never saw, makes a conflict again;
-//   - so do two settlements that disagree, since each withdraws what the other keeps.
+//   - a replica that still holds y alone, or x and y in conflict, comes to answer x;
+//   - a third decision z, which the operator never saw, makes a conflict again.
 
 // Dispute is every decision of a slot that has had more than one, with their counts. It is
 // empty for any other slot, and is kept encoded so that records can be compared with ==.
@@ -45,9 +45,9 @@ func (r Record) Decisions() (all []Proposal) {
 	return all
 }
 
-// Settle returns the record in which only keep stands. It returns false unless the
-// record is Conflicted and keep is one of its decisions.
-func (r Record) Settle(keep Proposal) (Record, bool) {
+// Keep returns the record in which only keep stands. It returns false unless the record is Conflicted and keep is one
+// of its decisions. Only an offline recovery may store the result, since callers may have been told another decision.
+func (r Record) Keep(keep Proposal) (Record, bool) {
 	if !r.Conflicted() || !slices.ContainsFunc(r.Decisions(), keep.Same) {
 		return r, false
 	}

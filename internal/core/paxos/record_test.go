@@ -23,7 +23,7 @@ var decided = rapid.Custom(func(t *rapid.T) (r paxos.Record) {
 	for range rapid.IntRange(1, 5).Draw(t, "steps") {
 		p := paxos.Proposal{Key: rapid.StringMatching("[ab]").Draw(t, "key"), Value: rapid.StringMatching("x?").Draw(t, "value")}
 		if p.At = rapid.Uint64Max(1).Draw(t, "at"); r.Conflicted() && rapid.Bool().Draw(t, "settle") {
-			r, _ = r.Settle(p)
+			r, _ = r.Keep(p)
 		} else {
 			r = r.Merge(paxos.Decision(p))
 		}
@@ -88,7 +88,7 @@ func TestRecordsAreEncodedAsTheyAlwaysWere(t *testing.T) {
 func TestTwoDecisionsHaveNoAnswerUntilOneIsKept(t *testing.T) {
 	a, b, c := paxos.Proposal{Key: "a", Value: "v"}, paxos.Proposal{Key: "b", Value: "v"}, paxos.Proposal{Key: "a"}
 	settle := func(r paxos.Record, keep paxos.Proposal) paxos.Record {
-		settled, _ := r.Settle(keep)
+		settled, _ := r.Keep(keep)
 		return settled
 	}
 	conflict, none := paxos.Decision(a).Merge(paxos.Decision(b)), paxos.Proposal{}

@@ -222,8 +222,8 @@ func readPull(r *wire.Reader) PullRequest {
 }
 
 // flags returns the fields of a page that share one byte, from its lowest bit up.
-func (p *PullReply) flags() [6]*bool {
-	return [...]*bool{&p.Joined, &p.Accepting, &p.Unsalvaged, &p.Heir, &p.Hesitant, &p.Trusted}
+func (p *PullReply) flags() [4]*bool {
+	return [...]*bool{&p.Joined, &p.Heir, &p.Hesitant, &p.Trusted}
 }
 
 func (p *PullReply) append(b []byte) []byte {

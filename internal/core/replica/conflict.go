@@ -3,7 +3,7 @@ package replica
 import "github.com/verdict-project/verdict/internal/core/paxos"
 
 // A slot that was decided twice: see paxos/conflict.go. Every decision reaches a replica
-// through merge, be it from a message, a page or damaged files, so that is the one place
+// through merge, be it from a message or a page, so that is the one place
 // where two can meet. None of this runs while the slot has one decision.
 
 // announceDispute follows a change to a slot's decisions. The other seats are told at once,
@@ -17,6 +17,3 @@ func (r *Replica) announceDispute(slot string, record paxos.Record) {
 	m.Proposal, m.Dispute = record.Proposal, record.Dispute
 	r.sendToOthers(m)
 }
-
-// Learn merges a record that an operator has settled (paxos.Record.Settle).
-func (r *Replica) Learn(slot string, settled paxos.Record) { r.merge(slot, settled) }

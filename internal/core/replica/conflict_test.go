@@ -5,15 +5,13 @@ import (
 	"testing"
 
 	"github.com/verdict-project/verdict/internal/core/paxos"
-	"github.com/verdict-project/verdict/internal/core/replica"
 )
 
 func TestTwoDecisionsNeverMeetQuietly(t *testing.T) {
 	other := paxos.Decision(paxos.Proposal{Key: "key of two", Value: "two"})
 	for name, meet := range map[string]func(*group){
-		"in a page":        func(g *group) { g.command("pull", []string{"a", "e"}) },
-		"in a message":     func(g *group) { g.command("read", []string{"d"}) }, // which both a and e answer
-		"in damaged files": func(g *group) { g.members[0].Salvage([]replica.Entry{{Slot: slot, Record: other}}); g.collect(0) },
+		"in a page":    func(g *group) { g.command("pull", []string{"a", "e"}) },
+		"in a message": func(g *group) { g.command("read", []string{"d"}) }, // which both a and e answer
 	} {
 		t.Run(name, func(t *testing.T) {
 			g, all := formGroup(t), strings.Split(names, "")

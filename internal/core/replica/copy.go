@@ -40,7 +40,6 @@ func (r *Replica) servePull(m *Message) {
 	page.To, page.Pull = m.From, m.Pull
 	page.Pull.Have = "" // it may be long, and the sender does not need it back
 	page.Page = &PullReply{Changes: changes, Standing: r.header.Standing, Joined: r.header.Joined, Unreachable: r.unreachable}
-	page.Page.Accepting, page.Page.Unsalvaged = r.Accepting(), r.unsalvaged && !r.Voting() || r.lacksFormer()
 	page.Page.Heir, page.Page.Succession = r.Inheriting(), r.header.Succession
 	page.Page.Hesitant = r.hesitates()
 	page.Page.Trusted = r.trusted && r.Retired() && r.header.Standing == Unknown

@@ -37,18 +37,14 @@ func (r *Replica) fenced(m *Message) bool {
 }
 
 // claim begins a new incarnation in this replica's seat.
-func (r *Replica) claim() { r.claimFrom(0) }
-
-// claimFrom is claim with a least Count.
-func (r *Replica) claimFrom(least uint32) {
+func (r *Replica) claim() {
 	incarnation := Incarnation{Term: r.header.Term, Holder: r.self, Count: 1, Boot: r.boot}
 	if r.holdsSeat() {
 		incarnation.Count = r.incarnation().Count + 1
 	} else {
-		least = r.generation() * countsPerGeneration // or it could end with the former holder's term
+		incarnation.Count = max(1, r.generation()*countsPerGeneration) // or the generation could end with the former holder's term
 		r.header.Succession.endTerm(r.header.Seat, r.incarnation())
 	}
-	incarnation.Count = max(incarnation.Count, least)
 	r.header.Epoch[r.header.Seat] = incarnation
 	r.epochChanged(paxos.Seats(0).With(r.header.Seat))
 }

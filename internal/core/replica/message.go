@@ -74,9 +74,6 @@ type PullReply struct {
 	Founders Epoch
 	// Unreachable holds the seats that the source cannot reach.
 	Unreachable paxos.Seats
-	// Accepting is the source's Replica.Accepting. Unsalvaged is set if it does not vote, and has damaged files
-	// to read, or its seat's former holder to copy.
-	Accepting, Unsalvaged bool
 	// Heir is set if the source is taking its seat over, and has yet to vote.
 	Heir       bool
 	Succession Succession

@@ -10,8 +10,7 @@
 //   - copy.go, catchup.go: when a disk that may have forgotten can vote again
 //   - succession.go: whose disk counts while a seat changes hands
 //   - past.go: when empty disks may be taken for new ones
-//   - loss.go: how a group goes on when too many disks have forgotten
-//   - generation.go: why no ballot from before a loss outranks a later one
+//   - generation.go: the floor that stored data may put under ballots
 //   - conflict.go: what happens if a slot is decided twice all the same
 //
 // Read them in that order. Beyond those of Paxos, the words are:
@@ -46,8 +45,6 @@ type Config struct {
 	Holders Epoch
 	// Homes is the assignment of the newest map that the process knows: see Rehome.
 	Homes paxos.Homes
-	// Unsalvaged is set if the node has damaged files that it has yet to read: see EndSalvage.
-	Unsalvaged bool
 	// Trusted is an operator's standing word that this node's disk is never put back: see Vouch and heedTrust.
 	Trusted bool
 	// NodePast holds until the first SetNodePast. It must be Unheard if the node may sit in other groups.
@@ -66,8 +63,6 @@ type Replica struct {
 	sources [paxos.MaxSeats]source
 	// unreachable holds the seats out of this node's reach: see SetUnreachable.
 	unreachable paxos.Seats
-	// heirs holds the terms of the new holders: see SetHeirs.
-	heirs [paxos.MaxSeats]uint32
 	// fresh is set while the present incarnation was claimed by this process, and has finished a catch-up since
 	// header.Homes last changed. Only then may the replica use its home ballot.
 	fresh bool
@@ -76,12 +71,9 @@ type Replica struct {
 	// vouched is set while an operator's word for the disk waits to take effect.
 	vouched bool
 	trusted bool
-	loss    acceptedLoss
 	// heir is set if the process began under a map that still names the seat's previous holder.
-	heir bool
-	// unsalvaged is set while damaged files may hold records that the disk lacks.
-	unsalvaged bool
-	nodePast   Past
+	heir     bool
+	nodePast Past
 
 	questions map[string]*question // by slot
 
@@ -113,7 +105,7 @@ type Effects struct {
 // Start returns the replica stored as saved on disk. Evidence is what the
 // store can tell of that disk's being current.
 func Start(cfg Config, disk Disk, saved Header, evidence Standing) *Replica {
-	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, unsalvaged: cfg.Unsalvaged, nodePast: cfg.NodePast, trusted: cfg.Trusted}
+	r := &Replica{self: cfg.Self, boot: cfg.Boot, disk: disk, header: saved, nodePast: cfg.NodePast, trusted: cfg.Trusted}
 	// Buffers begin empty and not nil, as they are after use. To the model checker,
 	// which tells the two apart, a new replica is then one state with an idle one.
 	r.questions, r.waiting.writes, r.flushing.writes = map[string]*question{}, newWrites(), newWrites()

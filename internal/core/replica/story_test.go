@@ -19,15 +19,15 @@ import (
 //
 //	propose a VALUE | read a | timeout a | vouch a
 //	unreachable a b   a's node has lost its link to b
-//	settle a | accept-loss a [b c]
-//	backup a          for "restart a restored", or for "restart a empty damaged" and "salvage a"
+//	try-end a         a ends its catch-up without a current majority, if the rules allow
+//	backup a          for "restart a restored"
 //	pull a b c        a pulls from b and c; "probe" brings no records
 //	deliver a b       what is in flight to these, once
 //	flush a b
 //	run a b c         deliver among these, and flush them, until nothing moves
 //	rehome a VERSION b   a learns a map that makes b the slot's home
 //	drop              all that is in flight
-//	restart a [empty|restored] [unknown|behind] [damaged]
+//	restart a [empty|restored] [unknown|behind]
 //	restart f empty   a sixth node starts, to take the seat of c over
 //	restart g empty   so does a seventh, to which a later map gives that seat
 //	link-down f a     f's link to a is down just now
@@ -66,8 +66,6 @@ type member struct {
 	backup *memoryDisk
 	boots  uint64
 	voting bool
-	// generation is the last that this member has begun.
-	generation uint32
 }
 
 func formGroup(t *testing.T) *group {
@@ -130,14 +128,8 @@ func (g *group) event(verb string, i int, args []string) {
 		m.SetUnreachable(seats(args))
 	case "link-down":
 		m.LinkDown(paxos.Seat(index(args[0])))
-	case "settle":
-		m.Settle()
-	case "accept-loss":
-		m.AcceptLoss(seats(args), seats(args))
-		m.Settle()
-	case "salvage":
-		m.Salvage([]replica.Entry{{Slot: slot, Record: m.backup.records[slot]}})
-		m.EndSalvage()
+	case "try-end":
+		m.TryEndCatchUp()
 	case "backup":
 		m.backup = &memoryDisk{m.disk.header, maps.Clone(m.disk.records)}
 	case "rehome":
@@ -162,7 +154,7 @@ func (g *group) event(verb string, i int, args []string) {
 			}
 		}
 		m.boots++
-		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i), Unsalvaged: slices.Contains(args, "damaged")}
+		cfg := replica.Config{Self: replica.NodeID(i + 1), Boot: m.boots, Seat: paxos.Seat(i)}
 		for seat := range names {
 			cfg.Holders[seat].Holder = replica.NodeID(seat + 1)
 		}
@@ -221,10 +213,6 @@ func (g *group) collect(i int) {
 	}
 	for _, answer := range effects.Answers {
 		fmt.Fprintln(&g.transcript, strings.TrimSpace(fmt.Sprintf("%c answers %v %s", (names + heir)[i], answer.Outcome, answer.Decision.Value)))
-	}
-	if h := m.Header(); h.Term == h.Epoch[h.Seat].Term && h.Epoch[h.Seat].Count>>3 > max(m.generation, 1<<20) {
-		m.generation = h.Epoch[h.Seat].Count >> 3
-		fmt.Fprintf(&g.transcript, "%c claims in a new generation\n", (names + heir)[i])
 	}
 	if m.voting != m.Voting() {
 		m.voting = m.Voting()

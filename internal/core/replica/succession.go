@@ -135,7 +135,6 @@ func (r *Replica) compareFormer(theirs *Succession) {
 	s, was := &r.header.Succession, r.header.Succession
 	for seat := range s.Former {
 		s.Former[seat], s.Earlier[seat] = lastTwoTerms(was.Former[seat], was.Earlier[seat], theirs.Former[seat], theirs.Earlier[seat])
-		r.doubtHeir(paxos.Seat(seat), &was)
 	}
 	if own := r.header.Seat; s.Predecessor(own) != was.Predecessor(own) {
 		r.sources[own] = source{} // it was the wrong node's copy
@@ -166,7 +165,7 @@ func lastTwoTerms(former, earlier, otherFormer, otherEarlier Incarnation) (Incar
 func (r *Replica) passOver(m *Message) bool {
 	s, theirs := &r.header.Succession, &m.Page.Succession
 	if theirs.Passed.Holder != m.From || theirs.Passed != s.Former[m.Seat] || s.Earlier[m.Seat].Holder == 0 ||
-		theirs.Passed == s.Passed || theirs.Standing == Behind || m.Page.Unsalvaged {
+		theirs.Passed == s.Passed || theirs.Standing == Behind {
 		return false
 	}
 	s.Passed, r.sources[m.Seat] = theirs.Passed, source{}

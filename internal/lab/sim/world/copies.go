@@ -1,11 +1,9 @@
 package main
 
 import (
-	"context"
 	"time"
 
 	"github.com/verdict-project/verdict/internal/cluster/topology"
-	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 )
 
@@ -37,10 +35,10 @@ func (a action) restoreFiles() {
 	}
 }
 
-// restoreAllFiles gives every machine a backup, and then its own files again, as copies: the cluster has moved.
+// restoreAllFiles gives every machine a backup.
 func (a action) restoreAllFiles() {
 	if all := a.members(); a.goBeyond() && a.say(all, "restore-all-files") {
-		a.refuseUntilPutRight(func() {
+		a.startAllSpoilt(func() {
 			a.copyBack(all)
 			for _, m := range all {
 				a.world.reboot(m, false)
@@ -56,19 +54,20 @@ func (a action) emptyAll() {
 	if !lasting && topology.FoundingPeriod > time.Minute || !a.goBeyond() {
 		return
 	}
+	if lasting && hook.Random("old disks").IntN(2) == 0 {
+		a.bringOldDisksBack(all)
+		return
+	}
 	for !lasting && a.founding.MayFound(time.Now()) {
 		time.Sleep(time.Second)
 	}
 	a.say(all, "empty-all", "lasting counters:", lasting)
-	a.refuseUntilPutRight(func() {
+	a.startAllSpoilt(func() {
 		for _, m := range all {
 			a.world.reboot(m, a.r.IntN(2) == 0)
 			m.data.root, m.counter.root = newDirectory(), newDirectory()
 		}
 	})
-	if lasting && hook.Random("old disks").IntN(2) == 0 {
-		a.bringOldDisksBack(all)
-	}
 }
 
 // bringOldDisksBack gives each machine in turn an empty disk, and later reboots them all on their old ones, perhaps
@@ -87,7 +86,7 @@ func (a action) bringOldDisksBack(all []*machine) {
 	}
 	a.crowd(5, time.Second, a.propose)
 	time.Sleep(2 * time.Second)
-	a.refuseUntilPutRight(func() {
+	a.startAllSpoilt(func() {
 		if bare {
 			for _, m := range all {
 				m.data.root = newDirectory()
@@ -104,30 +103,15 @@ func (a action) bringOldDisksBack(all []*machine) {
 	})
 }
 
-// refuseUntilPutRight has every machine start on what spoil leaves it. None may become ready, and no answer is
-// excused. Each then gets a copy of its real files, and an operator's word must bring every decision back.
-func (a action) refuseUntilPutRight(spoil func()) {
-	all, real := a.members(), map[*machine]*inode{}
+// startAllSpoilt has every machine start on what spoil leaves it. None may become ready.
+func (a action) startAllSpoilt(spoil func()) {
+	all := a.members()
 	a.killAll(all)
 	for _, m := range all {
-		m.harm, real[m] = m.harm.and(harm{lossy: true}), m.data.root.copy(true)
+		m.harm = m.harm.and(harm{lossy: true})
 	}
 	spoil()
 	a.strike("wipe", all...)
 	a.restoreService(all)
-	a.awaitOpen(all)
-	a.crowd(a.setup.Slots, 5*time.Second, func() { a.revisit(a.anyone()) })
-	time.Sleep(8 * time.Second)
-	for _, m := range all {
-		seated := len(a.layout.GroupsOf(uint32(m.number+1))) > 0
-		a.judge(history.Remembers, !seated || a.notReady(m) != "", "", "node %s is ready, and no disk of the cluster is current", m.name)
-	}
-	a.killAll(all)
-	for _, m := range all {
-		m.data.root = real[m]
-	}
-	a.startAll(all)
-	a.goOnWithout(nil, func(m *machine) {
-		_, _ = a.admin().Overrule(context.Background(), m.address(), m.name, "accept-loss", nil) // it is repeated
-	})
+	a.expectRefusal(all)
 }

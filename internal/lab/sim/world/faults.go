@@ -27,8 +27,8 @@ var verbs = []verb{
 	{2, action.slowDisk}, {1, action.slowAllDisks}, {2, action.hangDisk}, {2, action.fillDisk}, {4, action.failCall},
 	{5, action.cut}, {2, action.impair}, {2, action.reset},
 	{2, action.burst}, {1, action.importSome}, {1, action.status}, {1, action.vouch}, {5, action.changeMembers}, {2, action.replaceMany}, {3, action.changeHome},
-	{2, action.loseMajority}, {1, action.rollBackBlind},
-	{2, action.restoreFiles}, {1, action.restoreAllFiles}, {1, action.emptyAll},
+	{2, last(action.loseMajority)}, {1, action.rollBackBlind},
+	{2, action.restoreFiles}, {1, last(action.restoreAllFiles)}, {1, last(action.emptyAll)},
 }
 
 // action is a step whose time has come.

@@ -127,6 +127,7 @@ type world struct {
 	rehoming  int           // changes of home rules that have not ended
 	changes   []*change     // of members, until all of them have ended
 	claimed   chan *machine // gets a new holder that has just flushed its claim, if a step waits for that
+	finale    func()        // the step that ends the run, or nil: see last
 	roundOver bool          // its last step allows no other
 	lastHit   []*machine
 	everyHit  []*machine // in this round
@@ -235,8 +236,8 @@ func (w *world) run() {
 	time.Sleep(history.Settling + history.Patience) // so that promise 4 falls due
 	stop()
 	w.readBack()
-	if w.converge() {
-		w.settleSplits()
+	if w.converge() && w.finale != nil {
+		w.finale()
 	}
 }
 

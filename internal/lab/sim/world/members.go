@@ -234,7 +234,7 @@ func (w *world) perhapsEdited(m *machine) *topology.Map {
 	if m.lastFile != nil || m.file.Version == 0 || (hook.Ordered.Seed+uint64(m.number))%3 != 0 {
 		return m.file
 	}
-	undecided := m.file.Settle()
+	undecided := m.file.EndMoves()
 	undecided.Version += 1000
 	edited, err := topology.Parse(undecided.Marshal())
 	if err != nil {

@@ -235,7 +235,7 @@ func (w *world) vouchFor(m *machine) {
 			also = append(also, other.name)
 		}
 	}
-	_, _ = w.admin().Overrule(context.Background(), m.address(), m.name, "vouch", also) // the node may be down
+	_, _ = w.admin().Vouch(context.Background(), m.address(), m.name, also) // the node may be down
 }
 
 // operator stands for the caller of an export or import, or one in a hurry, in the record of requests. No deadline is owed to it.

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+)
+
+func newVouchCommand() *cobra.Command {
+	var nodes endpoints
+	var yes bool
+	var also []string
+	cmd := &cobra.Command{
+		Use:   "vouch --endpoints HOST:PORT",
+		Short: "Let a rebooted node vote without proof that its disk is current",
+		Long: `After a reboot, a node cannot tell its own disk from an older copy of it. It
+votes again once it has compared notes with enough others, and waits if too many
+of them are down. This command ends the wait. A seat that the node is just
+taking over rests on the old holder's disk too, so there the command acts only if
+--also names that node, and any other that the 503 names with it.
+
+WARNING: if the disk was restored from a backup or snapshot, or lost flushed
+writes, a slot may be decided twice. Bringing the other nodes back is always safe.`,
+		Args:              cobra.NoArgs,
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE:              func(cmd *cobra.Command, _ []string) error { return vouch(cmd, &nodes, also, yes) },
+	}
+	cmd.Flags().BoolVar(&yes, "yes", false, "do not ask for confirmation")
+	cmd.Flags().StringSliceVar(&also, "also", nil, "vouch for the disks of these `nodes` too, whose seats the node is taking over")
+	nodes.addFlags(cmd)
+	return cmd
+}
+
+func vouch(cmd *cobra.Command, nodes *endpoints, also []string, confirmed bool) error {
+	cluster, err := nodes.admin()
+	if err != nil {
+		return err
+	}
+	if len(cluster.Addresses) != 1 {
+		return usagef("this command is for one node; give its address as --endpoints HOST:PORT")
+	}
+	address := cluster.Addresses[0]
+	status, err := cluster.StatusOf(cmd.Context(), address)
+	if err != nil {
+		return err
+	}
+	if len(status.Replicas) == 0 {
+		return fmt.Errorf("node %s runs no replica, so nothing was done; if it has just started, wait until it has opened its store", status.Node)
+	}
+	name := status.Node
+	cmd.PrintErrf("%s\n\n%s is node %s.\n", cmd.Long, address, name)
+	if !confirmed {
+		if err := confirm(cmd, name); err != nil {
+			return err
+		}
+	}
+	waiting, err := cluster.Vouch(cmd.Context(), address, name, also)
+	if err == nil {
+		fmt.Fprintf(cmd.OutOrStdout(), "%d replicas of node %s were waiting for this.\n", waiting, name)
+	}
+	return err
+}
+
+func confirm(cmd *cobra.Command, name string) error {
+	if !isTerminal(cmd.InOrStdin()) {
+		return usagef("nothing was done; confirm with --yes")
+	}
+	cmd.PrintErrf("Type the node's name to go on: ")
+	typed := make(chan string, 1)
+	go func() {
+		var line string
+		fmt.Fscanln(cmd.InOrStdin(), &line)
+		typed <- line
+	}()
+	select {
+	case line := <-typed:
+		if line == name {
+			return nil
+		}
+	case <-cmd.Context().Done():
+	}
+	return errors.New("nothing was done")
+}
