@@ -103,8 +103,7 @@ func (c *Cluster) Add() (*Node, error) {
 	path := filepath.Join(c.cfg.Dir, name)
 	// The directory keeps its old suffix, so that a cluster kept by an earlier build finds its counters.
 	n := &Node{Name: name, Data: path, CounterDir: path + ".mark", Log: path + ".log"}
-	// --mark-dir is the name for --rollback-counter-dir that earlier builds know too.
-	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--mark-dir", n.CounterDir}
+	n.Command = []string{c.cfg.Binary, "serve", "--cluster", c.File, "--node", name, "--data", n.Data, "--rollback-counter-dir", n.CounterDir}
 	if c.cfg.Nodes > crowd {
 		// With a thread for every core, a thousand nodes could use up the machine's
 		// process ids. Even a second one costs a fifth more, in waking and spinning.
