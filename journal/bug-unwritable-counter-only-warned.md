@@ -13,7 +13,21 @@ Next it came before the doubt was stored, and the same tester had a reboot erase
 
 **Cost.** Such a node no longer recovers by itself from an empty, copied or damaged disk. It exits, and says what to set. So does a node without a seat whose disk has ever been behind, as a further tester showed.
 
-## What remains
+## The rest: refuse every such start
 
-A node that has never had a counter, and gets its empty disk at a reboot, opens like a new one: `TestKnownIssueAReplacedDiskPassesWhereNoLastingCounterCanBeWritten`.
-To refuse that too would refuse every first start on such a machine, and was not done. A counter that fails between the start and the first vote still only warns.
+That fix left two ways in. A node that had never had a counter, and got its empty disk at a reboot, opened like a new one: three such nodes
+gave slots a second winner with all five up. And a counter that failed between the start and the first vote only warned. The guess had been that refusing
+every first start on such a machine costs too much. It costs one variable, once, and the error names it.
+
+Now any start needs a counter that can be written, and so does the commit that lets a disk vote. The order of the refusal is as above.
+
+| a counter fails while the node votes | chosen? |
+|---|---|
+| run on, since the file names this disk already and only its count lags | No. That is true of a failed write, but not of a deleted file, and a node cannot know what a failing disk still holds. |
+| stop voting, and go on passing requests | No. It needs one more state in the node, for a machine whose own disk has failed. |
+| write the file anew, and exit only if no place takes it | Yes. It is what a failed rollback counter does. |
+
+A write to a deleted file succeeds, so the node also looks once a second whether both counters are still there, off the path of commits. That mends a
+second mismatch: logind empties a user's part of `/dev/shm` at the last logout, and the next restart counted as a reboot.
+
+**Tests.** `TestADiskDoesNotComeToVoteUnlessTheLastingCounterSaysSo`, `TestARunningStoreFailsOnceItsLastingCounterCannotBeKept`, `TestCountersThatAreDeletedUnderARunningStoreComeBack`.

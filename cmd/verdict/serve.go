@@ -15,7 +15,7 @@ import (
 	"github.com/verdict-project/verdict/internal/node"
 	"github.com/verdict-project/verdict/internal/process"
 	"github.com/verdict-project/verdict/internal/server"
-	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 type serveOptions struct {
@@ -39,7 +39,8 @@ A group first forms once all its members have started, within two hours of
 
 So that a volume which is not mounted cannot pass for a new disk, the node notes
 that it has run in $XDG_STATE_HOME/verdict or, if that is not set, in
-~/.local/state/verdict and /var/tmp/verdict-UID.`,
+~/.local/state/verdict and /var/tmp/verdict-UID. It runs only while it can write
+to one of those places.`,
 		Example:           `  verdict serve --cluster cluster.yaml --node a --data /var/lib/verdict --tls /etc/verdict`,
 		Args:              cobra.NoArgs,
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -68,7 +69,7 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	if o.cfg.Node.Map, err = topology.Load(o.clusterFile); err != nil {
 		return err
 	}
-	o.cfg.Node.StateDirs = store.StateDirs()
+	o.cfg.Node.StateDirs = evidence.StateDirs()
 	o.cfg.Node.Logger = log.With("node", o.cfg.Node.Name)
 	if o.auditFile != "" {
 		file, err := os.OpenFile(o.auditFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
@@ -127,11 +128,6 @@ func (o *serveOptions) addFlags(cmd *cobra.Command) {
 	// off since it costs a second fsync with each flush, and is sound only on a device that is never put back with the data.
 	// Turn it on if there is such a device. Neither gain nor cost was timed (journal/bug-waiting-after-reboots.md).
 	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-rollback-counter", false, "sync the rollback counter with every flush, so that it holds after a reboot too; put --rollback-counter-dir on a second device")
-	// The former names of those two still work, so that an upgrade need not edit command lines.
-	flags.StringVar(&o.cfg.Node.CounterDir, "mark-dir", "", "")
-	flags.BoolVar(&o.cfg.Node.SyncCounter, "sync-mark", false, "")
-	flags.MarkHidden("mark-dir")
-	flags.MarkHidden("sync-mark")
 	// --trust-disk avoids the same wait with no second device; the gain was not timed. It is off since a machine that was put
 	// back to a snapshot then votes, and can decide a slot twice. Turn it on only where no disk can be rolled back
 	// (journal/bug-waiting-after-reboots.md, journal/bug-trust-missed-a-hand-over.md).

@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // Beside each table is a list of where its data blocks are, for a salvage of a table whose index is lost (blocks.go).
@@ -62,7 +64,7 @@ func (s *Store) mendBlockList(path string, table *sstable.Reader) error {
 	blocks, err := dataBlocks(table)
 	if err == nil && s.usable() == nil {
 		want := encodeBlockList(blocks)
-		if has, _ := readFile(s.dir.fs, blockListOf(path)); !bytes.Equal(has, want) {
+		if has, _ := failstop.ReadFile(s.dir.fs, blockListOf(path)); !bytes.Equal(has, want) {
 			writeBlockList(s.dir.fs, path, want)
 		}
 	}
@@ -74,7 +76,7 @@ func (s *Store) removeStrayBlockLists() {
 	names, _ := s.dir.fs.List(s.path)
 	tables := map[string]bool{}
 	for _, name := range names {
-		if isTable(name) {
+		if failstop.IsTable(name) {
 			tables[blockListOf(name)] = true
 		}
 	}
@@ -90,7 +92,7 @@ type listedTables struct{ vfs.FS }
 
 func (disk listedTables) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := disk.FS.Create(name, category)
-	if err != nil || !isTable(name) {
+	if err != nil || !failstop.IsTable(name) {
 		return file, err
 	}
 	return &listedTable{File: file, disk: disk.FS, name: name}, nil
@@ -98,7 +100,7 @@ func (disk listedTables) Create(name string, category vfs.DiskWriteCategory) (vf
 
 func (disk listedTables) Remove(name string) error {
 	err := disk.FS.Remove(name)
-	if isTable(name) && err == nil {
+	if failstop.IsTable(name) && err == nil {
 		_ = disk.FS.Remove(blockListOf(name))
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"github.com/verdict-project/verdict/internal/core/paxos"
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -30,13 +31,13 @@ func (g *Group) Changes(after replica.Cursor, summary replica.Summary, probe boo
 
 func (g *Group) beginPage(after replica.Cursor, summary replica.Summary) *page {
 	p := &page{group: g, at: decodeCursor(after), have: decodeSummary(summary)}
-	if p.at.hasOrigin() && !g.store.ancestry.includes(p.at.origin) {
+	if p.at.hasOrigin() && !g.store.history.Includes(p.at.origin) {
 		p.at = cursor{width: p.at.width}
 	}
 	p.began = p.at
 	var state groupState
 	state, p.lacks, p.compared = g.compare(p.have)
-	p.log, p.origin = state.log, stamp{g.store.ancestry.lineage, state.flush}
+	p.log, p.origin = state.log, g.store.history.At(state.flush)
 	if p.compared && len(p.lacks.Ours) == 0 {
 		p.at.moveTo(p.log.head.point)
 	}
@@ -59,10 +60,10 @@ func (p *page) finish(probe bool) (replica.Changes, error) {
 }
 
 // nextOrigin returns the origin of the cursor that the page ends with.
-func (p *page) nextOrigin() stamp {
+func (p *page) nextOrigin() evidence.Stamp {
 	switch {
 	case p.have.check == "", p.at == noCursor: // a caller of 0.1.0 could not read it
-		return stamp{}
+		return evidence.Stamp{}
 	case p.at.point == p.began.point && p.began.hasOrigin(): // the caller stores each cursor that differs
 		return p.began.origin
 	}
@@ -73,7 +74,7 @@ func (p *page) nextOrigin() stamp {
 type page struct {
 	group  *Group
 	log    changeLog
-	origin stamp // a commit by which the log had its head
+	origin evidence.Stamp // a commit by which the log had its head
 	have   summary
 	// If compared is set, the caller holds every record at the log's head but those in lacks.
 	compared bool
@@ -232,7 +233,7 @@ func (p *page) follow() error {
 type cursor struct {
 	point
 	// origin is a commit by which the source had reached the point. It is zero if the source or the caller was of 0.1.0.
-	origin   stamp
+	origin   evidence.Stamp
 	scanning bool
 	from     string
 	// width is that of the sketch which the source would like next. It is only advice.
@@ -243,7 +244,7 @@ type cursor struct {
 
 var noCursor = cursor{width: iblt.Narrow}
 
-func (c cursor) hasOrigin() bool { return c.origin != stamp{} }
+func (c cursor) hasOrigin() bool { return c.origin != evidence.Stamp{} }
 
 func (c cursor) encode() replica.Cursor {
 	if c == noCursor {
@@ -251,7 +252,7 @@ func (c cursor) encode() replica.Cursor {
 	}
 	b := wire.AppendString(wire.AppendBool(c.point.append(nil), c.scanning), c.from)
 	if b = wire.AppendBool(wire.AppendUint(b, uint64(c.width)), c.lagging); c.hasOrigin() {
-		b = c.origin.append(b)
+		b = c.origin.Append(b)
 	}
 	return replica.Cursor(b)
 }
@@ -261,7 +262,7 @@ func decodeCursor(encoded replica.Cursor) cursor {
 	r := wire.NewReader([]byte(encoded))
 	c := cursor{point: readPoint(&r), scanning: r.Bool(), from: r.Text(), width: iblt.ReadWidth(&r), lagging: r.Bool()}
 	if r.Len() > 0 {
-		c.origin = readStamp(&r)
+		c.origin = evidence.ReadStamp(&r)
 	}
 	if r.Finish() != nil {
 		return noCursor

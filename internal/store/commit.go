@@ -62,26 +62,26 @@ func (s *Store) Commit(updates []Update) error {
 func (s *Store) write(fill func(*stager)) error {
 	return s.use(func() error {
 		token := rand.Uint64()
-		s.position.flushes++
+		s.position.Flushes++
 		s.position.tally += token
 
 		st := &s.stager
 		st.store, st.batch = s, s.db.NewBatch()
 		defer st.batch.Close()
-		set(st.batch, ownCommitKey, s.position.stamp.append(st.value[:0]))
 		fill(st)
 		st.stageInventory()
-		st.stageSeal()
+		if record := s.identity.TakeRecord(); record != nil {
+			set(st.batch, metaKey(identityKey), record)
+		}
 		set(st.batch, positionKey, s.position.append(st.value[:0]))
 		_ = st.batch.Merge(tallyKey, wire.AppendWord(st.value[:0], token), nil) // as for set
 		s.committed.Add(int64(st.batch.Len()))
 		if err := s.persist(st.batch); err != nil {
 			return err
 		}
-		if s.counter != nil && s.fuse.Err() == nil {
-			s.fuse.blow(s.counter.advance(s.position.stamp))
-			s.noteProgress()
-			s.dir.lasting.advance(s.position.flushes)
+		if s.counters != nil && s.fuse.Err() == nil {
+			s.fuse.Blow(s.counters.Advance(s.position.Stamp))
+			s.identity.NoteProgress(s.position.Flushes, time.Now())
 		}
 		return nil
 	})
@@ -109,7 +109,7 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 	for i := range batch.Writes {
 		if w := &batch.Writes[i]; w.Was != w.Now {
 			log.add(st.stageRecord(g, w, log.head))
-			g.staged.flush = st.store.position.flushes
+			g.staged.flush = st.store.position.Flushes
 			st.stageConflict(g, w)
 			if log.head.seq-log.chunked >= st.store.limits.chunkChanges {
 				st.chunk(g)
@@ -120,8 +120,10 @@ func (st *stager) stage(g *Group, batch replica.Batch) {
 }
 
 func (st *stager) stageHeader(g *Group, header replica.Header) {
-	g.staged.saved = &savedHeader{header, st.store.position.flushes}
-	st.store.dir.lasting.noteHeader(header)
+	g.staged.saved = &savedHeader{header, st.store.position.Flushes}
+	if counters := st.store.counters; counters != nil {
+		st.store.fuse.Blow(counters.BeforeHeader(header)) // after which the commit does not reach the disk
+	}
 	set(st.batch, groupKey(st.key[:0], headerSpace, g.id), g.staged.saved.append(st.value[:0]))
 }
 
@@ -178,7 +180,7 @@ func (s *Store) checkRoom(reserve uint64, size int) error {
 	if err := s.usable(); err != nil {
 		return err
 	}
-	if s.fuse.isWaiting() {
+	if s.fuse.IsWaiting() {
 		return fmt.Errorf("%w: make room for %s", ErrFull, s.dir.path)
 	}
 	return s.dir.checkRoom(reserve, 2*uint64(size)) // a write goes to the log, and later to a table

@@ -17,6 +17,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 const (
@@ -35,7 +38,7 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	s := &Store{
 		dir:     dir,
 		path:    path,
-		deletes: &deferredDeletes{FS: listedTables{dir.fs}},
+		deletes: &failstop.DeferredDeletes{FS: listedTables{dir.fs}},
 		closing: make(chan struct{}),
 		limits:  defaultLimits,
 		filter:  make(slotFilter, filterWords),
@@ -43,7 +46,8 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 
 		compactions: newCompactions(dir),
 	}
-	s.fuse = newFuse(pacedTables{FS: s.deletes, committed: &s.committed}, path, s.noteFailure)
+	s.fuse = failstop.NewFuse(pacedTables{FS: s.deletes, committed: &s.committed}, path, s.notes().NoteFailure)
+	s.identity = evidence.NewIdentity(dir.fs, s.fuse, path, walNames, dir.log)
 	s.close = sync.OnceValue(s.shutDown)
 	opts := pebbleOptions(s.fuse, dir.log)
 	opts.ErrorIfNotExists = path == dir.live()
@@ -59,14 +63,17 @@ func openDatabase(dir *directory, path string) (*Store, error) {
 	opts.EventListener.CompactionEnd = func(pebble.CompactionInfo) { s.inventory.outdated.Store(true) }
 	var err error
 	if s.db, err = pebble.Open(path, opts); err != nil {
-		s.fuse.blow(classify(err))
+		s.fuse.Blow(failstop.Classify(err))
 		return nil, s.fuse.Err()
 	}
 	s.compactions.begin(s.db)
 	return s, nil
 }
 
-func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
+// notes is where failures are recorded for the next Open.
+func (s *Store) notes() failstop.Database { return failstop.Database{FS: s.dir.fs, Path: s.path} }
+
+func pebbleOptions(f *failstop.Fuse, log *slog.Logger) *pebble.Options {
 	opts := &pebble.Options{
 		FS: f,
 		// Named, so that a newer Pebble does not change the format unasked.
@@ -85,10 +92,10 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 		Logger:                      pebbleLogger{f, log},
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				f.blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
+				f.Blow(fmt.Errorf("%w: %s: %w", ErrDamaged, info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
-				f.blow(classify(err))
+				f.Blow(failstop.Classify(err))
 				time.Sleep(10 * time.Millisecond) // Pebble retries at once, until it is closed
 			},
 		},
@@ -111,7 +118,7 @@ func pebbleOptions(f *fuse, log *slog.Logger) *pebble.Options {
 // ends its wait, and none succeeds once the store has failed.
 func (s *Store) awaitCompactions() {
 	level0, tooDeep := &s.compactions.level0, max(64, int32(16*unflushedBytes/memTableBytes))
-	for counted := level0.Load(); counted >= tooDeep && !s.fuse.isWaiting(); counted = level0.Load() {
+	for counted := level0.Load(); counted >= tooDeep && !s.fuse.IsWaiting(); counted = level0.Load() {
 		err := s.use(func() error {
 			level0.Add(s.db.Metrics().Levels[0].Sublevels - counted)
 			return nil
@@ -127,7 +134,7 @@ func (s *Store) awaitCompactions() {
 
 // pebbleLogger keeps Pebble from ending the process.
 type pebbleLogger struct {
-	fuse *fuse
+	fuse *failstop.Fuse
 	log  *slog.Logger
 }
 
@@ -143,7 +150,7 @@ func (l pebbleLogger) Errorf(format string, args ...any) {
 // is safe only because Store.use checks the fuse after every operation. The fuse has seen any failed call first,
 // so the cause here is a missing file or a broken invariant.
 func (l pebbleLogger) Fatalf(format string, args ...any) {
-	l.fuse.blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
+	l.fuse.Blow(fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...)))
 }
 
 // get calls read with the value of key, if there is one.

@@ -4,43 +4,53 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // TellsCopies reports whether the store's file system has inodes that last.
 func (s *Store) TellsCopies() bool {
-	facts, _ := s.dir.factsAbout(s.path)
-	return facts.Inode != 0
+	return len(s.identityFiles()) > 0
 }
 
-// How disks are told apart.
-var SerialsOf, OtherDevices = serialsOf, otherDevices
+func (s *Store) identityFiles() []string {
+	paths, _ := filepath.Glob(s.path + "/SEAL-*")
+	return paths
+}
 
-// CloseAsIfKilled leaves the seal as it is while the store runs.
+// CloseAsIfKilled leaves the identity file as it is while the store runs.
 func (s *Store) CloseAsIfKilled() error {
-	s.sealNumber = 0
+	s.identity.Close()
+	s.identity = evidence.NewIdentity(s.dir.fs, s.fuse, s.path, walNames, s.dir.log) // which knows of no file to rename
 	return s.Close()
 }
 
-// CloseUnsealed leaves no seal and no record of one, as release 0.1.0 does.
+// CloseUnsealed leaves no identity file and no record of one, as release 0.1.0 does.
 func (s *Store) CloseUnsealed() error {
 	s.writing.Lock()
-	s.unrecorded = nil
-	err := s.write(func(st *stager) { _ = st.batch.Delete(metaKey(sealKey), nil) })
+	s.identity.TakeRecord()
+	err := s.write(func(st *stager) { _ = st.batch.Delete(metaKey(identityKey), nil) })
 	s.writing.Unlock()
-	return errors.Join(err, s.dir.fs.Remove(s.sealPath(s.sealNumber)), s.dir.fs.Remove(s.progress.path), s.CloseAsIfKilled())
+	for _, path := range s.identityFiles() {
+		err = errors.Join(err, os.Remove(path))
+	}
+	return errors.Join(err, s.CloseAsIfKilled())
 }
 
 // TellsBirths reports whether the kernel says when a file was made.
 func TellsBirths(path string) bool {
-	born, _ := originOf(path)
-	return born != 0
+	var stat unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) == nil && stat.Mask&unix.STATX_BTIME != 0 && stat.Btime.Sec != 0
 }
 
-// OutwaitProgressName has the next commit rename the progress file.
-func (s *Store) OutwaitProgressName() { s.progress.named = time.Now().Add(-progressNameLife) }
+// OutwaitProgressName renames the progress file, as the last commit would have if it had come a minute later.
+func (s *Store) OutwaitProgressName() {
+	s.identity.NoteProgress(s.position.Flushes, time.Now().Add(time.Minute))
+}
 
 // TruncatingFreesReserve reports whether a file that is truncated to its own length loses what was reserved beyond it.
 func TruncatingFreesReserve(dir string) bool {
@@ -50,25 +60,9 @@ func TruncatingFreesReserve(dir string) bool {
 	}
 	defer os.Remove(file.Name())
 	defer file.Close()
-	file.WriteString("text")
-	err = errors.Join(unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, sealReserve), file.Sync(), file.Truncate(4))
+	const reserve = 128 << 10
+	_, err = file.WriteString("text")
+	err = errors.Join(err, unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_KEEP_SIZE, 0, reserve), file.Sync(), file.Truncate(4))
 	info, failure := file.Stat()
-	return err == nil && failure == nil && !factsOf(file.Name(), info).Reserved
-}
-
-// RecallAncestry returns what puts back, in a later lineage, the keys that release 0.1.0 leaves as they are.
-func (s *Store) RecallAncestry() func(later *Store) error {
-	ancestry, marked := s.ancestry.append(nil), walOrder.AppendUint64(nil, s.position.lineage)
-	accounted, partings, own := s.accounted.append(nil), s.partings.append(nil), s.position.stamp.append(nil)
-	return func(later *Store) error {
-		later.writing.Lock()
-		defer later.writing.Unlock()
-		return later.write(func(st *stager) {
-			set(st.batch, ancestryKey, ancestry)
-			set(st.batch, accountedKey, accounted)
-			set(st.batch, markedKey, marked)
-			set(st.batch, partingsKey, partings)
-			set(st.batch, ownCommitKey, own)
-		})
-	}
+	return err == nil && failure == nil && info.Sys().(*syscall.Stat_t).Blocks*512 < reserve
 }

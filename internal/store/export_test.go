@@ -8,6 +8,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -77,7 +78,7 @@ func (s *Store) Level0() int { return int(s.db.Metrics().Levels[0].Sublevels) }
 const CompactionPause, DeepLevel0 = compactionPause, deepLevel0
 
 // MakeDir creates a directory so that it survives a loss of power.
-var MakeDir = makeDir
+var MakeDir = failstop.MakeDir
 
 // OutwaitBadSectors lets the time pass for which a salvage waits for the sectors that it could not read.
 func (s *Store) OutwaitBadSectors() {

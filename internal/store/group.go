@@ -182,7 +182,7 @@ func (g *Group) state() groupState {
 // the disk since that commit. Committing a header resets that evidence, so the new header must include it.
 func (g *Group) Saved() (h replica.Header, evidence replica.Standing) {
 	saved := g.state().saved
-	return saved.Header, g.store.doubts.about(saved.flush)
+	return saved.Header, g.store.position.Standing(saved.flush)
 }
 
 // Count returns the number of records held.
@@ -211,7 +211,7 @@ func (g *Group) Discard() error {
 		log.tail = nil
 		log.add(change{point: point{seq: log.head.seq + 1}})
 		st.chunk(g)
-		g.newSlots, g.staged.conflicts, g.staged.flush = nil, 0, s.position.flushes
+		g.newSlots, g.staged.conflicts, g.staged.flush = nil, 0, s.position.Flushes
 		st.storeSlotList(g, 0, log.head.seq)
 		st.storeSketch(g, log.head.point, empty)
 		g.lastStaged.Store(log.head.seq)

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/verdict-project/verdict/internal/core/replica"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 )
 
 // lastingNode is a workingNode with a lasting counter. Its files cannot be told from copies.
@@ -36,7 +38,7 @@ func TestAnEmptyDirectoryIsBehindAfterARebootThatEndedTheRollbackCounter(t *test
 func TestTheLastingCounterRaisesNoDoubtAboutASoundDisk(t *testing.T) {
 	n := lastingNode(t)
 	dirs := n.opts.StateDirs
-	for i, meanwhile := range [][]string{dirs, nil, dirs} { // as in a run of release 0.1.0
+	for i, meanwhile := range [][]string{dirs, nil, dirs} {
 		n.opts.StateDirs = meanwhile
 		n.crash().open().expectEvidence(0, replica.Current)
 		n.decide(10+i, 11+i)
@@ -73,13 +75,15 @@ func TestTheLastingCounterFollowsARunningStore(t *testing.T) {
 	n.open().expectEvidence(0, replica.Behind)
 }
 
-func TestANodeRunsWithAnyOneOfItsStateDirectoriesOrNone(t *testing.T) {
+func TestANodeRunsWithAnyOneOfItsStateDirectoriesButNotWithNone(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "file")
 	must(t, os.WriteFile(file, nil, 0o600))
 	n := newNodeIn(t, t.TempDir())
 	n.opts.StateDirs = []string{file + "/impossible"}
-	n.open().join(0)
+	n.expectNoLastingCounter(n.tryOpen())
 	n.opts.StateDirs = append(n.opts.StateDirs, t.TempDir())
+	n.open().expectEvidence(0, replica.Current) // the refused start left no sign that the node has run
+	n.join(0)
 	n.crash().open().expectEvidence(0, replica.Current)
 	n.opts.CounterDir = t.TempDir()
 	n.swap(vfs.NewCrashableMem()).open().expectEvidence(0, replica.Behind)
@@ -89,16 +93,16 @@ func TestThereIsAStateDirectoryWithOrWithoutAHome(t *testing.T) {
 	home := t.TempDir()
 	t.Setenv("XDG_STATE_HOME", "")
 	t.Setenv("HOME", home)
-	both := store.StateDirs()
+	both := evidence.StateDirs()
 	if len(both) != 2 || both[0] != filepath.Join(home, ".local/state/verdict") {
 		t.Fatalf("with a home: %v", both)
 	}
 	t.Setenv("HOME", home+"/missing")
-	if dirs := store.StateDirs(); !slices.Equal(dirs, both[1:]) {
+	if dirs := evidence.StateDirs(); !slices.Equal(dirs, both[1:]) {
 		t.Errorf("without: %v", dirs)
 	}
 	t.Setenv("XDG_STATE_HOME", home)
-	if dirs := store.StateDirs(); !slices.Equal(dirs, []string{filepath.Join(home, "verdict")}) {
+	if dirs := evidence.StateDirs(); !slices.Equal(dirs, []string{filepath.Join(home, "verdict")}) {
 		t.Errorf("with XDG_STATE_HOME: %v", dirs)
 	}
 }
@@ -246,51 +250,99 @@ func TestTheLastingCounterFollowsAVoterThatHasGivenUpItsSeats(t *testing.T) {
 	n.work().boot(t, old).expectEvidence(1, replica.Behind)
 }
 
+// blockState puts a file in the place of the state directory, and returns what undoes that.
+func (n *node) blockState() (unblock func()) {
+	dir := n.opts.StateDirs[0]
+	must(n.t, os.Rename(dir, dir+".real"))
+	for os.WriteFile(dir, nil, 0o600) != nil { // a running node may have restored it
+		_ = os.RemoveAll(dir)
+	}
+	return func() { must(n.t, errors.Join(os.Remove(dir), os.Rename(dir+".real", dir))) }
+}
+
+func (n *node) expectNoLastingCounter(err error) {
+	n.t.Helper()
+	if err == nil || !strings.Contains(err.Error(), "XDG_STATE_HOME") || errors.Is(err, store.ErrDamaged) {
+		n.t.Fatalf("want an error that says where to put the lasting counter, got %v", err)
+	}
+}
+
 // It would come to vote unrecorded, and after a reboot the disk that it replaces would pass for current.
 func TestADiskThatReplacesAnotherDoesNotOpenUntilALastingCounterCanBeWritten(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(file, nil, 0o600))
-	n := newNodeIn(t, t.TempDir())
-	n.opts.StateDirs = []string{file + "/impossible"}
-	n.open().join(0)
-	old := n.crash().open().backup()
-	n.swap(vfs.NewCrashableMem())
-	for range 2 {
-		if err := n.tryOpen(); err == nil || !strings.Contains(err.Error(), "XDG_STATE_HOME") {
-			t.Fatalf("it opens with %v", err)
+	for _, reboot := range []bool{false, true} {
+		n := lastingNode(t)
+		old := n.backup()
+		if n.swap(vfs.NewCrashableMem()); reboot {
+			n.opts.CounterDir = t.TempDir() // so nothing tells the next start from a first one
 		}
+		unblock := n.blockState()
+		for range 2 {
+			n.expectNoLastingCounter(n.tryOpen())
+		}
+		unblock()
+		n.open().join(0)
+		n.boot(t, old).expectEvidence(0, replica.Behind)
 	}
-	must(t, os.Remove(file))
-	n.open().join(0)
-	n.boot(t, old).expectEvidence(0, replica.Behind)
 }
 
 func TestAStartThatIsRefusedForWantOfALastingCounterLeavesTheRealDiskCurrent(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(file, nil, 0o600))
-	n := newNodeIn(t, t.TempDir())
-	n.opts.StateDirs = []string{file + "/impossible"}
-	n.open().join(0)
+	n := lastingNode(t)
 	n.stop()
-	real := n.disk
-	n.Store = nil
-	if n.swap(vfs.NewCrashableMem()).tryOpen() == nil {
-		t.Fatal("it opens without its volume")
-	}
+	real, unblock := n.disk, n.blockState()
+	n.expectNoLastingCounter(n.tryOpen())
+	n.expectNoLastingCounter(n.swap(vfs.NewCrashableMem()).tryOpen())
+	unblock()
 	n.swap(real).open().expectEvidence(0, replica.Current)
 }
 
 func TestADiskThatWasRefusedForWantOfALastingCounterIsStillBehindAfterAReboot(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "file")
-	must(t, os.WriteFile(file, nil, 0o600))
-	n := newNodeIn(t, t.TempDir())
-	n.opts.StateDirs = []string{file + "/impossible"}
-	n.open().join(0)
+	n := lastingNode(t)
 	old := n.backup()
-	n.decide(0, 10)
-	if n.swap(old).tryOpen() == nil {
-		t.Fatal("an old disk opens")
-	}
-	must(t, os.Remove(file))
+	n.decide(10, 20)
+	n.swap(old).blockState()
+	n.expectNoLastingCounter(n.tryOpen())
+	n.opts.StateDirs = []string{t.TempDir()}
 	n.boot(t, n.disk).expectEvidence(0, replica.Behind)
+}
+
+func TestADiskDoesNotComeToVoteUnlessTheLastingCounterSaysSo(t *testing.T) {
+	n := lastingNode(t).boot(t, vfs.NewCrashableMem())
+	unblock := n.blockState()
+	n.expectNoLastingCounter(n.Commit([]store.Update{{Group: n.Group(0), Batch: replica.Batch{Header: &replica.Header{Joined: true}}}}))
+	n.stop()
+	unblock()
+	if header, _ := n.open().Group(0).Saved(); header.Joined {
+		t.Error("the header was committed")
+	}
+}
+
+func TestARunningStoreFailsOnceItsLastingCounterCannotBeKept(t *testing.T) {
+	t.Parallel()
+	n := lastingNode(t)
+	n.blockState()
+	select {
+	case err := <-n.Failed():
+		n.expectNoLastingCounter(err)
+	case <-time.After(time.Minute):
+		t.Error("it runs on")
+	}
+}
+
+func TestCountersThatAreDeletedUnderARunningStoreComeBack(t *testing.T) {
+	t.Parallel()
+	n := lastingNode(t)
+	old := n.backup()
+	n.decide(10, 11)
+	for _, pattern := range []string{n.opts.StateDirs[0] + "/*.last", n.opts.CounterDir + "/*.mark"} {
+		must(t, os.Rename(filepath.Dir(pattern), filepath.Dir(pattern)+".gone"))
+		var paths []string
+		for end := time.Now().Add(time.Minute); len(paths) == 0 && time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			paths, _ = filepath.Glob(pattern)
+		}
+	}
+	n.stop()
+	current, counter := n.disk, n.opts.CounterDir
+	n.boot(t, old).expectEvidence(0, replica.Behind)
+	n.opts.CounterDir = counter
+	n.swap(current).open().expectEvidence(0, replica.Current)
 }

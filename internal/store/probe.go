@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // diskProbeName is a file in the data directory whose contents mean nothing. Every release overlooks a name with a dot.
@@ -69,7 +71,7 @@ func (p *Probe) Read() error {
 			return err
 		}
 	}
-	dropCached(p.file)
+	failstop.DropCached(p.file)
 	_, err := p.file.ReadAt(p.block[:], 0)
 	return p.conclude(err)
 }
@@ -79,7 +81,7 @@ func (p *Probe) conclude(err error) error {
 	if err == nil {
 		return nil
 	}
-	return explainFull(errors.Join(err, p.Close()))
+	return failstop.ExplainFull(errors.Join(err, p.Close()))
 }
 
 // Close leaves the file where it is.

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/replica"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // salvageBatchBytes is how much Salvage hands over at once.
@@ -76,7 +77,7 @@ func DamagedFiles(opts Options) (paths []string, err error) {
 			err = cmp.Or(err, failure)
 		}
 		for _, name := range names {
-			if isTable(name) || isLog(name) || isBlockList(name) {
+			if failstop.IsTable(name) || failstop.IsLog(name) || isBlockList(name) {
 				paths = append(paths, dir.fs.PathJoin(dir.damaged(n), name))
 			}
 		}
@@ -123,7 +124,7 @@ func (sv *salvager) readDirectory(from string) (unread error) {
 		if _, err := fmt.Sscanf(name, lineageNote, &lineage); err == nil {
 			sv.lineages = append(sv.lineages, lineage)
 		}
-		if path := disk.PathJoin(from, name); isTable(name) && !sv.done[path] && sv.err == nil {
+		if path := disk.PathJoin(from, name); failstop.IsTable(name) && !sv.done[path] && sv.err == nil {
 			err := sv.readTable(path)
 			sv.done[path], unread = err == nil, cmp.Or(unread, err)
 		}
@@ -180,19 +181,19 @@ func (sv *salvager) readTable(path string) error {
 func (sv *salvager) readFile(path string) (content []byte, err error) {
 	dir, was := sv.store.dir, sv.failing[path]
 	delete(sv.failing, path)
-	for range 1 + rereads {
-		if content, err = readFile(dir.fs, path); err == nil {
+	for range 1 + failstop.Rereads {
+		if content, err = failstop.ReadFile(dir.fs, path); err == nil {
 			return content, nil
 		}
 	}
-	if err = fmt.Errorf("%s: %w", path, err); !errors.Is(explainUnreadable(err), ErrUnreadable) || dir.probe(path) != nil {
+	if err = fmt.Errorf("%s: %w", path, err); !errors.Is(failstop.ExplainUnreadable(err), ErrUnreadable) || dir.liveDatabase().Probe(path) != nil {
 		return content, err
 	}
-	content, bad, failure := readSectors(dir.fs, path)
+	content, bad, failure := failstop.ReadSectors(dir.fs, path)
 	switch {
 	case failure == nil && len(bad) == 0:
 		return content, nil
-	case failure != nil || len(bad)*sectorBytes > min(len(content)-1, mostBadBytes) || dir.probe(path) != nil:
+	case failure != nil || len(bad)*failstop.SectorBytes > min(len(content)-1, mostBadBytes) || dir.liveDatabase().Probe(path) != nil:
 		return content, err
 	case !slices.Equal(bad, was.offsets):
 		was = badSectors{bad, time.Now()}
@@ -213,7 +214,7 @@ const (
 
 // noteOwnLineage is made durable by the lineage's first commit. Like any failure, one here is left in the fuse.
 func (s *Store) noteOwnLineage() {
-	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(lineageNote, s.position.lineage)), vfs.WriteCategoryUnspecified)
+	note, _ := s.fuse.Create(s.fuse.PathJoin(s.path, fmt.Sprintf(lineageNote, s.position.Lineage)), vfs.WriteCategoryUnspecified)
 	_ = note.Close()
 }
 
@@ -221,7 +222,7 @@ func (s *Store) noteOwnLineage() {
 func (s *Store) removeOtherLineageNotes() {
 	names, _ := s.dir.fs.List(s.path)
 	for _, name := range names {
-		if strings.HasPrefix(name, lineagePrefix) && name != fmt.Sprintf(lineageNote, s.position.lineage) {
+		if strings.HasPrefix(name, lineagePrefix) && name != fmt.Sprintf(lineageNote, s.position.Lineage) {
 			_ = s.fuse.Remove(s.fuse.PathJoin(s.path, name))
 		}
 	}
@@ -246,7 +247,7 @@ func (sv *salvager) noteLineage(key, value []byte) {
 		return
 	}
 	if p := new(position); p.decode(value) == nil {
-		sv.lineages = append(sv.lineages, p.lineage)
+		sv.lineages = append(sv.lineages, p.Lineage)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
+	"github.com/verdict-project/verdict/internal/store/failstop"
 	"github.com/verdict-project/verdict/internal/store/iblt"
 )
 
@@ -115,7 +116,7 @@ func (g *Group) checkRecords(it *pebble.Iterator, want change, p *pacer) error {
 		return errors.Join(
 			fmt.Errorf("%w: group %d holds %d records with digest %x, and should hold %d with digest %x",
 				ErrDamaged, g.id, got.count, got.digest, want.count, want.digest),
-			g.store.dir.note(g.store.path, fmt.Sprintf(unsoundNote, g.id)))
+			failstop.Note(g.store.dir.fs, g.store.path, fmt.Sprintf(unsoundNote, g.id)))
 	}
 	if trusted && lacking {
 		return fmt.Errorf("%w: group %d holds a slot that is in none of its slot lists", ErrDamaged, g.id)

@@ -5,12 +5,10 @@
 //     pending.go passes commits on to Pebble, lookup.go reads records back, and this file shows the layout of the keys.
 //   - It works out which records another replica lacks (changes.go), from a log of each group's changes
 //     (changelog.go) and a sketch of its records: an invertible Bloom lookup table (package iblt).
-//   - It detects lost writes, even if Pebble opens without an error (open.go, evidence.go). A running sum
-//     shows that no commit is missing from the middle of its history, a rollback counter outside the data
-//     directory that none is missing from the end (rollback.go), and checksums cover the rest (scrub.go).
-//     It tells its files from copies of them (seal.go), and an empty directory from a new node's (lasting.go).
-//     It syncs the files that it finds at a start (adopt.go), stops writing after any failure (files.go),
-//     and tells a failed call from lost data (recheck.go).
+//   - It detects lost writes, even if Pebble opens without an error (open.go). A running sum shows that no commit
+//     is missing from the middle of its history (position.go), package evidence that none is missing from the
+//     end, and checksums cover the rest (scrub.go). It syncs the files that it finds at a start (adopt.go).
+//     Package failstop ends all writing after any failure, and tells a failed call from lost data.
 package store
 
 import (
@@ -21,33 +19,36 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/verdict-project/verdict/internal/store/evidence"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 var (
 	// ErrDamaged reports files that are not as they were written. Close the
 	// store and open it again: that sets them aside, and it comes back Behind.
-	ErrDamaged = errors.New("the store is damaged")
+	ErrDamaged = failstop.ErrDamaged
 	// ErrUnreadable reports a read of the disk that failed. Close the store, and open it again a little later:
 	// that shows whether anything was lost.
-	ErrUnreadable = errors.New("a read of the disk failed")
+	ErrUnreadable = failstop.ErrUnreadable
 	// ErrFull reports that Commit, SetMeta or Open found too little room on the
 	// disk. Nothing was lost, and the call may be made again. If the disk filled
 	// in the middle of a write, it comes from Failed too: that is like a crash,
 	// and the store must be closed and opened again.
-	ErrFull = errors.New("the disk is full")
+	ErrFull = failstop.ErrFull
 	// ErrClosed reports a call after Close.
 	ErrClosed = errors.New("the store is closed")
 )
 
 // Store is a node's durable state. Its methods may be called concurrently.
 type Store struct {
-	dir     *directory
-	path    string // of the database
-	db      *pebble.DB
-	fuse    *fuse
-	deletes *deferredDeletes
-	counter *rollbackCounter // nil while the database is being built or inspected
-	lock    io.Closer        // of dir; nil likewise
+	dir      *directory
+	path     string // of the database
+	db       *pebble.DB
+	fuse     *failstop.Fuse
+	deletes  *failstop.DeferredDeletes
+	counters *evidence.Counters // nil while the database is being built or inspected
+	lock     io.Closer          // of dir; nil likewise
 
 	// inUse is held for reading by each call, because Pebble panics if it is
 	// closed under one.
@@ -60,10 +61,7 @@ type Store struct {
 	position position
 	journal  journal
 	stager   stager
-	// unrecorded is a description of the seal that the next commit is to store.
-	unrecorded []byte
-	sealNumber uint64 // fixed once Open has returned; 0 if there is no seal
-	progress   progressFile
+	identity *evidence.Identity
 
 	pending pending
 
@@ -78,13 +76,7 @@ type Store struct {
 
 	salvager *salvager // nil unless a salvage has begun and not ended
 
-	// These are fixed once Open has returned.
-	doubts    doubts
-	ancestry  ancestry
-	accounted accounted
-	// partings are the lineages of the ancestry whose rollback counter the next Open did not find. That counter may
-	// come back after more starts than the ancestry keeps.
-	partings ancestry
+	history evidence.History // fixed once Open has returned
 
 	groupsMu sync.Mutex
 	groups   map[uint32]*Group
@@ -92,7 +84,7 @@ type Store struct {
 
 // Failed delivers the first failure, whether a call met it or it was found in
 // the background. From then on every call returns it.
-func (s *Store) Failed() <-chan error { return s.fuse.failed() }
+func (s *Store) Failed() <-chan error { return s.fuse.Failed() }
 
 // Close waits for calls in progress, moves what is only in the log to the tables, and releases the directory.
 // It reports no failure that Failed has, and may be called more than once.
@@ -104,21 +96,18 @@ func (s *Store) shutDown() error {
 	defer s.inUse.Unlock()
 	if s.lock != nil {
 		s.flushLog()
-		s.markStopped()
+		s.identity.MarkStopped()
 	}
 	err := s.db.Close()
 	if s.log != nil {
 		err = errors.Join(err, s.log.Close())
 	}
-	if s.progress.file != nil {
-		_ = s.progress.file.Close() // it may lag
-	}
+	s.identity.Close()
 	if s.fuse.Err() != nil {
 		err = nil
 	}
 	if s.lock != nil {
-		s.dir.lasting.close()
-		err = errors.Join(err, s.counter.Close(), s.lock.Close())
+		err = errors.Join(err, s.counters.Close(), s.lock.Close())
 	}
 	return err
 }
@@ -132,7 +121,7 @@ func (s *Store) use(f func() error) error {
 		return err
 	}
 	if err := f(); err != nil {
-		s.fuse.blow(classify(err))
+		s.fuse.Blow(failstop.Classify(err))
 	}
 	return s.fuse.Err()
 }
@@ -168,20 +157,18 @@ const (
 	recordSpace   = 'r' // group, slot  -> paxos.Record
 	sketchSpace   = 's' // group        -> a point, and the sketch of the records there
 	tallySpace    = 't' //              -> sum of every commit's token
-	ownSpace      = 'u' //              -> the last commit that release 0.1.0 did not make
+	_             = 'u' //              -> nothing that is read; format 4 may have left a value
 )
 
 const groupKeyLen = 1 + 4
 
 var (
-	accountedKey = []byte{countersSpace}
-	ancestryKey  = []byte{ancestrySpace}
 	inventoryKey = []byte{flushedSpace}
 	markedKey    = []byte{markedSpace}
-	ownCommitKey = []byte{ownSpace}
-	partingsKey  = []byte{partingsSpace}
-	positionKey  = []byte{positionSpace}
-	tallyKey     = []byte{tallySpace}
+	// historyKeys hold the parts of an evidence.History.
+	historyKeys = [...][]byte{{ancestrySpace}, {countersSpace}, {partingsSpace}}
+	positionKey = []byte{positionSpace}
+	tallyKey    = []byte{tallySpace}
 )
 
 func metaKey(name string) []byte { return append([]byte{metaSpace}, name...) }

@@ -6,8 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -16,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // The write-ahead log is two files that are overwritten alternately.
@@ -251,25 +250,6 @@ func appendCommits(commits []walEntry, b []byte, lineage uint64) []walEntry {
 	return commits
 }
 
-// readFile reads with one call, so that a disk is asked for large pieces. It returns nil for a missing file.
-func readFile(disk vfs.FS, path string) ([]byte, error) {
-	file, err := disk.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	b := make([]byte, info.Size())
-	n, err := io.ReadFull(file, b)
-	return b[:n], err
-}
-
 // Pebble's own write-ahead log is disabled. A commit is durable once it is in the store's log, and is later applied
 // to Pebble (pending.go), which moves whole commits to its tables, the oldest first. So the position that is stored in the
 // tables says which commits Open must replay, and which the log may overwrite.
@@ -292,16 +272,16 @@ func (s *Store) appendToLog(batch *pebble.Batch) error {
 			return err
 		}
 	}
-	return s.log.append(s.position.flushes, batch.Repr())
+	return s.log.append(s.position.Flushes, batch.Repr())
 }
 
 // persistFirst moves the first commit of a lineage to the tables, and all that was replayed with it. The log can
 // then start afresh, with no torn commit of its lineage in it. Pebble syncs the directory for its table.
 func (s *Store) persistFirst(batch *pebble.Batch) (err error) {
-	if s.log, err = beginWAL(s.fuse, s.path, s.position.lineage); err != nil {
+	if s.log, err = beginWAL(s.fuse, s.path, s.position.Lineage); err != nil {
 		return err
 	}
-	set(batch, markedKey, walOrder.AppendUint64(nil, s.position.lineage))
+	set(batch, markedKey, walOrder.AppendUint64(nil, s.position.Lineage))
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}
@@ -313,7 +293,7 @@ func (s *Store) persistFirst(batch *pebble.Batch) (err error) {
 func (s *Store) flushLog() {
 	if s.fuse.Err() == nil {
 		if err := errors.Join(s.applyPending(), s.db.Flush()); err != nil {
-			s.fuse.blow(classify(err))
+			s.fuse.Blow(failstop.Classify(err))
 		}
 	}
 }
@@ -330,13 +310,13 @@ func (s *Store) releaseLog() error {
 	if err != nil {
 		return err
 	}
-	return s.log.release(stored.flushes)
+	return s.log.release(stored.Flushes)
 }
 
 // readLogs returns the contents of the logs, and fails if one is missing or cut short.
 func (s *Store) readLogs() (contents [2][]byte, err error) {
 	// Release 0.1.0 writes no end markers, and makes its logs only after its first lineage has begun.
-	lineage, marked := s.position.lineage, false
+	lineage, marked := s.position.Lineage, false
 	err = s.get(markedKey, func(b []byte) error {
 		r := wire.NewReader(b)
 		marked = r.Word() == lineage
@@ -346,7 +326,7 @@ func (s *Store) readLogs() (contents [2][]byte, err error) {
 		return contents, err
 	}
 	for i, name := range walNames {
-		b, err := readFile(s.fuse, s.fuse.PathJoin(s.path, name))
+		b, err := failstop.ReadFile(s.fuse, s.fuse.PathJoin(s.path, name))
 		switch contents[i] = b; {
 		case err != nil:
 			return contents, err
@@ -370,16 +350,16 @@ func (s *Store) replay() error {
 	if err != nil {
 		return err
 	}
-	lineages := []uint64{s.position.lineage}
+	lineages := []uint64{s.position.Lineage}
 	for _, b := range contents {
 		if len(b) >= wordBytes {
 			lineages = append(lineages, walOrder.Uint64(b)) // a later commit of another lineage shows that tables are lost
 		}
 	}
 	commits := commitsIn(contents, lineages...)
-	commits = slices.DeleteFunc(commits, func(c walEntry) bool { return c.number <= s.position.flushes })
+	commits = slices.DeleteFunc(commits, func(c walEntry) bool { return c.number <= s.position.Flushes })
 	for i, c := range commits {
-		if next := s.position.flushes + 1 + uint64(i); c.number != next || c.lineage != s.position.lineage {
+		if next := s.position.Flushes + 1 + uint64(i); c.number != next || c.lineage != s.position.Lineage {
 			return fmt.Errorf("%w: commit %d is in neither its tables nor its logs", ErrDamaged, next)
 		}
 	}

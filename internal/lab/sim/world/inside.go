@@ -16,6 +16,7 @@ import (
 	"github.com/verdict-project/verdict/internal/lab/history"
 	"github.com/verdict-project/verdict/internal/lab/sim/hook"
 	"github.com/verdict-project/verdict/internal/store"
+	"github.com/verdict-project/verdict/internal/store/evidence"
 	"github.com/verdict-project/verdict/internal/transport/socket"
 )
 
@@ -58,7 +59,7 @@ func (w *world) watch(function string, args ...any) (onReturn func()) {
 	m, after := p.machine, func() {}
 	switch function {
 	case "openRollbackCounter":
-		argument[store.RollbackOptions](args).Boot = m.bootID()
+		argument[evidence.Options](args).Boot = m.bootID()
 	case "processMemoryIsShort": // that process is all the nodes, and what it holds depends on the collector
 		after = func() { *argument[bool](args) = false }
 	case "socket.Inspect": // the kernel's least round trip to a client

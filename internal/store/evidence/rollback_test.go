@@ -1,4 +1,4 @@
-package store
+package evidence
 
 import (
 	"errors"
@@ -11,7 +11,7 @@ import (
 func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 	defer func(was string) { sharedMemory = was }(sharedMemory)
 	sharedMemory = t.TempDir()
-	dir, opts := defaultCounterDir(), RollbackOptions{DataDir: t.TempDir()}
+	dir, opts := defaultCounterDir(), Options{DataDir: t.TempDir()}
 	refused := func(what string) {
 		t.Helper()
 		if _, err := openRollbackCounter(opts); err == nil || !strings.Contains(err.Error(), "only this user") {
@@ -39,41 +39,44 @@ func TestADefaultDirectoryThatOthersCouldWriteIsRefused(t *testing.T) {
 func TestACounterInsideTheDataDirectoryIsRefusedUnderAnyName(t *testing.T) {
 	data, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	must(t, os.Symlink(data, link))
-	for _, opts := range []RollbackOptions{
-		{DataDir: link, Dir: filepath.Join(data, "counters")},
-		{DataDir: data, Dir: filepath.Join(link, "counters")},
-		{DataDir: data, Dir: link},
+	for _, opts := range []Options{
+		{DataDir: link, CounterDir: filepath.Join(data, "counters")},
+		{DataDir: data, CounterDir: filepath.Join(link, "counters")},
+		{DataDir: data, CounterDir: link},
 	} {
 		file, err := openRollbackCounter(opts)
 		if err == nil {
 			must(t, file.Close())
 		}
 		if err == nil || !strings.Contains(err.Error(), "inside the data directory") {
-			t.Errorf("data in %s and the rollback counter in %s: got %v", opts.DataDir, opts.Dir, err)
+			t.Errorf("data in %s and the rollback counter in %s: got %v", opts.DataDir, opts.CounterDir, err)
 		}
 	}
 }
 
 func TestACounterCountsOnlyInItsOwnFormatAndUnlessSyncedItsOwnBoot(t *testing.T) {
-	last := stamp{lineage: 7, flushes: 42}
+	last := Stamp{Lineage: 7, Flushes: 42}
 	for name, story := range map[string]struct {
-		synced, counts bool
-		meanwhile      func(*RollbackOptions)
+		synced, foreign, counts bool
+		meanwhile               func(*Options)
 	}{
-		"a restart":                   {counts: true, meanwhile: func(*RollbackOptions) {}},
-		"a reboot":                    {meanwhile: func(o *RollbackOptions) { o.Boot = "second" }},
-		"a reboot, with Sync":         {synced: true, counts: true, meanwhile: func(o *RollbackOptions) { o.Boot = "second" }},
-		"a change of the disk format": {synced: true, meanwhile: func(o *RollbackOptions) { o.Format++ }},
+		"a restart":               {counts: true, meanwhile: func(*Options) {}},
+		"a reboot":                {meanwhile: func(o *Options) { o.Boot = "second" }},
+		"a reboot, with Sync":     {synced: true, counts: true, meanwhile: func(o *Options) { o.Boot = "second" }},
+		"a run of another format": {synced: true, foreign: true, meanwhile: func(*Options) {}},
 	} {
-		opts := RollbackOptions{Dir: t.TempDir(), DataDir: t.TempDir(), Boot: "first", Sync: story.synced}
+		opts := Options{CounterDir: t.TempDir(), DataDir: t.TempDir(), Boot: "first", Sync: story.synced}
 		file, err := openRollbackCounter(opts)
 		must(t, err)
-		must(t, errors.Join(file.begin(stamp{lineage: 7}), file.advance(last), file.Close()))
+		if story.foreign {
+			file.own.format++
+		}
+		must(t, errors.Join(file.begin(Stamp{Lineage: 7}), file.advance(last), file.Close()))
 
 		story.meanwhile(&opts)
 		file, err = openRollbackCounter(opts)
 		must(t, err)
-		if found := file.found; (found != nil && !file.expired) != story.counts || found != nil && found.stamp != last {
+		if found := file.found; (found != nil && !found.expired(opts)) != story.counts || found != nil && found.Stamp != last {
 			t.Errorf("after %s, found %+v", name, found)
 		}
 		must(t, file.Close())

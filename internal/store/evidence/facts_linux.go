@@ -1,4 +1,4 @@
-package store
+package evidence
 
 import (
 	"fmt"
@@ -14,13 +14,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func identityOf(info fs.FileInfo) fileIdentity {
+func identityOf(info fs.FileInfo) FileID {
 	stat, ok := info.Sys().(*syscall.Stat_t)
 	if !ok {
-		return unidentified
+		return Unidentified
 	}
 	// The device's number is left out, since a reboot may change it.
-	return fileIdentity(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
+	return FileID(xxhash.Sum64(fmt.Append(nil, stat.Ino, stat.Ctim.Nano(), stat.Size)))
 }
 
 // File systems whose inode numbers outlast a remount, by their magic numbers. FUSE, FAT, SMB and 9P are among those
@@ -45,7 +45,7 @@ func factsOf(path string, info fs.FileInfo) fileFacts {
 	switch {
 	case unix.Statfs(path, &system) != nil, slices.Contains(localSystems, uint32(system.Type)):
 		facts.Modified, facts.Changed = stat.Mtim.Nano(), stat.Ctim.Nano()
-		facts.Access, facts.Reserved = [...]uint32{stat.Uid, stat.Gid, stat.Mode}, stat.Blocks*512 >= sealReserve
+		facts.Access, facts.Reserved = [...]uint32{stat.Uid, stat.Gid, stat.Mode}, stat.Blocks*512 >= identityReserve
 	case !slices.Contains(remoteSystems, uint32(system.Type)):
 		return fileFacts{}
 	}

@@ -1,4 +1,4 @@
-package store
+package evidence
 
 import (
 	"cmp"
@@ -8,29 +8,24 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/verdict-project/verdict/internal/core/wire"
+	"github.com/verdict-project/verdict/internal/store/failstop"
 )
 
 // The rollback counter is a small file that names the last commit which a node confirmed. It is kept outside the
 // data directory, so that it is not lost or restored along with the data. A store that lacks that commit is
 // therefore known to be an old copy (evidence.go).
 
-// stamp names one commit in one history of a store.
-type stamp struct {
-	// lineage is a random id that is drawn each time the store is opened. A restored copy therefore starts a
-	// branch of its own, and counts of flushes are compared only within one lineage.
-	lineage uint64
-	flushes uint64
-}
-
 // counterValue is what the file holds.
 type counterValue struct {
-	stamp
+	Stamp
 	format uint64
 	// boot is the fingerprint of the kernel's boot id, or anyBoot. An unsynced
 	// rollback counter may have slipped back in a reboot, so it expires then.
@@ -39,12 +34,14 @@ type counterValue struct {
 }
 
 const (
-	anyBoot     = 0
-	counterSize = 6 * 8 // fixed, and within a sector, so that one write replaces it
+	// counterFormat does not follow the format of the data, since a conversion keeps the stamps.
+	counterFormat = 4
+	anyBoot       = 0
+	counterSize   = 6 * 8 // fixed, and within a sector, so that one write replaces it
 )
 
 func (m counterValue) append(b []byte) []byte {
-	for _, word := range [...]uint64{m.format, m.lineage, m.flushes, m.boot, m.dataDir} {
+	for _, word := range [...]uint64{m.format, m.Lineage, m.Flushes, m.boot, m.dataDir} {
 		b = wire.AppendWord(b, word)
 	}
 	return wire.AppendWord(b, uint64(crc32.ChecksumIEEE(b)))
@@ -53,7 +50,7 @@ func (m counterValue) append(b []byte) []byte {
 // decodeCounter returns nil unless b is an intact rollback counter.
 func decodeCounter(b []byte) *counterValue {
 	r := wire.NewReader(b)
-	m := counterValue{format: r.Word(), stamp: stamp{lineage: r.Word(), flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
+	m := counterValue{format: r.Word(), Stamp: Stamp{Lineage: r.Word(), Flushes: r.Word()}, boot: r.Word(), dataDir: r.Word()}
 	if string(m.append(nil)) != string(b) { // which compares the checksum
 		return nil
 	}
@@ -61,8 +58,8 @@ func decodeCounter(b []byte) *counterValue {
 }
 
 // expired reports whether the rollback counter is of another format, or may have slipped back in a reboot.
-func (m *counterValue) expired(opts RollbackOptions) bool {
-	return m.format != opts.Format || m.boot != anyBoot && (opts.Boot == "" || m.boot != hashOf(opts.Boot))
+func (m *counterValue) expired(opts Options) bool {
+	return m.format != counterFormat || m.boot != anyBoot && (opts.Boot == "" || m.boot != hashOf(opts.Boot))
 }
 
 func hashOf(s string) uint64 {
@@ -70,32 +67,16 @@ func hashOf(s string) uint64 {
 	return binary.LittleEndian.Uint64(sum[:])
 }
 
-// RollbackOptions says where a rollback counter is and whose it is.
-type RollbackOptions struct {
-	// Dir is empty for the default, in memory that lasts until the machine reboots.
-	Dir string
-	// Sync makes each rollback counter durable, so that it counts after a reboot too.
-	Sync bool
-	Boot string // see bootID
-
-	Cluster  [16]byte
-	Node     uint32
-	NodeName string
-	DataDir  string
-	Format   uint64 // of the data
-}
-
 // rollbackCounter is a node's rollback counter. It is named by cluster and node, not by data
 // directory, so that a copy started from another path meets the same rollback counter.
 type rollbackCounter struct {
+	opts Options
+	path string
 	// found is the rollback counter that Open found, or nil if there was no intact one.
 	found *counterValue
-	// expired is set if commits may have been confirmed after Found. A store that has not
-	// reached such a rollback counter is still known to be old, but one that has is not known to be current.
-	expired bool
 
-	path string
-	file vfs.File
+	mu   sync.Mutex
+	file vfs.File // nil, like lock, after a failure to restore it
 	lock io.Closer
 	own  counterValue
 	buf  [counterSize]byte
@@ -103,37 +84,53 @@ type rollbackCounter struct {
 
 // openRollbackCounter locks and reads a node's rollback counter. It fails rather than let the node run without
 // one: a counter that was not advanced would later make an old copy look current.
-func openRollbackCounter(opts RollbackOptions) (*rollbackCounter, error) {
-	dataDir, err := filepath.Abs(opts.DataDir)
-	if err != nil {
-		return nil, err
-	}
-	dir, err := prepareCounterDir(opts, dataDir)
-	if err != nil {
-		return nil, err
-	}
+func openRollbackCounter(opts Options) (*rollbackCounter, error) {
 	// The file's name must never change, or an upgraded node would miss its counter.
-	path := filepath.Join(dir, fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
-	m := &rollbackCounter{path: path, own: counterValue{format: opts.Format, boot: hashOf(opts.Boot), dataDir: hashOf(dataDir)}}
+	path := filepath.Join(cmp.Or(opts.CounterDir, defaultCounterDir()), fmt.Sprintf("%x-%d.mark", opts.Cluster, opts.Node))
+	m := &rollbackCounter{opts: opts, path: path, own: counterValue{format: counterFormat, boot: hashOf(opts.Boot), dataDir: hashOf(opts.DataDir)}}
 	if opts.Sync {
 		m.own.boot = anyBoot
 	}
-	if m.lock, err = vfs.Default.Lock(path + ".lock"); err != nil {
-		return nil, fmt.Errorf("cannot lock %s (%w): if node %q is already running on this machine, stop it first", path, err, opts.NodeName)
+	if err := m.open(); err != nil {
+		return nil, err
 	}
-	if err := m.load(opts); err != nil {
-		return nil, errors.Join(counterError(err), m.lock.Close())
+	if err := m.load(); err != nil {
+		return nil, errors.Join(counterError(err), m.Close())
 	}
 	return m, nil
 }
 
-// elsewhere reports whether the rollback counter that was found is that of another data directory.
-func (m *rollbackCounter) elsewhere() bool { return m.found.dataDir != m.own.dataDir }
-
-func (m *rollbackCounter) load(opts RollbackOptions) (err error) {
-	if m.file, err = vfs.Default.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified); err != nil {
+func (m *rollbackCounter) open() error {
+	if err := prepareCounterDir(m.opts, filepath.Dir(m.path)); err != nil {
 		return err
 	}
+	lock, err := vfs.Default.Lock(m.path + ".lock")
+	if err != nil {
+		return fmt.Errorf("cannot lock %s (%w): if node %q is already running on this machine, stop it first", m.path, err, m.opts.NodeName)
+	}
+	file, err := vfs.Default.OpenReadWrite(m.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return errors.Join(counterError(err), lock.Close())
+	}
+	m.file, m.lock = file, lock
+	return nil
+}
+
+// restore writes the counter anew if its file has been deleted. For example, logind deletes a user's files in
+// /dev/shm at that user's last logout. The next restart would otherwise count as a reboot.
+func (m *rollbackCounter) restore() error {
+	if _, err := vfs.Default.Stat(m.path); !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := errors.Join(m.Close(), m.open()); err != nil {
+		return err
+	}
+	return m.writeDurably()
+}
+
+func (m *rollbackCounter) load() error {
 	n, err := m.file.ReadAt(m.buf[:], 0)
 	if err == nil || err == io.EOF {
 		// Sync what was found, because the store records the value that it was judged against. If a loss of power
@@ -143,26 +140,29 @@ func (m *rollbackCounter) load(opts RollbackOptions) (err error) {
 			err = m.file.Sync()
 		}
 	}
-	if err != nil {
-		return errors.Join(err, m.file.Close())
-	}
 	m.found = decodeCounter(m.buf[:n])
-	m.expired = m.found != nil && m.found.expired(opts)
-	return nil
+	return err
 }
 
 // begin records the first commit of a lineage. It syncs the file even without Sync, or a loss of power could bring
 // back a synced value from an earlier lineage.
-func (m *rollbackCounter) begin(at stamp) error {
-	if err := m.advance(at); err != nil {
-		return err
-	}
-	return counterError(errors.Join(m.file.Sync(), syncDir(vfs.Default, filepath.Dir(m.path))))
+func (m *rollbackCounter) begin(at Stamp) error {
+	m.own.Stamp = at
+	return m.writeDurably()
 }
 
 // advance records a commit. It must succeed before anything in that commit is confirmed.
-func (m *rollbackCounter) advance(at stamp) error {
-	m.own.stamp = at
+func (m *rollbackCounter) advance(at Stamp) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.own.Stamp = at
+	return m.write()
+}
+
+func (m *rollbackCounter) write() error {
+	if m.file == nil {
+		return counterError(fs.ErrClosed)
+	}
 	_, err := m.file.WriteAt(m.own.append(m.buf[:0]), 0)
 	if err == nil && m.own.boot == anyBoot {
 		err = m.file.Sync()
@@ -170,8 +170,21 @@ func (m *rollbackCounter) advance(at stamp) error {
 	return counterError(err)
 }
 
+func (m *rollbackCounter) writeDurably() error {
+	if err := m.write(); err != nil {
+		return err
+	}
+	return counterError(errors.Join(m.file.Sync(), failstop.SyncDir(vfs.Default, filepath.Dir(m.path))))
+}
+
 // Close releases the rollback counter, which stays as it is.
-func (m *rollbackCounter) Close() error { return errors.Join(m.file.Close(), m.lock.Close()) }
+func (m *rollbackCounter) Close() error {
+	file, lock := m.file, m.lock
+	if m.file, m.lock = nil, nil; file == nil {
+		return nil
+	}
+	return errors.Join(file.Close(), lock.Close())
+}
 
 func counterError(err error) error {
 	if err == nil {
@@ -180,22 +193,21 @@ func counterError(err error) error {
 	return fmt.Errorf("cannot keep the rollback counter that shows the store to be current (%w): make its directory writable, or name another", err)
 }
 
-// prepareCounterDir returns the directory for the rollback counter, once it exists and can be trusted.
-func prepareCounterDir(opts RollbackOptions, dataDir string) (string, error) {
-	if opts.Sync && opts.Dir == "" {
-		return "", errors.New("a synced rollback counter needs a directory: name one, best on another device than the data")
+// prepareCounterDir makes the directory for the rollback counter, and fails unless it can be trusted.
+func prepareCounterDir(opts Options, dir string) error {
+	if opts.Sync && opts.CounterDir == "" {
+		return errors.New("a synced rollback counter needs a directory: name one, best on another device than the data")
 	}
-	dir := cmp.Or(opts.Dir, defaultCounterDir())
-	if err := checkApart(dataDir, dir); err != nil {
-		return "", err
+	if err := checkApart(opts.DataDir, dir); err != nil {
+		return err
 	}
-	if err := makeDir(vfs.Default, dir); err != nil {
-		return "", counterError(err)
+	if err := failstop.MakeDir(vfs.Default, dir); err != nil {
+		return counterError(err)
 	}
-	if opts.Dir == "" {
-		return dir, checkPrivate(dir)
+	if opts.CounterDir == "" {
+		return checkPrivate(dir)
 	}
-	return dir, nil
+	return nil
 }
 
 // sharedMemory is a variable so that tests can stand in for other users.
@@ -225,7 +237,7 @@ func checkPrivate(dir string) error {
 // checkApart fails if the way to the rollback counter leads through the data directory, under whatever name.
 func checkApart(dataDir, counterDir string) error {
 	data, _ := os.Stat(dataDir)
-	for _, dir := range ancestorDirs([]string{filepath.Join(counterDir, "counter")}) {
+	for _, dir := range failstop.AncestorDirs([]string{filepath.Join(counterDir, "counter")}) {
 		if info, _ := os.Stat(dir); dir == dataDir || os.SameFile(info, data) {
 			return fmt.Errorf("the rollback counter directory %s is inside the data directory, and would be restored with it: choose one outside", counterDir)
 		}

@@ -1,7 +1,7 @@
 //go:build !linux
 
-package store
+package failstop
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func dropCached(vfs.File) {}
+func DropCached(vfs.File) {}

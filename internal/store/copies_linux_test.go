@@ -129,8 +129,8 @@ func TestABackupThatIsSomeSecondsOldShowsHoweverItIsWrittenOverTheFiles(t *testi
 			t.Parallel()
 			m := newMachine(t, t.TempDir())
 			m.backUp()
-			m.OutwaitProgressName()
 			m.decide(10, 11)
+			m.OutwaitProgressName()
 			must(t, m.CloseAsIfKilled())
 			m.sh(restore + "; chown -R $(id -u) live")
 			m.open().expectEvidence(0, replica.Behind)
@@ -253,24 +253,6 @@ func TestALastingCounterThatWasLeftBehindSaysNothingAgainstADirectoryThatWasRena
 	openIn("moved", home, shared).expectEvidence(0, replica.Current)
 }
 
-// Release 0.1.0 begins a lineage, and notes it in neither the ancestry nor the lasting counter.
-func TestADirectoryThatIsRenamedDuringADowngradeIsCurrent(t *testing.T) {
-	m := newMachine(t, t.TempDir())
-	m.stop()
-	state := t.TempDir()
-	m.opts.StateDirs = []string{state}
-	m.open().decide(10, 11)
-	restore := m.RecallAncestry()
-	m.stop()
-	m.sh("mv live/data moved")
-	m.opts.Dir, m.opts.StateDirs = filepath.Join(m.base, "moved"), nil
-	m.open().decide(11, 12)
-	must(t, restore(m.Store))
-	m.stop()
-	m.opts.StateDirs = []string{state}
-	m.open().expectEvidence(0, replica.Current)
-}
-
 func TestACopyThatLacksNothingIsBehindAndKeepsItsRecords(t *testing.T) {
 	m := newMachine(t, t.TempDir())
 	m.stop()
@@ -319,8 +301,8 @@ func TestWhatIsDoneToTheOriginalDoesNotMakeItACopy(t *testing.T) {
 					m.open().expectEvidence(0, replica.Current)
 					stop()
 					m.open().expectEvidence(0, replica.Current) // with no commit between
-					m.OutwaitProgressName()
 					m.decide(i, i+1)
+					m.OutwaitProgressName()
 				}
 				m.expectOneSeal()
 			})
@@ -375,11 +357,11 @@ func TestABackupLeavesTheOriginalCurrentAndIsBehindWhenWrittenOverIt(t *testing.
 			m.sh("umount live; mount -o loop first.img live; chown -R 1:1 live")
 			m.open().expectEvidence(0, replica.Current)
 			m.backUp()
+			m.decide(11, 12)
 			if !store.TruncatingFreesReserve(filepath.Join(m.base, "live")) {
 				t.Log("only the name shows it")
 				m.OutwaitProgressName()
 			}
-			m.decide(11, 12)
 			must(t, m.CloseAsIfKilled())
 			m.sh("rsync -ac --inplace backup/ live; chown -R 2:2 live")
 			m.open().expectEvidence(0, replica.Behind)
@@ -396,54 +378,4 @@ func TestASnapshotOfBtrfsIsBehind(t *testing.T) {
 	m.stop()
 	m.sh("umount live; mount -o loop,subvol=old first.img live")
 	m.open().expectEvidence(0, replica.Behind)
-}
-
-func TestADiskIsKnownByItsSerialNumberBeneathPartitionsAndVolumes(t *testing.T) {
-	m := &machine{t: t, base: t.TempDir()}
-	m.sh(`mkdir -p nvme/p1 virtio scsi/device plain raid/slaves lvm/slaves
-		echo 1 >nvme/p1/partition; echo eui.01 >nvme/wwid; echo vol-2 >virtio/serial; echo naa.03 >scsi/device/wwid
-		ln -s ../../nvme/p1 ../../virtio ../../scsi ../../plain raid/slaves; ln -s ../../raid lvm/slaves`)
-	was := store.SerialsOf(filepath.Join(m.base, "lvm"))
-	if got := strings.Join(was, " "); got != "eui=01 naa=03 serial=vol-2" {
-		t.Fatalf("the serial numbers are %s", got)
-	}
-	for now, other := range map[string]bool{"": false, "eui=01 naa=04": false, "uuid=05": false, "eui=06": true} {
-		if store.OtherDevices(was, strings.Fields(now)) != other {
-			t.Errorf("%q is taken for another device: %t", now, !other)
-		}
-	}
-}
-
-func TestASnapshotOfLVMIsToldFromItsVolumeOnTheSameDisk(t *testing.T) {
-	m := &machine{t: t, base: t.TempDir()}
-	m.sh(`mkdir -p disk volume/dm volume/slaves; echo vol-1 >disk/serial; ln -s ../../disk volume/slaves
-		cp -a volume snapshot; cp -a volume crypt; echo LVM-a >volume/dm/uuid; echo LVM-b >snapshot/dm/uuid; echo CRYPT-c >crypt/dm/uuid`)
-	was := store.SerialsOf(filepath.Join(m.base, "volume"))
-	for name, other := range map[string]bool{"volume": false, "snapshot": true, "crypt": false, "disk": false} {
-		if store.OtherDevices(was, store.SerialsOf(filepath.Join(m.base, name))) != other {
-			t.Errorf("%s is taken for another device: %t", name, !other)
-		}
-	}
-	if !store.OtherDevices(was, []string{"serial=vol-2", "lvm=a"}) {
-		t.Error("a copy of the volume on another disk is taken for the original")
-	}
-}
-
-func TestAnUpgradeThatIsKilledBeforeItWritesTheLastingCounterRaisesNoDoubt(t *testing.T) {
-	m := newMachine(t, t.TempDir())
-	m.stop()
-	state := []string{t.TempDir()}
-	m.opts.StateDirs = state
-	restore := m.open().RecallAncestry()
-	m.stop()
-	paths, _ := filepath.Glob(state[0] + "/*")
-	before, err := os.ReadFile(paths[0])
-	must(t, err)
-	m.opts.StateDirs = nil // as in release 0.1.0
-	must(t, restore(m.open().Store))
-	m.stop()
-	m.opts.StateDirs = state
-	m.open().stop()
-	must(t, os.WriteFile(paths[0], before, 0o600))
-	m.open().expectEvidence(0, replica.Current)
 }

@@ -1,10 +1,10 @@
 //go:build !linux
 
-package store
+package evidence
 
 import "io/fs"
 
-func identityOf(fs.FileInfo) fileIdentity { return unidentified }
+func identityOf(fs.FileInfo) FileID { return Unidentified }
 
 func factsOf(string, fs.FileInfo) fileFacts { return fileFacts{} }
 

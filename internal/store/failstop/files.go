@@ -1,0 +1,128 @@
+package failstop
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsLog reports whether a file is a write-ahead log.
+func IsLog(name string) bool { return strings.HasSuffix(name, ".log") }
+
+// IsTable reports whether a file is one of Pebble's tables.
+func IsTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+// MakeDir creates path and its missing parents so that they survive a power loss.
+func MakeDir(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); err == nil || parent == path {
+		return nil
+	}
+	if err := MakeDir(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDir(fs, parent)
+}
+
+// SyncDir makes a directory's entries durable.
+func SyncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// Note leaves an empty file in the database at path, for the next Open.
+func Note(disk vfs.FS, path, name string) error {
+	note, err := disk.Create(disk.PathJoin(path, name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(note.Sync(), note.Close(), SyncDir(disk, path))
+}
+
+// ReadFile reads with one call, so that a disk is asked for large pieces. It returns nil for a missing file.
+func ReadFile(disk vfs.FS, path string) ([]byte, error) {
+	file, err := disk.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	b := make([]byte, info.Size())
+	n, err := io.ReadFull(file, b)
+	return b[:n], err
+}
+
+// SectorBytes is the least that a disk loses at once.
+const SectorBytes = 512
+
+// ReadSectors reads a file around its bad sectors. It returns their offsets, and zeros in their place.
+func ReadSectors(disk vfs.FS, path string) (content []byte, bad []int64, err error) {
+	file, err := disk.Open(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, nil, err
+	}
+	content = make([]byte, info.Size())
+	var read func(from, to int64)
+	read = func(from, to int64) {
+		switch n, failure := file.ReadAt(content[from:to], from); {
+		case int64(n) == to-from:
+		case !errors.Is(ExplainUnreadable(failure), ErrUnreadable):
+			err = cmp.Or(err, failure)
+		case to-from <= SectorBytes:
+			clear(content[from:to])
+			bad = append(bad, from)
+		default:
+			middle := from + max(1, (to-from)/SectorBytes/2)*SectorBytes
+			read(from, middle)
+			read(middle, to)
+		}
+	}
+	read(0, info.Size())
+	return content, bad, err
+}
+
+// AncestorDirs returns the directories that hold the names by which paths are reached:
+// those above each, and those above the target of each symbolic link on the way.
+func AncestorDirs(paths []string) (dirs []string) {
+	seen := map[string]bool{}
+	for pending := slices.Clone(paths); len(pending) > 0; pending = pending[1:] {
+		path, err := filepath.Abs(pending[0])
+		dir := filepath.Dir(path)
+		if err != nil || seen[path] || dir == path {
+			continue
+		}
+		seen[path], dirs, pending = true, append(dirs, dir), append(pending, dir)
+		if target, err := os.Readlink(path); err == nil {
+			if real, err := filepath.EvalSymlinks(dir); err == nil && !filepath.IsAbs(target) {
+				target = filepath.Join(real, target)
+			}
+			pending = append(pending, target)
+		}
+	}
+	slices.Sort(dirs)
+	return slices.Compact(dirs)
+}

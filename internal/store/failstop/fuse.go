@@ -1,0 +1,296 @@
+// Package failstop lies between Pebble and the real file system, and knows nothing of what Pebble's files contain.
+//
+//   - [Fuse] stops all writing at the first failure, so the disk stays as a crash would have left it.
+//   - [Database] leaves notes of that failure, by which the next opening tells a failed call from lost data.
+//   - [DeferredDeletes] deletes nothing until the database is known to be whole.
+package failstop
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Fuse is the file system as Pebble sees it, and makes the store fail-stop. The first failure blows it. From then
+// on it drops every write and reports success to Pebble, while the store returns the failure from every call.
+//
+// The failure is hidden from Pebble because Pebble answers a failed write with an exit, an unrecoverable panic or
+// a tight loop of retries, depending on the file. This way the disk stays as a crash would have left it, a failed
+// sync is never retried, and the database can still be closed.
+type Fuse struct {
+	vfs.FS
+	path   string // of the database
+	onBlow func(error) error
+
+	once    sync.Once
+	failure atomic.Pointer[error]
+	blown   chan error
+
+	giveUp  atomic.Pointer[chan struct{}] // nil until waitForRoom
+	waiting atomic.Int32                  // writes that are waiting for room
+}
+
+const roomPollInterval = 100 * time.Millisecond
+
+// NewFuse returns a fuse for the database at path. When it blows it gives the failure
+// to onBlow, and keeps what that returns.
+func NewFuse(fs vfs.FS, path string, onBlow func(error) error) *Fuse {
+	return &Fuse{FS: fs, path: path, onBlow: onBlow, blown: make(chan error, 1)}
+}
+
+// Failed delivers the failure, once.
+func (f *Fuse) Failed() <-chan error { return f.blown }
+
+// IsWaiting reports whether a write is waiting for room.
+func (f *Fuse) IsWaiting() bool { return f.waiting.Load() > 0 }
+
+// Err returns the failure, or nil if the fuse has not blown.
+func (f *Fuse) Err() error {
+	if err := f.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// Blow records err, unless it is nil or not the first failure.
+func (f *Fuse) Blow(err error) {
+	if err == nil {
+		return
+	}
+	f.once.Do(func() {
+		err := f.onBlow(err)
+		f.failure.Store(&err)
+		f.blown <- err
+	})
+}
+
+// WaitForRoom lets background writes wait out a full disk until giveUp is closed.
+func (f *Fuse) WaitForRoom(giveUp chan struct{}) { f.giveUp.Store(&giveUp) }
+
+// do changes the disk, unless the fuse has blown. It reports whether it did.
+func (f *Fuse) do(change func() error) bool {
+	if f.Err() != nil {
+		return false
+	}
+	err := change()
+	if outOfRoom(err) {
+		f.Blow(ExplainFull(err))
+	} else if err != nil {
+		f.Blow(fmt.Errorf("writing to %s failed; check the disk, then start the node again: %w", f.PathDir(f.path), err))
+	}
+	return err == nil
+}
+
+// patiently repeats a change to the named file for as long as there is no room
+// for it. It is never used for a sync, and does not keep a commit waiting.
+func (f *Fuse) patiently(name string, change func() error) error {
+	err := change()
+	giveUp := f.giveUp.Load()
+	if !outOfRoom(err) || giveUp == nil || IsLog(name) {
+		return err
+	}
+	f.waiting.Add(1)
+	defer f.waiting.Add(-1)
+	for outOfRoom(err) && f.Err() == nil {
+		select {
+		case <-*giveUp:
+			return err
+		case <-time.After(roomPollInterval):
+			err = change()
+		}
+	}
+	return err
+}
+
+// open returns the file that open does or, once the fuse has blown, a stand-in.
+func (f *Fuse) open(name string, open func() (vfs.File, error)) (vfs.File, error) {
+	var file vfs.File
+	opened := f.do(func() error {
+		return f.patiently(name, func() (err error) {
+			file, err = open()
+			return err
+		})
+	})
+	if !opened {
+		file, _ = vfs.NewMem().Create("void", vfs.WriteCategoryUnspecified) // cannot fail
+	}
+	return &fusedFile{File: file, fuse: f, name: name}, nil
+}
+
+func (f *Fuse) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	// Pebble names a new manifest in a marker file and syncs the directory only
+	// after both. A power loss could keep the marker alone, which reads as damage.
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		f.do(func() error { return SyncDir(f.FS, f.path) })
+	}
+	return f.open(name, func() (vfs.File, error) { return f.FS.Create(name, category) })
+}
+
+func (f *Fuse) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return f.open(name, func() (vfs.File, error) { return f.FS.OpenReadWrite(name, category, opts...) })
+}
+
+// MkdirAll and Lock are called only by pebble.Open, which handles errors well, so they return the failure.
+func (f *Fuse) MkdirAll(dir string, perm os.FileMode) error {
+	f.do(func() error { return f.FS.MkdirAll(dir, perm) })
+	return f.Err()
+}
+
+func (f *Fuse) Lock(name string) (lock io.Closer, err error) {
+	if !f.do(func() error { lock, err = f.FS.Lock(name); return err }) {
+		return nil, f.Err()
+	}
+	return lock, nil
+}
+
+func (f *Fuse) Rename(old, name string) error {
+	f.do(func() error { return f.FS.Rename(old, name) })
+	return nil
+}
+
+// Remove does nothing once the fuse has blown, since Pebble may be removing a file whose replacement was never
+// written. Its own failure is harmless, and does not blow the fuse.
+func (f *Fuse) Remove(name string) error {
+	if f.Err() != nil {
+		return nil
+	}
+	return f.FS.Remove(name)
+}
+
+// GetDiskUsage is only advice to Pebble, whose failure must not pass for damage.
+func (f *Fuse) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	if err != nil {
+		return usage, vfs.ErrUnsupported
+	}
+	return usage, nil
+}
+
+func (f *Fuse) Unwrap() vfs.FS { return f.FS }
+
+type fusedFile struct {
+	vfs.File
+	fuse *Fuse
+	name string
+}
+
+func (f *fusedFile) Write(p []byte) (int, error) {
+	rest := p
+	f.fuse.do(func() error {
+		return f.fuse.patiently(f.name, func() error {
+			n, err := f.File.Write(rest)
+			rest = rest[n:]
+			return err
+		})
+	})
+	return len(p), nil
+}
+
+func (f *fusedFile) WriteAt(p []byte, offset int64) (int, error) {
+	f.fuse.do(func() error {
+		_, err := f.File.WriteAt(p, offset)
+		return err
+	})
+	return len(p), nil
+}
+
+func (f *fusedFile) Sync() error {
+	f.fuse.do(f.File.Sync)
+	return nil
+}
+
+func (f *fusedFile) SyncData() error {
+	f.fuse.do(f.File.SyncData)
+	return nil
+}
+
+func (f *fusedFile) SyncTo(length int64) (fullSync bool, _ error) {
+	f.fuse.do(func() (err error) {
+		fullSync, err = f.File.SyncTo(length)
+		return err
+	})
+	return fullSync, nil
+}
+
+func (f *fusedFile) Close() error {
+	err := f.File.Close()
+	f.fuse.do(func() error { return err })
+	return nil
+}
+
+// The fuse's reads. A failed one blows the fuse, and is returned to Pebble too.
+
+// checkRead returns err. The end of a file and a missing file are answers, which the caller judges.
+func (f *Fuse) checkRead(path string, err error) error {
+	if err == nil || errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if failure := ExplainUnreadable(err); errors.Is(failure, ErrUnreadable) {
+		f.Blow(suspectFile{failure, path})
+	} else {
+		f.Blow(err)
+	}
+	return err
+}
+
+func (f *Fuse) List(dir string) ([]string, error) {
+	names, err := f.FS.List(dir)
+	return names, f.checkRead(f.path, err)
+}
+
+func (f *Fuse) Stat(name string) (vfs.FileInfo, error) {
+	info, err := f.FS.Stat(name)
+	return info, f.checkRead(name, err)
+}
+
+func (f *Fuse) OpenDir(name string) (vfs.File, error) {
+	dir, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, f.checkRead(f.path, err)
+	}
+	return &fusedFile{File: dir, fuse: f, name: name}, nil
+}
+
+func (f *Fuse) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, opts...)
+	if err != nil {
+		return nil, f.checkRead(name, err)
+	}
+	return &checkedFile{file, f, name}, nil
+}
+
+// checkedFile is a file that is open for reading.
+type checkedFile struct {
+	vfs.File
+	fuse *Fuse
+	name string
+}
+
+func (f *checkedFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.fuse.checkRead(f.name, err)
+}
+
+func (f *checkedFile) Read(p []byte) (int, error) {
+	n, err := f.File.Read(p)
+	return n, f.fuse.checkRead(f.name, err)
+}
+
+// ReadAt, which is how tables are read, fails once the fuse has blown. On a bad checksum Pebble tries every
+// single-bit flip, which takes seconds for a large block. Each read that was waiting for that block would repeat
+// the search, and Close would wait for them all.
+func (f *checkedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.fuse.Err(); err != nil {
+		return 0, err
+	}
+	n, err := f.File.ReadAt(p, offset)
+	return n, f.fuse.checkRead(f.name, err)
+}
