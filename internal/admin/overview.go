@@ -82,7 +82,7 @@ type Overview struct {
 	Refresh int    `json:"refresh_seconds"`
 	Health  Health `json:"health"`  // of the weakest group, or Conflicted
 	Summary string `json:"summary"` // the same in a sentence
-	// Conflicts counts the slots that were decided more than once, and are not settled.
+	// Conflicts counts the slots that were decided more than once.
 	Conflicts int `json:"conflicts"`
 	// Counts says how many groups have each Health.
 	Counts  map[Health]int `json:"counts"`

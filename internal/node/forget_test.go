@@ -140,7 +140,7 @@ func TestAGroupWithThreeDamagedDisksRefusesAndKeepsTheirFiles(t *testing.T) {
 	c.refuses(0, read("fresh"), "verdict recover")
 	c.keepsRefusing(0, "slot/1")
 	for _, i := range []int{2, 3, 4} {
-		if files, err := store.DamagedFiles(store.Options{Dir: "/data", FS: c.members[i].fs}); len(files) == 0 {
+		if files, err := store.DamagedFiles(store.Options{Dir: "/data", Cluster: c.layout.Cluster, Node: uint32(i + 1), NodeName: fmt.Sprint("n", i), FS: c.members[i].fs}); len(files) == 0 {
 			t.Errorf("n%d has kept no damaged file for a recovery: %v", i, err)
 		}
 	}

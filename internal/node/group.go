@@ -87,7 +87,7 @@ func (g *group) apply(out *OutputBatch) (learned int) {
 		}
 	}
 	for _, slot := range effects.Conflicts {
-		g.node.log.Error("a slot has conflicting decisions, and is refused until it is settled; see 'verdict conflicts'", "slot", slot, "group", g.id)
+		g.node.log.Error("a slot has conflicting decisions, and is refused until a recovery; see 'verdict conflicts'", "slot", slot, "group", g.id)
 		g.node.hearOfDecision(slot)
 	}
 	if effects.Ballots > 0 {
